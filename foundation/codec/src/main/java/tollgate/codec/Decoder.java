@@ -1,0 +1,179 @@
+package tollgate.codec;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what {@link Encoder} wrote, and throws {@link MalformedException} on anything else. */
+public final class Decoder {
+  private final byte[] buffer;
+  private final int end;
+  private int position;
+
+  public Decoder(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  public Decoder(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  /** Reads one value that must fill the bytes. */
+  public static <T> T whole(byte[] bytes, Function<Decoder, T> read) {
+    Decoder in = new Decoder(bytes);
+    T value = read.apply(in);
+    in.finish();
+    return value;
+  }
+
+  public int u8() {
+    return buffer[take(1)] & 0xFF;
+  }
+
+  public boolean bool() {
+    int value = u8();
+    if (value > 1) {
+      throw new MalformedException("a boolean must be 0 or 1");
+    }
+    return value == 1;
+  }
+
+  public <E extends Enum<E>> E tag(E[] constants) {
+    int index = u8();
+    if (index >= constants.length) {
+      throw new MalformedException("unknown tag " + index);
+    }
+    return constants[index];
+  }
+
+  /** Reads a format's version byte, and refuses any but the one that this release knows. */
+  public void version(int known, String format) {
+    int found = u8();
+    if (found != known) {
+      throw new MalformedException(
+          format + " has version " + found + ", but this release reads version " + known);
+    }
+  }
+
+  public long nat() {
+    long value = unsigned();
+    if (value < 0) {
+      throw new MalformedException("a number is too large");
+    }
+    return value;
+  }
+
+  /** A number from 0 to {@code max}, both included. */
+  public int natUpTo(int max) {
+    long value = nat();
+    if (value > max) {
+      throw new MalformedException(value + " is over the limit of " + max);
+    }
+    return (int) value;
+  }
+
+  /** A count of items that each take at least one of the remaining bytes. */
+  public int count(int max) {
+    int count = natUpTo(max);
+    if (count > remaining()) {
+      throw new MalformedException("the bytes end early");
+    }
+    return count;
+  }
+
+  public long signed() {
+    long zigzag = unsigned();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public long fixed64() {
+    return ByteBuffer.wrap(buffer).getLong(take(Long.BYTES));
+  }
+
+  public Hash hash() {
+    return Hash.read(buffer, take(Hash.BYTES));
+  }
+
+  public byte[] raw(int length) {
+    int start = take(length);
+    return Arrays.copyOfRange(buffer, start, start + length);
+  }
+
+  public byte[] bytes(int lengthMax) {
+    return raw(count(lengthMax));
+  }
+
+  public String text(int bytesMax) {
+    int length = count(bytesMax);
+    try {
+      return StandardCharsets.UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(buffer, take(length), length))
+          .toString();
+    } catch (CharacterCodingException e) {
+      throw new MalformedException("text is not UTF-8");
+    }
+  }
+
+  public <T> List<T> list(int countMax, Function<Decoder, T> readItem) {
+    int count = count(countMax);
+    List<T> items = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(readItem.apply(this));
+    }
+    return Collections.unmodifiableList(items);
+  }
+
+  public void skip(int length) {
+    take(length);
+  }
+
+  /** The offset of the next byte in the underlying array. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  /** Refuses bytes left over. */
+  public void finish() {
+    if (position != end) {
+      throw new MalformedException(remaining() + " bytes follow the end");
+    }
+  }
+
+  private long unsigned() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int next = u8();
+      if (shift == 63 && next > 1) {
+        throw new MalformedException("a number is too large");
+      }
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        if (next == 0 && shift > 0) {
+          throw new MalformedException("a number is not in its shortest form");
+        }
+        return value;
+      }
+    }
+  }
+
+  private int take(int length) {
+    if (length < 0 || length > end - position) {
+      throw new MalformedException("the bytes end early");
+    }
+    int start = position;
+    position += length;
+    return start;
+  }
+}

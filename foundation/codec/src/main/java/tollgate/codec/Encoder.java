@@ -1,0 +1,130 @@
+package tollgate.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Writes values for {@link Decoder} to read. */
+public final class Encoder {
+  private byte[] buffer;
+  private int size;
+
+  public Encoder() {
+    this(128);
+  }
+
+  public Encoder(int capacityBytes) {
+    buffer = new byte[capacityBytes];
+  }
+
+  public Encoder u8(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public Encoder bool(boolean value) {
+    return u8(value ? 1 : 0);
+  }
+
+  /** A constant's position in its enum, so constants may only be appended. */
+  public Encoder tag(Enum<?> value) {
+    return u8(value.ordinal());
+  }
+
+  /** A number that is not negative. */
+  public Encoder nat(long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException("negative: " + value);
+    }
+    return unsigned(value);
+  }
+
+  /** Any number, in zigzag form. */
+  public Encoder signed(long value) {
+    return unsigned((value << 1) ^ (value >> 63));
+  }
+
+  /** Eight big-endian bytes. */
+  public Encoder fixed64(long value) {
+    reserve(Long.BYTES);
+    for (int shift = 56; shift >= 0; shift -= 8) {
+      buffer[size++] = (byte) (value >>> shift);
+    }
+    return this;
+  }
+
+  public Encoder hash(Hash value) {
+    reserve(Hash.BYTES);
+    value.write(buffer, size);
+    size += Hash.BYTES;
+    return this;
+  }
+
+  /** Bytes whose length the reader knows. */
+  public Encoder raw(byte[] value) {
+    return raw(value, 0, value.length);
+  }
+
+  public Encoder raw(byte[] value, int offset, int length) {
+    reserve(length);
+    System.arraycopy(value, offset, buffer, size, length);
+    size += length;
+    return this;
+  }
+
+  /** A length, then the bytes. */
+  public Encoder bytes(byte[] value) {
+    return nat(value.length).raw(value);
+  }
+
+  public Encoder text(String value) {
+    return bytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** A count, then each item. */
+  public <T> Encoder list(Collection<T> items, BiConsumer<? super T, Encoder> writeItem) {
+    nat(items.size());
+    for (T item : items) {
+      writeItem.accept(item, this);
+    }
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Empties the encoder and keeps its buffer. */
+  public Encoder reset() {
+    size = 0;
+    return this;
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  /** The hash of all that has been written. */
+  public Hash digest() {
+    return Hash.of(buffer, 0, size);
+  }
+
+  private Encoder unsigned(long value) {
+    reserve(10);
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    buffer[size++] = (byte) rest;
+    return this;
+  }
+
+  private void reserve(int more) {
+    if (more > buffer.length - size) {
+      buffer = Arrays.copyOf(buffer, Math.max(size + more, 2 * buffer.length));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package tollgate.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.NoSuchProviderException;
+import java.util.HexFormat;
+
+/** A SHA-256 digest, as four big-endian words. Hashes order as their bytes do. */
+public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Hash> {
+  public static final int BYTES = 32;
+  public static final Hash ZERO = new Hash(0, 0, 0, 0);
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Hash::sha256);
+
+  public static Hash of(byte[] data) {
+    return of(data, 0, data.length);
+  }
+
+  public static Hash of(byte[] data, int offset, int length) {
+    MessageDigest digest = SHA_256.get();
+    digest.update(data, offset, length);
+    return read(digest.digest(), 0);
+  }
+
+  public static Hash ofText(String text) {
+    return of(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Reads the 32 bytes at an offset as they are, without hashing them. */
+  public static Hash read(byte[] from, int offset) {
+    return new Hash(
+        (long) WORD.get(from, offset),
+        (long) WORD.get(from, offset + 8),
+        (long) WORD.get(from, offset + 16),
+        (long) WORD.get(from, offset + 24));
+  }
+
+  public static Hash fromHex(String hex) {
+    if (hex.length() != 2 * BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
+      throw new MalformedException("expected 64 hexadecimal digits");
+    }
+    return read(HexFormat.of().parseHex(hex), 0);
+  }
+
+  /** A digest of one's own, for hashing in a tight loop or in pieces. */
+  public static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256", "SUN");
+    } catch (NoSuchAlgorithmException | NoSuchProviderException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public void write(byte[] to, int offset) {
+    WORD.set(to, offset, w0);
+    WORD.set(to, offset + 8, w1);
+    WORD.set(to, offset + 16, w2);
+    WORD.set(to, offset + 24, w3);
+  }
+
+  public byte[] toBytes() {
+    byte[] bytes = new byte[BYTES];
+    write(bytes, 0);
+    return bytes;
+  }
+
+  @Override
+  public int compareTo(Hash other) {
+    if (w0 != other.w0) {
+      return Long.compareUnsigned(w0, other.w0);
+    }
+    if (w1 != other.w1) {
+      return Long.compareUnsigned(w1, other.w1);
+    }
+    if (w2 != other.w2) {
+      return Long.compareUnsigned(w2, other.w2);
+    }
+    return Long.compareUnsigned(w3, other.w3);
+  }
+
+  /** The hash in lower-case hexadecimal. */
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(toBytes());
+  }
+}

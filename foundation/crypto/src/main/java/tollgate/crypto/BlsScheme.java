@@ -1,0 +1,92 @@
+package tollgate.crypto;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import supranational.blst.BLST_ERROR;
+import supranational.blst.P1;
+import supranational.blst.P1_Affine;
+import supranational.blst.P2;
+import supranational.blst.P2_Affine;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+
+/**
+ * The real signatures. Votes travel uncompressed, since decompressing one costs more than all else
+ * that a relay does with it.
+ */
+final class BlsScheme implements Scheme {
+  static final String VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+  static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+  private static final int VOTE_BYTES = 96;
+
+  private final List<Member> members;
+  private final List<P2_Affine> voteKeys;
+
+  BlsScheme(List<Member> members) {
+    this.members = members;
+    this.voteKeys = members.stream().map(BlsScheme::voteKey).toList();
+  }
+
+  /** Whether the member holds the secret of its vote key, which is in the group and not zero. */
+  static boolean provesPossession(Member member) {
+    P2_Affine key = voteKey(member);
+    return key.in_group()
+        && !key.is_inf()
+        && verifies(key, member.voteKey().array(), POSSESSION_SUITE, member.possession());
+  }
+
+  @Override
+  public boolean isSignedBy(int member, Hash statement, Bytes signature) {
+    return members.get(member).identity().verifies(statement.toBytes(), signature.array());
+  }
+
+  @Override
+  public boolean isVotedBy(BitSet voters, Hash statement, Bytes sum) {
+    if (voters.isEmpty() || voters.length() > voteKeys.size() || sum.length() != VOTE_BYTES) {
+      return false;
+    }
+    P2 key = new P2();
+    for (int i = voters.nextSetBit(0); i >= 0; i = voters.nextSetBit(i + 1)) {
+      key.add(voteKeys.get(i));
+    }
+    return verifies(key.to_affine(), statement.toBytes(), VOTE_SUITE, sum);
+  }
+
+  @Override
+  public Optional<Bytes> add(List<Bytes> votes) {
+    P1 sum = new P1();
+    for (Bytes vote : votes) {
+      Optional<P1_Affine> point = vote.length() == VOTE_BYTES ? point(vote) : Optional.empty();
+      if (point.isEmpty()) {
+        return Optional.empty();
+      }
+      sum.add(point.get());
+    }
+    return Optional.of(Bytes.wrap(sum.serialize()));
+  }
+
+  /** The library checks here that the signature lies in the group. */
+  private static boolean verifies(P2_Affine key, byte[] message, String suite, Bytes signature) {
+    return point(signature)
+        .filter(point -> point.core_verify(key, true, message, suite) == BLST_ERROR.BLST_SUCCESS)
+        .isPresent();
+  }
+
+  private static Optional<P1_Affine> point(Bytes signature) {
+    try {
+      return Optional.of(new P1_Affine(signature.array()));
+    } catch (RuntimeException notOnTheCurve) {
+      return Optional.empty();
+    }
+  }
+
+  private static P2_Affine voteKey(Member member) {
+    try {
+      return new P2_Affine(member.voteKey().array());
+    } catch (RuntimeException notOnTheCurve) {
+      throw new MalformedException("the vote key of " + member.identity() + " is not a BLS key");
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package tollgate.crypto;
+
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Set;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+
+/**
+ * An Ed25519 public key.
+ *
+ * <p>Libraries disagree on which signatures are valid, and validators must not. The rule here is:
+ * the cofactorless equation; canonical S, R and key; and no key of small order. AWS-LC supplies the
+ * equation and the checks on S and R, and this class those on the key.
+ */
+public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
+  public static final int BYTES = 32;
+  public static final int SIGNATURE_BYTES = 64;
+
+  private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
+  private static final BigInteger FIELD = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+  private static final BigInteger ORDER_EIGHT_Y =
+      new BigInteger("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16);
+  private static final Set<BigInteger> SMALL_ORDER_YS =
+      Set.of(
+          BigInteger.ZERO,
+          BigInteger.ONE,
+          FIELD.subtract(BigInteger.ONE),
+          ORDER_EIGHT_Y,
+          FIELD.subtract(ORDER_EIGHT_Y));
+  private static final ThreadLocal<Signature> VERIFIER =
+      ThreadLocal.withInitial(PublicKey::newVerifier);
+
+  public PublicKey {
+    if (bytes.length() != BYTES) {
+      throw new MalformedException("a public key has 32 bytes, not " + bytes.length());
+    }
+  }
+
+  public static PublicKey fromHex(String hex) {
+    return new PublicKey(Bytes.fromHex(hex));
+  }
+
+  public static PublicKey decode(Decoder in) {
+    return new PublicKey(Bytes.wrap(in.raw(BYTES)));
+  }
+
+  public void encode(Encoder out) {
+    out.raw(bytes.array());
+  }
+
+  public boolean verifies(byte[] message, byte[] signature) {
+    if (signature.length != SIGNATURE_BYTES || !isCanonicalAndOfLargeOrder()) {
+      return false;
+    }
+    try {
+      Signature verifier = VERIFIER.get();
+      verifier.initVerify(new X509Form(bytes));
+      verifier.update(message);
+      return verifier.verify(signature);
+    } catch (InvalidKeyException | SignatureException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public int compareTo(PublicKey other) {
+    return bytes.compareTo(other.bytes);
+  }
+
+  @Override
+  public String toString() {
+    return bytes.toString();
+  }
+
+  private boolean isCanonicalAndOfLargeOrder() {
+    byte[] bigEndian = new byte[BYTES];
+    for (int i = 0; i < BYTES; i++) {
+      bigEndian[i] = bytes.array()[BYTES - 1 - i];
+    }
+    bigEndian[0] &= 0x7F;
+    BigInteger y = new BigInteger(bigEndian);
+    return y.compareTo(FIELD) < 0 && !SMALL_ORDER_YS.contains(y);
+  }
+
+  private static Signature newVerifier() {
+    try {
+      return Signature.getInstance("Ed25519", AmazonCorrettoCryptoProvider.INSTANCE);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Hands the provider the raw key, which spares the JDK's slow decoding of the point. */
+  private record X509Form(Bytes key) implements java.security.PublicKey {
+    @Override
+    public String getAlgorithm() {
+      return "EdDSA";
+    }
+
+    @Override
+    public String getFormat() {
+      return "X.509";
+    }
+
+    @Override
+    public byte[] getEncoded() {
+      byte[] encoded = Arrays.copyOf(X509_PREFIX, X509_PREFIX.length + BYTES);
+      System.arraycopy(key.array(), 0, encoded, X509_PREFIX.length, BYTES);
+      return encoded;
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package tollgate.crypto;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+
+/** Checks the signatures of one committee's members. Any thread may use it. */
+public interface Scheme {
+  /** Whether a member's identity key signed the statement. */
+  boolean isSignedBy(int member, Hash statement, Bytes signature);
+
+  /** Whether {@code sum} adds up exactly these members' votes for the statement. */
+  boolean isVotedBy(BitSet members, Hash statement, Bytes sum);
+
+  /** Adds up votes, or sums of votes. Empty if one of them is not a signature at all. */
+  Optional<Bytes> add(List<Bytes> votes);
+}

@@ -1,0 +1,42 @@
+package tollgate.host;
+
+import java.util.List;
+
+/**
+ * One flat folder of append-only files. Any thread may use it.
+ *
+ * <p>After a power cut, bytes not yet synced may be missing or torn, and a create, rename or delete
+ * not followed by {@link #syncNames} may be undone. Failures, a full disk among them, are thrown as
+ * {@link java.io.UncheckedIOException}.
+ */
+public interface Disk {
+  /** An open file. One thread may append while others read and sync. */
+  interface File extends AutoCloseable {
+    long size();
+
+    void append(byte[] bytes);
+
+    byte[] read(long offset, int length);
+
+    void truncate(long size);
+
+    /** Makes durable all that was appended before the call. */
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** The names of the files, in order. */
+  List<String> names();
+
+  /** Opens a file, creating it empty if there is none. */
+  File open(String name);
+
+  /** Renames atomically, replacing any file of the new name. */
+  void rename(String from, String to);
+
+  void delete(String name);
+
+  void syncNames();
+}

@@ -1,0 +1,48 @@
+package tollgate.host;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The one thread that owns a validator's state, with its clock and its background workers.
+ *
+ * <p>An exception that escapes a task or a job halts the validator.
+ */
+public interface Loop {
+  /** The background workers. Each runs its jobs one at a time, in the order given. */
+  enum Worker {
+    /** Syncs the consensus log, and nothing slower: votes wait for it. */
+    SYNC,
+    /** Checks the signatures and proofs in blocks. */
+    CHECK,
+    /** Merges and runs final cuts. It alone touches the ledger. */
+    EXECUTE,
+    /** Checks what clients submit. */
+    DOOR,
+    /** Slow disk work: snapshots, pruning and serving old data. */
+    BULK
+  }
+
+  /** Microseconds since 1970 by this machine's clock, which may be wrong and may jump. */
+  long wallMicros();
+
+  /** Microseconds since some moment, never decreasing. Timeouts and paces use this. */
+  long nowMicros();
+
+  /** Runs a task on the loop after a delay, which may be zero. Any thread may call this. */
+  void after(long delayMicros, Runnable task);
+
+  /** Runs a job on a worker, and then hands its result to {@code done} on the loop. */
+  <T> void work(Worker worker, Supplier<T> job, Consumer<T> done);
+
+  /** Runs a job on a worker, and then {@code done} on the loop. */
+  default void work(Worker worker, Runnable job, Runnable done) {
+    work(
+        worker,
+        () -> {
+          job.run();
+          return done;
+        },
+        Runnable::run);
+  }
+}

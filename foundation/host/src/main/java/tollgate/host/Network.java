@@ -1,0 +1,22 @@
+package tollgate.host;
+
+/**
+ * Authenticated links to the other validators, which are named by their index in the committee.
+ *
+ * <p>A frame may be lost when a link breaks or its queue is full. It never arrives altered, or
+ * under another sender's name. Only the loop calls these methods.
+ */
+public interface Network {
+  int FRAME_BYTES_MAX = 4 << 20;
+
+  /** Receives frames on the loop. */
+  interface Receiver {
+    void onFrame(int peer, byte[] frame);
+  }
+
+  /** Queues a frame. The same array may go to many peers, so no one may change it. */
+  void send(int peer, byte[] frame);
+
+  /** Whether a link seems to be up. A paused or cut-off peer can seem linked for a while. */
+  boolean isLinked(int peer);
+}

@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tollgate</groupId>
+    <artifactId>tollgate-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tollgate-state</artifactId>
+  <description>Applies cuts to the authenticated ledger state</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-merge</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-machine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

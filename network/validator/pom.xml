@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tollgate</groupId>
+    <artifactId>tollgate-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tollgate-validator</artifactId>
+  <description>One whole validator, free of sockets, threads and clocks</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-state</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
