@@ -19,6 +19,7 @@
     <module>ledger/protocol</module>
     <module>ledger/merge</module>
     <module>ledger/state</module>
+    <module>network/schema</module>
     <module>network/consensus</module>
     <module>network/validator</module>
     <module>network/api</module>

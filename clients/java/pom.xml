@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-protocol</artifactId>
+      <artifactId>tollgate-schema</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

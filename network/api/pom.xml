@@ -16,5 +16,10 @@
       <artifactId>tollgate-validator</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-schema</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

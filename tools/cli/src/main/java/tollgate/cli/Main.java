@@ -1,11 +1,108 @@
 package tollgate.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Help.Ansi;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
 /** The entry point of the {@code tollgate} command. */
 public final class Main {
+  private static final String JSON = "--json";
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.err.println("tollgate: this build has no commands yet");
-    System.exit(2);
+    // Picocli would otherwise load java.sql and java.time at every start, to convert options.
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+    System.setOut(utf8(FileDescriptor.out));
+    System.setErr(utf8(FileDescriptor.err));
+    System.exit(run(System.out, System.err, args));
+  }
+
+  /** Runs one command and returns its exit code. */
+  public static int run(PrintStream out, PrintStream err, String... args) {
+    Console console = new Console(out, err, List.of(args).contains(JSON));
+    try {
+      return dispatch(commandLineFor(args).parseArgs(args), console);
+    } catch (ParameterException e) {
+      return console.fail(usageFailure(e));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      return console.fail(Failure.from(e));
+    }
+  }
+
+  private static int dispatch(ParseResult parsed, Console console)
+      throws IOException, InterruptedException {
+    CommandLine called = parsed.asCommandLineList().getLast();
+    if (parsed.asCommandLineList().stream().anyMatch(CommandLine::isUsageHelpRequested)) {
+      String help = called.getUsageMessage(Ansi.OFF);
+      console.result(Map.of("help", help), help);
+      return Action.OK;
+    }
+    if (called.getCommand() instanceof Action action) {
+      return action.run(console);
+    }
+    throw Failure.usage("name a command: " + String.join(", ", called.getSubcommands().keySet()))
+        .explained(called.getUsageMessage(Ansi.OFF).stripTrailing());
+  }
+
+  /** Inspects only the command that is called, since picocli's reflection is slow to start. */
+  private static CommandLine commandLineFor(String[] args) {
+    List<Entry> all = entries();
+    List<Entry> called = new ArrayList<>();
+    for (Entry entry : all) {
+      if (args.length > 0 && entry.name().equals(args[0])) {
+        called.add(entry);
+      }
+    }
+    CommandSpec root = CommandSpec.create().name("tollgate");
+    root.usageMessage().description("A validator network for programs that are proven payable.");
+    root.addOption(shared("Print one JSON object, and progress on standard error.", JSON).build());
+    root.addOption(shared("Show this help.", "-h", "--help").usageHelp(true).build());
+    CommandLine line = new CommandLine(root);
+    for (Entry entry : called.isEmpty() ? all : called) {
+      line.addSubcommand(entry.name(), new CommandLine(entry.type()));
+    }
+    // Rholang arguments may begin with @, which picocli would take for the name of a file.
+    return line.setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
+  }
+
+  private static List<Entry> entries() {
+    List<Entry> entries = new ArrayList<>();
+    entries.addAll(tollgate.cli.user.Commands.ALL);
+    entries.addAll(tollgate.cli.language.Commands.ALL);
+    entries.addAll(tollgate.cli.network.Commands.ALL);
+    entries.addAll(tollgate.cli.load.Commands.ALL);
+    entries.addAll(tollgate.cli.sim.Commands.ALL);
+    entries.addAll(tollgate.cli.bench.Commands.ALL);
+    return entries;
+  }
+
+  private static OptionSpec.Builder shared(String description, String... names) {
+    return OptionSpec.builder(names).description(description).scopeType(ScopeType.INHERIT);
+  }
+
+  private static Failure usageFailure(ParameterException e) {
+    String advice = "See: " + e.getCommandLine().getCommandSpec().qualifiedName() + " --help";
+    if (e instanceof UnmatchedArgumentException unknown && !unknown.getSuggestions().isEmpty()) {
+      advice = "Did you mean " + unknown.getSuggestions().getFirst() + "? " + advice;
+    }
+    return Failure.usage(String.valueOf(e.getMessage())).explained(advice);
+  }
+
+  private static PrintStream utf8(FileDescriptor descriptor) {
+    return new PrintStream(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
   }
 }

@@ -1,0 +1,58 @@
+package tollgate.cli;
+
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.regex.Pattern;
+import tollgate.schema.Json;
+
+/** Where a command's words go, with or without {@code --json}. */
+public final class Console {
+  /** Programs print what they like, and must not be able to steer the reader's terminal. */
+  private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
+
+  private final PrintStream out;
+  private final PrintStream err;
+  private final boolean json;
+
+  Console(PrintStream out, PrintStream err, boolean json) {
+    this.out = out;
+    this.err = err;
+    this.json = json;
+  }
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /** News of long work. It always goes to standard error. */
+  public void progress(String line) {
+    err.println(printable(line));
+  }
+
+  /** A line of the readable answer. With {@code --json} it counts as progress. */
+  public void say(String line) {
+    (json ? err : out).println(printable(line));
+  }
+
+  /** The answer, once: {@code object} as {@link Json} writes it, or else the text, if any. */
+  public void result(Object object, String text) {
+    if (json) {
+      out.println(Json.toText(object));
+    } else if (!text.isEmpty()) {
+      out.println(printable(text.stripTrailing()));
+    }
+  }
+
+  int fail(Failure failure) {
+    if (json) {
+      out.println(Json.toText(Map.of("error", failure.fields())));
+    } else {
+      progress(failure.text());
+    }
+    return failure.exitCode();
+  }
+
+  private static String printable(String text) {
+    return CONTROLS.matcher(text).replaceAll("\uFFFD");
+  }
+}
