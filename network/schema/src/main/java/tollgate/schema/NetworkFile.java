@@ -1,0 +1,128 @@
+package tollgate.schema;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
+import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
+
+/**
+ * The public description of a network. It holds no secret, and is all that a client trusts.
+ *
+ * @param validators in committee order
+ */
+public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
+  /** Its name in a development network's folder. */
+  public static final String NAME = "network.json";
+
+  private static final String FORMAT = "tollgate-network";
+  private static final int VERSION = 1;
+
+  /**
+   * Where the first balances come from.
+   *
+   * @param developmentPurses how many purses are funded whose keys anyone can derive
+   * @param balancesHash the hash of the list of balances, which validators keep beside this file
+   */
+  public record Funding(int developmentPurses, Optional<Hash> balancesHash) {}
+
+  /**
+   * A member of the committee, and where to reach it.
+   *
+   * @param peer the {@code host:port} on which it listens to other validators
+   * @param api the base URL of its HTTP API, with no slash at the end
+   */
+  public record Seat(Member member, String peer, URI api) {
+    public Seat {
+      if (!List.of("http", "https").contains(String.valueOf(api.getScheme()))
+          || api.getHost() == null) {
+        throw new MalformedException(api + " is not an http or https URL");
+      }
+    }
+  }
+
+  public NetworkFile {
+    validators = List.copyOf(validators);
+    if (validators.isEmpty() || validators.size() > Committee.SIZE_MAX) {
+      throw new MalformedException("a network has from 1 to " + Committee.SIZE_MAX + " validators");
+    }
+  }
+
+  /** Reads a network file, or the one in a folder. */
+  public static NetworkFile read(Path fileOrFolder) throws IOException {
+    Path file = Files.isDirectory(fileOrFolder) ? fileOrFolder.resolve(NAME) : fileOrFolder;
+    return JsonValue.read(file, NetworkFile::fromJson);
+  }
+
+  public static NetworkFile fromJson(JsonValue json) {
+    json.checkFormat(FORMAT, VERSION);
+    return new NetworkFile(
+        json.get("networkId").hash(),
+        json.get("epoch").nat(),
+        readFunding(json.get("funding")),
+        json.get("validators").list(NetworkFile::readSeat));
+  }
+
+  public Object toJson() {
+    return Json.object(
+        "format", FORMAT,
+        "version", VERSION,
+        "networkId", networkId,
+        "epoch", epoch,
+        "funding", funding,
+        "validators", validators.stream().map(NetworkFile::seatToJson).toList());
+  }
+
+  /** The text of the file. */
+  public String toText() {
+    return Json.toIndentedText(toJson());
+  }
+
+  public Domain domain() {
+    return new Domain(networkId, epoch);
+  }
+
+  public List<Member> members() {
+    return validators.stream().map(Seat::member).toList();
+  }
+
+  /** Decompresses every vote key, so keep the result. */
+  public Committee newCommittee() {
+    return Committee.of(domain(), members());
+  }
+
+  private static Funding readFunding(JsonValue json) {
+    JsonValue purses = json.get("developmentPurses");
+    if (purses.nat() > Integer.MAX_VALUE) {
+      throw purses.complaint("is too large");
+    }
+    return new Funding((int) purses.nat(), json.find("balancesHash").map(JsonValue::hash));
+  }
+
+  private static Seat readSeat(JsonValue json) {
+    Member member =
+        new Member(
+            json.get("identity").textAs(PublicKey::fromHex),
+            json.get("voteKey").hex(),
+            json.get("possession").hex(),
+            json.get("region").text());
+    return new Seat(member, json.get("peer").text(), json.get("api").textAs(URI::create));
+  }
+
+  private static Object seatToJson(Seat seat) {
+    return Json.object(
+        "identity", seat.member().identity(),
+        "voteKey", seat.member().voteKey(),
+        "possession", seat.member().possession(),
+        "region", seat.member().region(),
+        "peer", seat.peer(),
+        "api", seat.api());
+  }
+}
