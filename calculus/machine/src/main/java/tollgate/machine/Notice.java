@@ -1,0 +1,35 @@
+package tollgate.machine;
+
+import tollgate.codec.Hash;
+
+/**
+ * Something that went wrong for a deployment, and where.
+ *
+ * @param program the hash of the program that the line and column are in
+ */
+public record Notice(Kind kind, Reason reason, String detail, Hash program, int line, int column) {
+
+  public enum Kind {
+    /** An activation that the deployment set off published nothing. */
+    FAULT,
+    /** A message of the deployment's was turned away, and its tokens went home. */
+    BOUNCE,
+    /** A receive of the deployment's was turned away, and its tokens went home. */
+    DROP
+  }
+
+  /** Constants may only be appended: receipts hold their positions. */
+  public enum Reason {
+    WRONG_TYPE,
+    OVERFLOW,
+    DIVISION_BY_ZERO,
+    OUT_OF_RANGE,
+    SIZE_LIMIT,
+    WORK_LIMIT,
+    NO_RIGHT,
+    LABEL_TAKEN,
+    NO_CONTRACT,
+    CROWDED,
+    ABORTED
+  }
+}
