@@ -1,0 +1,197 @@
+package tollgate.host;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import tollgate.codec.Encoder;
+import tollgate.codec.Invariant;
+import tollgate.codec.MalformedException;
+
+/**
+ * An append-only sequence of checksummed records, in segment files named {@code
+ * <name>-v1-<position>}. A position is a byte offset from the start of the log, and never moves.
+ *
+ * <p>After a crash the log holds a prefix of what was appended, which includes all that was synced.
+ * Appending only fills a buffer, so it never waits for the disk. Any thread may call any method.
+ */
+public final class Log {
+  /** Receives each record as a log opens. */
+  public interface Reader {
+    void onRecord(long position, byte[] record);
+  }
+
+  private static final String VERSION = "-v1-";
+
+  private final Disk disk;
+  private final String name;
+  private final long segmentBytes;
+  private final NavigableMap<Long, Disk.File> segments = new ConcurrentSkipListMap<>();
+  private boolean wasDamaged;
+
+  // Guarded by bufferLock.
+  private final Object bufferLock = new Object();
+  private Encoder buffer = new Encoder();
+  private long end;
+
+  // Guarded by this.
+  private final List<Disk.File> unsynced = new ArrayList<>();
+  private boolean hasUnsyncedNames;
+  private volatile long written;
+  private volatile long synced;
+
+  private Log(Disk disk, String name, long segmentBytes) {
+    this.disk = disk;
+    this.name = name;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Opens or creates a log, shows every whole record to the reader, and cuts off a torn tail. */
+  public static Log open(Disk disk, String name, long segmentBytes, Reader reader) {
+    Log log = new Log(disk, name, segmentBytes);
+    log.recover(reader);
+    return log;
+  }
+
+  /** Whether records that had been synced were found corrupt or missing, and cut off. */
+  public boolean wasDamaged() {
+    return wasDamaged;
+  }
+
+  /** Adds a record and returns its position. */
+  public long append(byte[] record) {
+    synchronized (bufferLock) {
+      long position = end;
+      buffer.raw(RecordHeader.of(record, synced).encode(position)).raw(record);
+      end += RecordHeader.BYTES + record.length;
+      return position;
+    }
+  }
+
+  /** The position that the next record will have. */
+  public long end() {
+    synchronized (bufferLock) {
+      return end;
+    }
+  }
+
+  /**
+   * The record at a position.
+   *
+   * @throws MalformedException if it has been dropped or has gone bad
+   */
+  public synchronized byte[] read(long position) {
+    if (position >= written) {
+      flush();
+    }
+    Map.Entry<Long, Disk.File> segment = segments.floorEntry(position);
+    if (segment == null) {
+      throw new MalformedException(name + " no longer holds position " + position);
+    }
+    return RecordHeader.readRecord(segment.getValue(), segment.getKey(), position)
+        .orElseThrow(() -> new MalformedException(name + " is corrupt at position " + position));
+  }
+
+  /** Hands the buffer to the operating system, which outlives this process but not a power cut. */
+  public synchronized void flush() {
+    Encoder taken;
+    synchronized (bufferLock) {
+      if (buffer.size() == 0) {
+        return;
+      }
+      taken = buffer;
+      buffer = new Encoder(Math.min(taken.size(), 1 << 16));
+    }
+    if (segments.isEmpty() || segments.lastEntry().getValue().size() >= segmentBytes) {
+      segments.put(written, disk.open(fileName(written)));
+      hasUnsyncedNames = true;
+    }
+    Disk.File file = segments.lastEntry().getValue();
+    file.append(taken.toArray());
+    written += taken.size();
+    if (!unsynced.contains(file)) {
+      unsynced.add(file);
+    }
+  }
+
+  /** Makes durable all that was appended before the call. */
+  public synchronized void sync() {
+    flush();
+    unsynced.forEach(Disk.File::sync);
+    unsynced.clear();
+    if (hasUnsyncedNames) {
+      disk.syncNames();
+      hasUnsyncedNames = false;
+    }
+    synced = written;
+  }
+
+  /** Deletes the segments that end at or before a position. The last segment always stays. */
+  public synchronized void dropBefore(long position) {
+    while (segments.size() > 1) {
+      long first = segments.firstKey();
+      if (Objects.requireNonNull(segments.higherKey(first)) > position) {
+        return;
+      }
+      // One at a time, so that a power cut cannot bring back a segment with a gap after it.
+      delete(first);
+      disk.syncNames();
+    }
+  }
+
+  private synchronized void recover(Reader reader) {
+    for (String file : disk.names()) {
+      if (file.startsWith(name + VERSION)) {
+        segments.put(Long.parseLong(file.substring((name + VERSION).length())), disk.open(file));
+      } else if (file.matches(name + "-v\\d+-\\d+")) {
+        throw new MalformedException(file + " was written by a later release");
+      }
+    }
+    long position = segments.isEmpty() ? 0 : segments.firstKey();
+    for (Map.Entry<Long, Disk.File> segment : segments.entrySet()) {
+      if (segment.getKey() != position) {
+        break;
+      }
+      position = RecordHeader.scan(segment.getValue(), position, reader);
+    }
+    cutAt(position);
+    // What a killed process wrote may still be only in the page cache.
+    segments.values().forEach(Disk.File::sync);
+    disk.syncNames();
+    written = position;
+    synced = position;
+    synchronized (bufferLock) {
+      end = position;
+    }
+  }
+
+  private void cutAt(long position) {
+    for (Map.Entry<Long, Disk.File> segment : segments.descendingMap().entrySet()) {
+      long start = segment.getKey();
+      Disk.File file = segment.getValue();
+      if (start + file.size() > position || start > position) {
+        wasDamaged |= RecordHeader.showsSyncPast(position, file, start);
+        if (start > position) {
+          delete(start);
+        } else {
+          file.truncate(position - start);
+        }
+      }
+    }
+  }
+
+  private void delete(long start) {
+    Disk.File file = Objects.requireNonNull(segments.remove(start));
+    Invariant.check(!segments.isEmpty(), "a log keeps its last segment");
+    unsynced.remove(file);
+    file.close();
+    disk.delete(fileName(start));
+  }
+
+  private String fileName(long start) {
+    String digits = Long.toString(start);
+    return name + VERSION + "0".repeat(19 - digits.length()) + digits;
+  }
+}

@@ -1,0 +1,105 @@
+package tollgate.host.fake;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import tollgate.host.Loop;
+
+/** The threads of one run of one process. A restart takes a new loop. */
+public final class FakeLoop implements Loop {
+  private final World world;
+  private final long[] busyUntilMicros = new long[Worker.values().length];
+  private final Queue<Runnable> heldByPause = new ArrayDeque<>();
+  private ToLongFunction<Worker> jobMicros;
+  private Consumer<RuntimeException> onFailure =
+      failure -> {
+        throw failure;
+      };
+  private long clockSkewMicros;
+  private boolean isAlive = true;
+  private boolean isPaused;
+
+  public FakeLoop(World world) {
+    this.world = world;
+    this.jobMicros = _ -> world.random().nextLong(100, 2_000);
+  }
+
+  /** Sets how long each job takes. Its effects all happen at its end. */
+  public void setJobMicros(ToLongFunction<Worker> jobMicros) {
+    this.jobMicros = jobMicros;
+  }
+
+  /** Sets who hears of an exception that halts the process. By default it ends the world's run. */
+  public void setOnFailure(Consumer<RuntimeException> onFailure) {
+    this.onFailure = onFailure;
+  }
+
+  public void setClockSkewMicros(long clockSkewMicros) {
+    this.clockSkewMicros = clockSkewMicros;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public void kill() {
+    isAlive = false;
+  }
+
+  public void pause() {
+    isPaused = true;
+  }
+
+  public void resume() {
+    isPaused = false;
+    while (!heldByPause.isEmpty() && !isPaused) {
+      run(heldByPause.remove());
+    }
+  }
+
+  @Override
+  public long wallMicros() {
+    return world.nowMicros() + clockSkewMicros;
+  }
+
+  @Override
+  public long nowMicros() {
+    return world.nowMicros();
+  }
+
+  @Override
+  public void after(long delayMicros, Runnable task) {
+    world.after(delayMicros, () -> run(task));
+  }
+
+  @Override
+  public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
+    long start = Math.max(world.nowMicros(), busyUntilMicros[worker.ordinal()]);
+    busyUntilMicros[worker.ordinal()] = start + jobMicros.applyAsLong(worker);
+    after(
+        busyUntilMicros[worker.ordinal()] - world.nowMicros(),
+        () -> {
+          T result = job.get();
+          after(0, () -> done.accept(result));
+        });
+  }
+
+  /** Runs a task now, if the process can. */
+  public void run(Runnable task) {
+    if (!isAlive) {
+      return;
+    }
+    if (isPaused) {
+      heldByPause.add(task);
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException failure) {
+      isAlive = false;
+      onFailure.accept(failure);
+    }
+  }
+}

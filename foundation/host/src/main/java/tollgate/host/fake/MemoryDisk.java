@@ -1,0 +1,131 @@
+package tollgate.host.fake;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import tollgate.host.Disk;
+
+/** A disk that knows what has been synced, and can lose or tear the rest. */
+public final class MemoryDisk implements Disk {
+  private Map<String, MemoryFile> files = new TreeMap<>();
+  private Map<String, MemoryFile> syncedNames = new TreeMap<>();
+  private boolean isFull;
+
+  @Override
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public File open(String name) {
+    return files.computeIfAbsent(name, _ -> new MemoryFile());
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    files.put(to, Objects.requireNonNull(files.remove(from), from));
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public void syncNames() {
+    syncedNames = new TreeMap<>(files);
+  }
+
+  public long sizeBytes() {
+    return files.values().stream().mapToLong(MemoryFile::size).sum();
+  }
+
+  /** While the disk is full, appends fail. */
+  public void setFull(boolean isFull) {
+    this.isFull = isFull;
+  }
+
+  /** Keeps a random part of what was not synced, and may garble it. */
+  public void losePower(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      files = new TreeMap<>(syncedNames);
+    }
+    syncNames();
+    files.values().forEach(file -> file.tear(random));
+  }
+
+  /** Flips one bit of a file, synced or not. */
+  public void corrupt(String name, int offset) {
+    Objects.requireNonNull(files.get(name), name).bytes[offset] ^= 1;
+  }
+
+  /** A backup, from which to bring a validator back with an old disk. */
+  public MemoryDisk copy() {
+    MemoryDisk copy = new MemoryDisk();
+    files.forEach(
+        (name, file) -> {
+          File twin = copy.open(name);
+          twin.append(file.read(0, file.size));
+          twin.sync();
+        });
+    copy.syncNames();
+    return copy;
+  }
+
+  private final class MemoryFile implements File {
+    private byte[] bytes = new byte[0];
+    private int size;
+    private int syncedSize;
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public void append(byte[] more) {
+      if (isFull) {
+        throw new UncheckedIOException(new IOException("No space left on device"));
+      }
+      if (size + more.length > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + more.length, 2 * size));
+      }
+      System.arraycopy(more, 0, bytes, size, more.length);
+      size += more.length;
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      Objects.checkFromIndexSize(offset, length, size);
+      return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+    }
+
+    @Override
+    public void truncate(long newSize) {
+      size = (int) Math.min(size, newSize);
+      syncedSize = Math.min(syncedSize, size);
+    }
+
+    @Override
+    public void sync() {
+      syncedSize = size;
+    }
+
+    @Override
+    public void close() {}
+
+    private void tear(RandomGenerator random) {
+      size = random.nextBoolean() ? syncedSize : random.nextInt(syncedSize, size + 1);
+      if (size > syncedSize && random.nextBoolean()) {
+        int from = random.nextInt(syncedSize, size);
+        Arrays.fill(bytes, from, random.nextInt(from, size) + 1, (byte) 0);
+      }
+      syncedSize = size;
+    }
+  }
+}

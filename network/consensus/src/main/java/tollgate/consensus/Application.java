@@ -1,0 +1,39 @@
+package tollgate.consensus;
+
+import java.util.Optional;
+import tollgate.crypto.Certificate;
+
+/** What consensus orders payloads for. Every call is made on the loop. */
+public interface Application {
+  /** The next payload for our own lane, if one waits. Consensus proposes it until it is final. */
+  Optional<byte[]> nextPayload(int bytesMax);
+
+  /**
+   * A block has arrived, or been made here, and may become final. The same instance later reaches
+   * either {@link #onFinal} or {@link #onBlockDropped}.
+   */
+  void onBlock(Block block);
+
+  void onBlockDropped(Block block);
+
+  /** The next final cut. Heights follow one another from the latest anchor given to consensus. */
+  void onFinal(FinalCut cut);
+
+  /** A checkpoint certified above all before it. It may be ahead of execution, and skip heights. */
+  void onCheckpoint(Certificate certificate);
+
+  /**
+   * Peers no longer hold the cuts that we need next. Fetch a snapshot, and call {@link
+   * Consensus#jumpTo}. The call repeats for as long as that is so.
+   */
+  void onHistoryGone();
+
+  /** The last height that has been run. Cuts are handed over only a little ahead of it. */
+  long executedHeight();
+
+  /** Whether state or receipts are still being fetched, so that we may not yet become ready. */
+  boolean isRestoring();
+
+  /** Whether to leave a lane's blocks out of the cuts that we propose, for now. */
+  boolean isHeldBack(int lane);
+}

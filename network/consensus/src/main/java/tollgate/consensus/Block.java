@@ -1,0 +1,82 @@
+package tollgate.consensus;
+
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.Signer;
+
+/** A payload that a validator proposes in its own lane. Blocks compare by identity. */
+public final class Block {
+  public static final int PAYLOAD_BYTES_MAX = 256 << 10;
+
+  /** A block's name in a cut. A lane's sequence numbers rise, and may leave gaps. */
+  public record Id(int lane, long sequence, Hash hash) {
+    static Id decode(Decoder in) {
+      return new Id(in.natUpTo(Committee.SIZE_MAX - 1), in.nat(), in.hash());
+    }
+
+    Encoder encode(Encoder out) {
+      return out.nat(lane).nat(sequence).hash(hash);
+    }
+  }
+
+  private static final int OVERHEAD_BYTES = 80;
+
+  private final Id id;
+  private final byte[] payload;
+  private final Bytes signature;
+
+  private Block(Id id, byte[] payload, Bytes signature) {
+    this.id = id;
+    this.payload = payload;
+    this.signature = signature;
+  }
+
+  public static Block sign(int lane, long sequence, byte[] payload, Domain domain, Signer signer) {
+    Id id = new Id(lane, sequence, Hash.of(payload));
+    return new Block(id, payload, signer.sign(statement(id, domain)));
+  }
+
+  static Block decode(Decoder in) {
+    int lane = in.natUpTo(Committee.SIZE_MAX - 1);
+    long sequence = in.nat();
+    byte[] payload = in.bytes(PAYLOAD_BYTES_MAX);
+    Bytes signature = Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES));
+    return new Block(new Id(lane, sequence, Hash.of(payload)), payload, signature);
+  }
+
+  void encode(Encoder out) {
+    out.nat(id.lane).nat(id.sequence).bytes(payload).bytes(signature.array());
+  }
+
+  public Id id() {
+    return id;
+  }
+
+  public int lane() {
+    return id.lane;
+  }
+
+  /** The payload, which no one may change. */
+  public byte[] payload() {
+    return payload;
+  }
+
+  /** What the block counts for in every budget. */
+  int sizeBytes() {
+    return OVERHEAD_BYTES + payload.length;
+  }
+
+  boolean isSignedByOwner(Committee committee) {
+    return id.lane < committee.size()
+        && committee.scheme().isSignedBy(id.lane, statement(id, committee.domain()), signature);
+  }
+
+  private static Hash statement(Id id, Domain domain) {
+    return domain.statement("block", id.encode(new Encoder(48)).digest());
+  }
+}

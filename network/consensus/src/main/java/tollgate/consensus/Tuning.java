@@ -1,0 +1,27 @@
+package tollgate.consensus;
+
+/**
+ * The protocol's paces. The first two are part of the rules, and must be the same everywhere.
+ *
+ * @param termViews how many views in a row one leader has
+ * @param aheadViews how many views a vote may run ahead of the last certificate
+ * @param cutMicros the least time between a leader's cuts
+ * @param bundleMicros the least time between a region's bundles, or 0 to send blocks to everyone
+ * @param relayedSizeMin the smallest committee in which votes and blocks go through relays
+ */
+public record Tuning(
+    int termViews, int aheadViews, long cutMicros, long bundleMicros, int relayedSizeMin) {
+  public static final Tuning STANDARD =
+      new Tuning(
+          Integer.getInteger("tollgate.termViews", 1024),
+          Integer.getInteger("tollgate.aheadViews", 5),
+          Long.getLong("tollgate.cutMicros", 50_000),
+          Long.getLong("tollgate.bundleMicros", 20_000),
+          Integer.getInteger("tollgate.relayedSizeMin", 12));
+
+  public Tuning {
+    if (aheadViews < 0 || termViews <= aheadViews) {
+      throw new IllegalArgumentException("a term must be longer than a vote may run ahead");
+    }
+  }
+}
