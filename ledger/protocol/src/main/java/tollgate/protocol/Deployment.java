@@ -1,0 +1,156 @@
+package tollgate.protocol;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+
+/**
+ * An intent, the signatures gathered so far, and perhaps the program's bytes. Nothing here has been
+ * checked beyond its form. It is immutable, and copies with other attachments share its id.
+ */
+public final class Deployment {
+  /** The limit on the whole encoding, program included. */
+  public static final int BYTES_MAX = 64 * 1024;
+
+  private final Intent intent;
+  // One for each signer, and empty until that signer has signed.
+  private final List<Bytes> signatures;
+  // Empty when the program goes by its hash alone.
+  private final Bytes programBytes;
+  // Computed on demand, since a door sheds most of a flood without it. A race only repeats work.
+  private @Nullable Hash id;
+
+  private Deployment(Intent intent, List<Bytes> signatures, Bytes programBytes, @Nullable Hash id) {
+    this.intent = intent;
+    this.signatures = signatures;
+    this.programBytes = programBytes;
+    this.id = id;
+  }
+
+  public static Deployment unsigned(Intent intent) {
+    return new Deployment(
+        intent, Collections.nCopies(intent.signers().size(), Bytes.EMPTY), Bytes.EMPTY, null);
+  }
+
+  /** Reads bytes from anyone. It hashes nothing, and does not look into program or arguments. */
+  public static Verdict<Deployment> read(byte[] bytes) {
+    if (bytes.length > BYTES_MAX) {
+      return new Invalid.TooLarge(bytes.length).verdict();
+    }
+    try {
+      return new Verdict.Valid<>(Decoder.whole(bytes, Deployment::decode));
+    } catch (MalformedException e) {
+      return new Invalid.Malformed(String.valueOf(e.getMessage())).verdict();
+    }
+  }
+
+  public static Deployment decode(Decoder in) {
+    int start = in.position();
+    Intent intent = Intent.decode(in);
+    List<Bytes> signatures = new ArrayList<>(intent.signers().size());
+    for (int i = 0; i < intent.signers().size(); i++) {
+      signatures.add(in.bool() ? Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES)) : Bytes.EMPTY);
+    }
+    Bytes programBytes = Bytes.wrap(in.bytes(BYTES_MAX));
+    Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
+    return new Deployment(intent, signatures, programBytes, null);
+  }
+
+  public Encoder encode(Encoder out) {
+    intent.encode(out);
+    for (Bytes signature : signatures) {
+      out.bool(signature.length() > 0).raw(signature.array());
+    }
+    return out.bytes(programBytes.array());
+  }
+
+  public byte[] toBytes() {
+    return encode(new Encoder(512 + programBytes.length())).toArray();
+  }
+
+  public Intent intent() {
+    return intent;
+  }
+
+  public Hash id() {
+    Hash known = id;
+    if (known == null) {
+      known = intent.id();
+      id = known;
+    }
+    return known;
+  }
+
+  /** The address of the purse that pays the fuel. Anyone can claim any, until it is authorized. */
+  public Hash payer() {
+    return intent.purses().getFirst().address();
+  }
+
+  public Window window() {
+    return intent.window();
+  }
+
+  public Hash programHash() {
+    return intent.program();
+  }
+
+  public Optional<Bytes> programBytes() {
+    return programBytes.length() == 0 ? Optional.empty() : Optional.of(programBytes);
+  }
+
+  public Deployment withProgram(Bytes bytes) {
+    return new Deployment(intent, signatures, bytes, id);
+  }
+
+  public Deployment withoutProgram() {
+    return withProgram(Bytes.EMPTY);
+  }
+
+  /** The 32 bytes that each signer signs. */
+  public Hash statement() {
+    return intent.domain().statement("deployment", id());
+  }
+
+  public Deployment signedBy(SigningKey key) {
+    return withSignature(key.publicKey(), Bytes.wrap(key.sign(statement().toBytes())));
+  }
+
+  /** Adds one signature that was made elsewhere, unchecked. */
+  public Deployment withSignature(PublicKey signer, Bytes signature) {
+    int index = intent.signers().indexOf(signer);
+    if (index < 0) {
+      throw new MalformedException("key " + signer + " is not a signer of this deployment");
+    }
+    Require.that(signature.length() == PublicKey.SIGNATURE_BYTES, "a signature has 64 bytes");
+    List<Bytes> gathered = new ArrayList<>(signatures);
+    gathered.set(index, signature);
+    return new Deployment(intent, gathered, programBytes, id);
+  }
+
+  /** The signers who have yet to sign. */
+  public List<PublicKey> awaitedSigners() {
+    return IntStream.range(0, signatures.size())
+        .filter(i -> signatures.get(i).length() == 0)
+        .mapToObj(intent.signers()::get)
+        .toList();
+  }
+
+  Bytes signature(int signer) {
+    return signatures.get(signer);
+  }
+
+  @Override
+  public String toString() {
+    return "deployment " + id();
+  }
+}

@@ -1,0 +1,72 @@
+package tollgate.protocol;
+
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+
+/**
+ * What the steps that a deployment set off had to say, whoever wrote their code.
+ *
+ * @param output what they sent to {@code rho:io:stdout}, as Rholang prints it
+ * @param names the published names that the deployment imported or published
+ */
+public record Effects(
+    List<String> output, List<Event> events, List<Fault> faults, List<Name> names) {
+  public static final Effects NONE = new Effects(List.of(), List.of(), List.of(), List.of());
+
+  private static final Fault.Kind[] FAULT_KINDS = Fault.Kind.values();
+
+  /** A value announced to whoever follows {@code topic}, which is an address. */
+  public record Event(Hash topic, String value) {}
+
+  /**
+   * Something that went wrong, with its place in a program's source.
+   *
+   * @param code a name that stays the same across releases
+   */
+  public record Fault(Kind kind, String code, String message, Hash program, int line, int column) {
+    public enum Kind {
+      /** An activation published nothing. */
+      FAULT,
+      /** A message was turned away, and its tokens went home. */
+      BOUNCE,
+      /** A receive was turned away, and its tokens went home. */
+      DROP
+    }
+  }
+
+  static Effects decode(Decoder in) {
+    return new Effects(
+        in.list(in.remaining(), Effects::text),
+        in.list(in.remaining(), next -> new Event(next.hash(), text(next))),
+        in.list(in.remaining(), Effects::decodeFault),
+        in.list(in.remaining(), Name::decode));
+  }
+
+  Encoder encode(Encoder out) {
+    return out.list(output, (line, next) -> next.text(line))
+        .list(events, (event, next) -> next.hash(event.topic()).text(event.value()))
+        .list(faults, Effects::encodeFault)
+        .list(names, Name::encode);
+  }
+
+  private static Fault decodeFault(Decoder in) {
+    return new Fault(
+        in.tag(FAULT_KINDS),
+        text(in),
+        text(in),
+        in.hash(),
+        in.natUpTo(Integer.MAX_VALUE),
+        in.natUpTo(Integer.MAX_VALUE));
+  }
+
+  private static void encodeFault(Fault fault, Encoder out) {
+    out.tag(fault.kind()).text(fault.code()).text(fault.message());
+    out.hash(fault.program()).nat(fault.line()).nat(fault.column());
+  }
+
+  private static String text(Decoder in) {
+    return in.text(in.remaining());
+  }
+}

@@ -1,0 +1,93 @@
+package tollgate.protocol;
+
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+
+/**
+ * Who may spend a purse: any {@code threshold} of the keys.
+ *
+ * @param keys in ascending order, so that a policy has one hash
+ * @param program if present, the only program that may spend the purse
+ */
+public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program) {
+  public static final int KEYS_MAX = 32;
+
+  private static final int HASH_TAG = 'P';
+
+  public Policy {
+    keys = List.copyOf(keys);
+    Require.count(keys, 1, KEYS_MAX, "keys in a policy");
+    Require.that(
+        threshold >= 1 && threshold <= keys.size(),
+        "a policy needs at least one of its keys, and at most all");
+    for (int i = 1; i < keys.size(); i++) {
+      Require.that(
+          keys.get(i - 1).compareTo(keys.get(i)) < 0,
+          "a policy lists each key once, in ascending order");
+    }
+  }
+
+  public static Policy ownedBy(PublicKey owner) {
+    return new Policy(1, List.of(owner), null);
+  }
+
+  /** A policy over keys given in any order. */
+  public static Policy of(int threshold, Collection<PublicKey> keys) {
+    return new Policy(threshold, keys.stream().sorted().toList(), null);
+  }
+
+  /** The same keys, good for one program only: {@code #P}. */
+  public Policy onlyFor(Hash programHash) {
+    return new Policy(threshold, keys, programHash);
+  }
+
+  public Hash hash() {
+    return encode(new Encoder().u8(HASH_TAG), List.of()).digest();
+  }
+
+  /** How many more of this policy's keys would have to join the signers. */
+  public int signersMissing(List<PublicKey> signers) {
+    int missing = threshold;
+    for (PublicKey key : keys) {
+      if (signers.contains(key)) {
+        missing--;
+      }
+    }
+    return Math.max(missing, 0);
+  }
+
+  /** A key that is among {@code known} takes one byte, its position there counted from 1. */
+  Encoder encode(Encoder out, List<PublicKey> known) {
+    out.nat(threshold).nat(keys.size());
+    for (PublicKey key : keys) {
+      int position = known.indexOf(key) + 1;
+      out.nat(position);
+      if (position == 0) {
+        key.encode(out);
+      }
+    }
+    return program == null ? out.bool(false) : out.bool(true).hash(program);
+  }
+
+  static Policy decode(Decoder in, List<PublicKey> known) {
+    return new Policy(
+        in.natUpTo(KEYS_MAX),
+        in.list(KEYS_MAX, next -> decodeKey(next, known)),
+        in.bool() ? in.hash() : null);
+  }
+
+  private static PublicKey decodeKey(Decoder in, List<PublicKey> known) {
+    int position = in.natUpTo(known.size());
+    if (position > 0) {
+      return known.get(position - 1);
+    }
+    PublicKey key = PublicKey.decode(in);
+    Require.that(!known.contains(key), "a signer's key must be given by its position");
+    return key;
+  }
+}

@@ -1,0 +1,42 @@
+package tollgate.protocol;
+
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+
+/**
+ * What a purse's address is the hash of. Showing it proves who may spend there, with no look at the
+ * ledger. A purse needs no opening: every address has a balance, 0 until someone pays in.
+ */
+public record Purse(Policy policy, String label) {
+  public static final int LABEL_BYTES_MAX = 64;
+
+  private static final int HASH_TAG = 'A';
+
+  public Purse {
+    Require.label(label, LABEL_BYTES_MAX);
+  }
+
+  /** A key's main purse. Its address also names the key as a caller and as a publisher. */
+  public static Purse of(PublicKey owner) {
+    return new Purse(Policy.ownedBy(owner), "");
+  }
+
+  public static Hash address(Hash policyHash, String label) {
+    return new Encoder(48).u8(HASH_TAG).hash(policyHash).text(label).digest();
+  }
+
+  public Hash address() {
+    return address(policy.hash(), label);
+  }
+
+  void encode(Encoder out, List<PublicKey> signers) {
+    policy.encode(out, signers).text(label);
+  }
+
+  static Purse decode(Decoder in, List<PublicKey> signers) {
+    return new Purse(Policy.decode(in, signers), in.text(LABEL_BYTES_MAX));
+  }
+}

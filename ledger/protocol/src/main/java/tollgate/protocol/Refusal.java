@@ -1,0 +1,91 @@
+package tollgate.protocol;
+
+import java.time.Instant;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+
+/** Why the merge turned a deployment down. It is final for that id, and nothing was charged. */
+public sealed interface Refusal {
+  /**
+   * The purse cannot cover the demand, even if all that is reserved from it came back.
+   *
+   * @param available the balance before this cut, less what earlier deployments in it reserved
+   * @param outstanding reserved by those, and by deployments that are still running
+   */
+  record ShortOfFunds(Hash purse, long demand, long available, long outstanding)
+      implements Refusal {
+    public long shortfall() {
+      return demand - available;
+    }
+  }
+
+  /** It would have been delayed, but too many wait already, on this purse or in all. */
+  record QueueFull(Hash purse) implements Refusal {}
+
+  record Expired(long untilMs) implements Refusal {}
+
+  /** The pinned deployment was judged, and the name is retired or was never its. */
+  record ImportRetired(Import wanted) implements Refusal {}
+
+  /** The pinned deployment did not come in time, or retired too long ago to be remembered. */
+  record ImportMissing(Import wanted) implements Refusal {}
+
+  /** The program's proof takes a name to have another type than the ledger records. */
+  record TypeConflict(String name) implements Refusal {}
+
+  /** A name that stays the same across releases. */
+  default String code() {
+    return switch (this) {
+      case ShortOfFunds _ -> "short-of-funds";
+      case QueueFull _ -> "queue-full";
+      case Expired _ -> "expired";
+      case ImportRetired _ -> "import-retired";
+      case ImportMissing _ -> "import-missing";
+      case TypeConflict _ -> "type-conflict";
+    };
+  }
+
+  default String message() {
+    return switch (this) {
+      case ShortOfFunds s ->
+          "purse " + s.purse() + " is " + s.shortfall() + " short of the " + s.demand() + " needed";
+      case QueueFull(Hash purse) -> "too many deployments are waiting to draw on purse " + purse;
+      case Expired(long untilMs) ->
+          "its validity window closed at " + Instant.ofEpochMilli(untilMs);
+      case ImportRetired(Import wanted) -> describe(wanted) + " is retired or was never published";
+      case ImportMissing(Import wanted) -> describe(wanted) + " is unknown";
+      case TypeConflict(String name) -> name + " has another type than the program declares";
+    };
+  }
+
+  default void encode(Encoder out) {
+    switch (this) {
+      case ShortOfFunds s ->
+          out.u8(0).hash(s.purse()).nat(s.demand()).nat(s.available()).nat(s.outstanding());
+      case QueueFull(Hash purse) -> out.u8(1).hash(purse);
+      case Expired(long untilMs) -> out.u8(2).nat(untilMs);
+      case ImportRetired(Import wanted) -> wanted.encode(out.u8(3));
+      case ImportMissing(Import wanted) -> wanted.encode(out.u8(4));
+      case TypeConflict(String name) -> out.u8(5).text(name);
+    }
+  }
+
+  static Refusal decode(Decoder in) {
+    int tag = in.u8();
+    return switch (tag) {
+      case 0 -> new ShortOfFunds(in.hash(), in.nat(), in.nat(), in.nat());
+      case 1 -> new QueueFull(in.hash());
+      case 2 -> new Expired(in.nat());
+      case 3 -> new ImportRetired(Import.decode(in));
+      case 4 -> new ImportMissing(Import.decode(in));
+      case 5 -> new TypeConflict(in.text(in.remaining()));
+      default -> throw new MalformedException("unknown refusal " + tag);
+    };
+  }
+
+  private static String describe(Import wanted) {
+    return "the name \"" + wanted.name().label() + "\" of deployment " + wanted.pin();
+  }
+}

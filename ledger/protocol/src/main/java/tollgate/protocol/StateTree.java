@@ -1,0 +1,58 @@
+package tollgate.protocol;
+
+import java.util.List;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+
+/**
+ * The shape and hashing of the tree under the state root, which depend on its contents alone.
+ *
+ * <p>Keys are hashes, read two bits at a time from the top. The entries under a prefix are one leaf
+ * if they are few enough, and otherwise a branch with four children. No entries hash to zero. The
+ * state root is itself a branch: purses, other records, and two empty children.
+ */
+public final class StateTree {
+  public static final int FAN_OUT = 4;
+  public static final int LEAF_ENTRIES_MAX = 12;
+  public static final int DEPTH_MAX = Hash.BYTES * FAN_OUT;
+
+  /** The children of the state root. */
+  public static final int PURSES = 0;
+
+  public static final int RECORDS = 1;
+
+  /** A leaf hashes this byte, then each key and its value in ascending order. */
+  public static final int LEAF_TAG = 0;
+
+  /**
+   * A branch hashes this byte plus a bit for each child that is too large to be one chunk of a
+   * snapshot, then its children's hashes. So the root also fixes how a snapshot is cut up.
+   */
+  public static final int BRANCH_TAG = 0x10;
+
+  private StateTree() {}
+
+  /** Which child of a branch at this depth leads to the key. */
+  public static int digit(Hash key, int depth) {
+    long word =
+        switch (depth >>> 5) {
+          case 0 -> key.w0();
+          case 1 -> key.w1();
+          case 2 -> key.w2();
+          default -> key.w3();
+        };
+    return (int) (word >>> (62 - 2 * (depth & 31))) & 3;
+  }
+
+  public static Hash branch(int largeChildren, List<Hash> children) {
+    Encoder out = new Encoder(1 + FAN_OUT * Hash.BYTES).u8(BRANCH_TAG + largeChildren);
+    children.forEach(out::hash);
+    return out.digest();
+  }
+
+  public static Hash purseLeaf(List<Amount> balances) {
+    Encoder out = new Encoder(512).u8(LEAF_TAG);
+    balances.forEach(balance -> out.hash(balance.purse()).fixed64(balance.tokens()));
+    return balances.isEmpty() ? Hash.ZERO : out.digest();
+  }
+}

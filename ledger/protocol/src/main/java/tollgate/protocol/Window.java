@@ -1,0 +1,49 @@
+package tollgate.protocol;
+
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+
+/**
+ * The cut times, in milliseconds since 1970 and both included, at which a deployment may be
+ * accepted. It is short because validators remember each id for as long.
+ */
+public record Window(long fromMs, long untilMs) {
+  public static final long LENGTH_MS_MAX = 10 * 60_000;
+
+  /** How far a cut's time may be behind a client's clock without the client noticing. */
+  public static final long CLOCK_SLACK_MS = 10_000;
+
+  /**
+   * For this long after its window, a deployment still gets a receipt, which says that it expired.
+   * Later it gets none, because by then its id and any earlier receipt may be forgotten.
+   */
+  public static final long GRACE_MS = 10_000;
+
+  private static final long TIME_MS_MAX = 1L << 52;
+
+  public Window {
+    Require.that(
+        fromMs >= 0 && fromMs <= untilMs && untilMs <= TIME_MS_MAX,
+        "a validity window runs forward, between times in milliseconds since 1970");
+    Require.that(untilMs - fromMs <= LENGTH_MS_MAX, "a validity window lasts at most 10 minutes");
+  }
+
+  /** A window that is already open, even at validators whose clocks are a little behind. */
+  public static Window starting(long nowMs, long lifetimeMs) {
+    return new Window(Math.max(0, nowMs - CLOCK_SLACK_MS), nowMs + lifetimeMs);
+  }
+
+  /** The last cut time at which a copy that arrives is judged. */
+  public long judgedUntilMs() {
+    return untilMs + GRACE_MS;
+  }
+
+  static Window decode(Decoder in) {
+    long fromMs = in.nat();
+    return new Window(fromMs, fromMs + in.nat());
+  }
+
+  Encoder encode(Encoder out) {
+    return out.nat(fromMs).nat(untilMs - fromMs);
+  }
+}
