@@ -1,0 +1,111 @@
+package tollgate.kernel;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+
+/**
+ * Ground data: literals, arguments and results. It holds no name, process or stack. A purse's or
+ * signer's address is a {@link Blob} of 32 bytes.
+ */
+public sealed interface Data extends Comparable<Data> {
+  Data NIL = new Nil();
+
+  record Nil() implements Data {}
+
+  record Bool(boolean value) implements Data {}
+
+  record Int(long value) implements Data {}
+
+  record Text(String value) implements Data {}
+
+  record Uri(String value) implements Data {}
+
+  record Blob(Bytes value) implements Data {}
+
+  record ListOf(List<Data> items) implements Data {}
+
+  record Tuple(List<Data> items) implements Data {}
+
+  /** A set. The constructor sorts its items and drops repeats. */
+  record SetOf(List<Data> items) implements Data {
+    public SetOf {
+      items = DataOrder.distinct(items, Comparator.naturalOrder());
+    }
+  }
+
+  /** A map. The constructor sorts its entries by key, and the last entry for a key wins. */
+  record MapOf(List<Entry> entries) implements Data {
+    public MapOf {
+      entries = DataOrder.distinct(entries, Comparator.comparing(Entry::key));
+    }
+  }
+
+  record Entry(Data key, Data value) {}
+
+  /** The values directly inside this one. A map's keys and values alternate. */
+  default List<Data> children() {
+    return switch (this) {
+      case ListOf list -> list.items();
+      case Tuple tuple -> tuple.items();
+      case SetOf set -> set.items();
+      case MapOf map -> {
+        List<Data> both = new ArrayList<>(2 * map.entries().size());
+        for (Entry entry : map.entries()) {
+          both.add(entry.key());
+          both.add(entry.value());
+        }
+        yield both;
+      }
+      default -> List.of();
+    };
+  }
+
+  /**
+   * The number that a {@link Measure} reads: an Int's value, the length of a text (in UTF-16
+   * units), blob or collection, and 0 for anything else, names and processes included.
+   */
+  default long size() {
+    return switch (this) {
+      case Int number -> number.value();
+      case Text text -> text.value().length();
+      case Blob blob -> blob.value().length();
+      case MapOf map -> map.entries().size();
+      default -> children().size();
+    };
+  }
+
+  /** {@link Limits#NODE_BYTES} for each node, plus the bytes of blobs and of UTF-8 text. */
+  default long weightBytes() {
+    long payload =
+        switch (this) {
+          case Text text -> text.value().getBytes(StandardCharsets.UTF_8).length;
+          case Uri uri -> uri.value().getBytes(StandardCharsets.UTF_8).length;
+          case Blob blob -> blob.value().length();
+          default -> 0;
+        };
+    for (Data child : children()) {
+      payload += child.weightBytes();
+    }
+    return Limits.NODE_BYTES + payload;
+  }
+
+  /** Orders by kind as declared here, then by value; collections item by item. */
+  @Override
+  default int compareTo(Data other) {
+    return DataOrder.compare(this, other);
+  }
+
+  default void write(Encoder out) {
+    DataCodec.write(this, out);
+  }
+
+  /** Reads one value, and refuses one that is too deep, too heavy or out of order. */
+  static Data read(Decoder in) {
+    return DataCodec.read(in);
+  }
+}
