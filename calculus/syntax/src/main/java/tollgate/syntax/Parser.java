@@ -10,9 +10,11 @@ public final class Parser {
   public static final int DEPTH_MAX = 400;
 
   private final Cursor cursor;
+  private final ProcessParser processes;
 
   private Parser(Cursor cursor) {
     this.cursor = cursor;
+    this.processes = new ProcessParser(cursor);
   }
 
   /** Returns the tree of {@code text}, or throws a {@link SyntaxException}. */
@@ -28,7 +30,6 @@ public final class Parser {
     List<Source.Parameter> parameters = new ArrayList<>();
     List<Proc.Var> purses = new ArrayList<>();
     List<Source.Import> imports = new ArrayList<>();
-    ProcessParser processes = new ProcessParser(cursor);
     while (cursor.peek(1).kind() == Kind.IDENTIFIER) {
       if (cursor.acceptWord("param")) {
         parameters.addAll(cursor.separated(",", this::parameter));
@@ -54,7 +55,7 @@ public final class Parser {
   private Source.Import imported() {
     Position at = cursor.here();
     String name = cursor.expect(Kind.IDENTIFIER, "a name for the import");
-    String label = cursor.accept("=") ? cursor.expect(Kind.STRING, "a label in quotes") : name;
+    Label label = cursor.accept("=") ? processes.label() : new Label(name, null);
     boolean hasFile = cursor.peek(1).kind() == Kind.STRING && cursor.acceptWord("from");
     return new Source.Import(at, name, label, hasFile ? cursor.next().text() : null);
   }

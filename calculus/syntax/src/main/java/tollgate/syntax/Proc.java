@@ -114,5 +114,5 @@ public sealed interface Proc {
       implements Proc {}
 
   /** {@code publish name as "label"} */
-  record Publish(Position at, Name name, String label) implements Proc {}
+  record Publish(Position at, Var name, Label label) implements Proc {}
 }

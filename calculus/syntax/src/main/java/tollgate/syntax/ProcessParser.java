@@ -65,10 +65,9 @@ final class ProcessParser {
         return split(at);
       }
       if (cursor.acceptWord("publish")) {
-        Name name = expressions.name();
-        boolean renamed = cursor.acceptWord("as");
-        String label = renamed ? cursor.expect(Kind.STRING, "a label in quotes") : second.text();
-        return new Proc.Publish(at, name, label);
+        Proc.Var name = variable();
+        return new Proc.Publish(
+            at, name, cursor.acceptWord("as") ? label() : new Label(name.name(), null));
       }
     }
     return expressions.expression();
@@ -223,6 +222,11 @@ final class ProcessParser {
     Proc body = cursor.at("}") ? new Proc.Nil(open.at()) : parallel();
     cursor.close(open, "}");
     return body;
+  }
+
+  Label label() {
+    String text = cursor.expect(Kind.STRING, "a label in quotes");
+    return new Label(text, cursor.accept("++") ? variable() : null);
   }
 
   Proc.Var variable() {

@@ -11,5 +11,5 @@ public record Source(
   public record Parameter(Position at, String name, @Nullable String sort) {}
 
   /** {@code import name = "label" from "file"} */
-  public record Import(Position at, String name, String label, @Nullable String file) {}
+  public record Import(Position at, String name, Label label, @Nullable String file) {}
 }
