@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-codec</artifactId>
+      <artifactId>tollgate-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -12,7 +12,18 @@ import tollgate.codec.Hash;
  *
  * @param branches from the state root down
  */
-public record BalanceProof(Hash address, List<Branch> branches, List<Amount> leaf) {
+public record BalanceProof(Hash address, List<Branch> branches, List<Entry> leaf) {
+  /** A balance under its {@link StateTree#purseKey}. */
+  public record Entry(Hash key, long tokens) {
+    private static Entry decode(Decoder in) {
+      return new Entry(in.hash(), in.nat());
+    }
+
+    private void encode(Encoder out) {
+      out.hash(key).nat(tokens);
+    }
+  }
+
   /** A branch, less the child that leads to the address. */
   public record Branch(int largeChildren, List<Hash> siblings) {
     public Branch {
@@ -39,27 +50,26 @@ public record BalanceProof(Hash address, List<Branch> branches, List<Amount> lea
     return new BalanceProof(
         in.hash(),
         in.list(StateTree.DEPTH_MAX, Branch::decode),
-        in.list(StateTree.LEAF_ENTRIES_MAX, Amount::decode));
+        in.list(StateTree.LEAF_ENTRIES_MAX, Entry::decode));
   }
 
   public Encoder encode(Encoder out) {
-    return out.hash(address).list(branches, Branch::encode).list(leaf, Amount::encode);
+    return out.hash(address).list(branches, Branch::encode).list(leaf, Entry::encode);
   }
 
   /** The balance under {@link #stateRoot}. */
   public long balance() {
-    return leaf.stream()
-        .filter(entry -> entry.purse().equals(address))
-        .mapToLong(Amount::tokens)
-        .sum();
+    Hash key = StateTree.purseKey(address);
+    return leaf.stream().filter(entry -> entry.key().equals(key)).mapToLong(Entry::tokens).sum();
   }
 
   /** The root that this proof leads to. */
   public Hash stateRoot() {
+    Hash key = StateTree.purseKey(address);
     Hash node = StateTree.purseLeaf(leaf);
     for (int level = branches.size() - 1; level >= 0; level--) {
       List<Hash> children = new ArrayList<>(branches.get(level).siblings());
-      children.add(level == 0 ? StateTree.PURSES : StateTree.digit(address, level - 1), node);
+      children.add(level == 0 ? StateTree.PURSES : StateTree.digit(key, level - 1), node);
       node = StateTree.branch(branches.get(level).largeChildren(), children);
     }
     return node;

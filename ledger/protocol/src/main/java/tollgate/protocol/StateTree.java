@@ -50,9 +50,17 @@ public final class StateTree {
     return out.digest();
   }
 
-  public static Hash purseLeaf(List<Amount> balances) {
+  /**
+   * A purse's key. Programs can pay to any 32 bytes, so bare addresses could be chosen to make the
+   * tree 128 levels deep. Behind a hash, each extra level takes four times the grinding.
+   */
+  public static Hash purseKey(Hash address) {
+    return Hash.of(address.toBytes());
+  }
+
+  static Hash purseLeaf(List<BalanceProof.Entry> balances) {
     Encoder out = new Encoder(512).u8(LEAF_TAG);
-    balances.forEach(balance -> out.hash(balance.purse()).fixed64(balance.tokens()));
+    balances.forEach(balance -> out.hash(balance.key()).fixed64(balance.tokens()));
     return balances.isEmpty() ? Hash.ZERO : out.digest();
   }
 }

@@ -1,0 +1,109 @@
+package tollgate.merge;
+
+import java.security.SecureRandom;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.RandomAccess;
+import tollgate.codec.Hash;
+
+/** Numbers distinct hashes 0, 1, 2 and so on as they are first seen, in two flat arrays. */
+public final class HashIndex extends AbstractList<Hash> implements RandomAccess {
+  // Secret, so that no one can choose keys that collide. It reaches no result.
+  private static final long[] SALT = new SecureRandom().longs(4).toArray();
+  private static final long SALT_0 = SALT[0];
+  private static final long SALT_1 = SALT[1];
+  private static final long SALT_2 = SALT[2];
+  private static final long SALT_3 = SALT[3];
+
+  // Each cell is 0, or a key's spread above its number plus one.
+  private long[] cells;
+  private long[] words;
+  private int size;
+
+  public HashIndex(int expectedSize) {
+    int capacity = Math.max(expectedSize, 4);
+    cells = new long[Integer.highestOneBit(capacity + capacity / 2) * 2];
+    words = new long[4 * capacity];
+  }
+
+  /** A hash code that users cannot predict. */
+  public static int spread(Hash key) {
+    long mixed =
+        fold(key.w0() ^ SALT_0, key.w1() ^ SALT_1) + fold(key.w2() ^ SALT_2, key.w3() ^ SALT_3);
+    return (int) (mixed ^ (mixed >>> 32));
+  }
+
+  /** The key's number, which is the former {@link #size} if the key is new. */
+  public int number(Hash key) {
+    int spread = spread(key);
+    int mask = cells.length - 1;
+    int at = spread & mask;
+    for (long cell = cells[at]; cell != 0; cell = cells[at]) {
+      if ((int) (cell >>> 32) == spread && holds((int) cell - 1, key)) {
+        return (int) cell - 1;
+      }
+      at = (at + 1) & mask;
+    }
+    cells[at] = (long) spread << 32 | (size + 1);
+    return append(key);
+  }
+
+  /** Numbers the key, and says whether it is new. */
+  public boolean isFirstSight(Hash key) {
+    int next = size;
+    return number(key) == next;
+  }
+
+  @Override
+  public Hash get(int number) {
+    int at = 4 * number;
+    return new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  private boolean holds(int number, Hash key) {
+    int at = 4 * number;
+    return words[at] == key.w0()
+        && words[at + 1] == key.w1()
+        && words[at + 2] == key.w2()
+        && words[at + 3] == key.w3();
+  }
+
+  private int append(Hash key) {
+    int at = 4 * size;
+    if (at == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
+    words[at] = key.w0();
+    words[at + 1] = key.w1();
+    words[at + 2] = key.w2();
+    words[at + 3] = key.w3();
+    if (++size > cells.length / 4 * 3) {
+      doubleCells();
+    }
+    return size - 1;
+  }
+
+  private void doubleCells() {
+    long[] old = cells;
+    cells = new long[2 * old.length];
+    int mask = cells.length - 1;
+    for (long cell : old) {
+      if (cell != 0) {
+        int at = (int) (cell >>> 32) & mask;
+        while (cells[at] != 0) {
+          at = (at + 1) & mask;
+        }
+        cells[at] = cell;
+      }
+    }
+  }
+
+  private static long fold(long a, long b) {
+    return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
+  }
+}

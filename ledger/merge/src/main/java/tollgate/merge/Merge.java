@@ -1,0 +1,186 @@
+package tollgate.merge;
+
+import static tollgate.merge.Ruling.Plain.ACCEPT;
+import static tollgate.merge.Ruling.Plain.DELAY;
+import static tollgate.merge.Ruling.Plain.DUPLICATE;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import tollgate.protocol.Refusal;
+
+/** One application of the rule that this package describes. */
+public final class Merge<C extends Claim> {
+  /** For this many cuts, the oldest claim that waits for a purse keeps later ones from it. */
+  public static final int HOLD_CUTS = 8;
+
+  public static final int DELAYED_PER_PURSE_MAX = 256;
+
+  /**
+   * The limits on claims that wait for funds. Those that wait for anything else have as much again,
+   * apart, because anyone can make them for nothing by pinning a deployment that never comes.
+   */
+  public static final int DELAYED_MAX = 4096;
+
+  public static final int DELAYED_BYTES_MAX = 16 << 20;
+
+  private static final int NONE = -1;
+
+  private final List<C> order;
+  private final Standing<C> standing;
+  private final Ruling[] rulings;
+  private final Tensor tensor;
+  private final long[] balances;
+  // What is left after this cut's reserves. It is kept up only where it can matter.
+  private final long[] available;
+  private final BitSet contended = new BitSet();
+  private final BitSet awaited = new BitSet();
+  private final BitSet held = new BitSet();
+  private final short[] delayedCounts;
+  private final Room waitingForFunds = new Room();
+  private final Room waitingForLedger = new Room();
+
+  private Merge(List<C> order, long timeMs, Standing<C> standing) {
+    this.order = order;
+    this.standing = standing;
+    this.rulings = new Ruling[order.size()];
+    this.tensor = new Tensor(order.size());
+    addUpDemands(timeMs);
+    this.balances = standing.balances(tensor.purses());
+    this.available = balances.clone();
+    this.delayedCounts = new short[balances.length];
+    long[] totals = tensor.totals();
+    for (int purse = 0; purse < totals.length; purse++) {
+      if (totals[purse] > balances[purse]) {
+        contended.set(purse);
+      }
+    }
+  }
+
+  /** One ruling for each claim, given in {@link MergeOrder}. */
+  public static <C extends Claim> List<Ruling> judge(
+      List<C> order, long timeMs, Standing<C> standing) {
+    return new Merge<>(order, timeMs, standing).walk();
+  }
+
+  private void addUpDemands(long timeMs) {
+    HashIndex ids = new HashIndex(order.size());
+    for (int position = 0; position < rulings.length; position++) {
+      C claim = order.get(position);
+      if (!ids.isFirstSight(claim.id()) || standing.isJudged(claim.id())) {
+        rulings[position] = DUPLICATE;
+        tensor.skip(position);
+      } else if (claim.untilMs() < timeMs) {
+        rulings[position] = new Ruling.Refuse(new Refusal.Expired(claim.untilMs()));
+        tensor.skip(position);
+      } else {
+        tensor.add(position, claim.demand());
+      }
+    }
+  }
+
+  private List<Ruling> walk() {
+    for (int position = 0; position < rulings.length; position++) {
+      if (rulings[position] == null) {
+        C claim = order.get(position);
+        rulings[position] = rule(claim, tensor.firstPart(position), tensor.firstPart(position + 1));
+        if (rulings[position] == ACCEPT) {
+          standing.onAccepted(claim);
+        }
+      }
+    }
+    return Arrays.asList(rulings);
+  }
+
+  private Ruling rule(C claim, int firstPart, int endPart) {
+    Ruling examined = standing.examine(claim);
+    if (examined instanceof Ruling.Refuse
+        || (examined == ACCEPT && !isContended(firstPart, endPart))) {
+      return examined;
+    }
+    int shortPurse = NONE;
+    int heldPurse = NONE;
+    for (int part = firstPart; part < endPart; part++) {
+      int purse = tensor.purse(part);
+      if (tensor.tokens(part) > available[purse]) {
+        long outstanding = outstanding(purse);
+        if (tensor.tokens(part) - available[purse] > outstanding) {
+          return refuseAsShort(purse, tensor.tokens(part), outstanding);
+        }
+        shortPurse = shortPurse == NONE ? purse : shortPurse;
+      } else if (heldPurse == NONE && held.get(purse)) {
+        heldPurse = purse;
+      }
+    }
+    if (examined == DELAY) {
+      return delay(claim, tensor.purse(firstPart), waitingForLedger);
+    }
+    if (shortPurse != NONE) {
+      return delayHoldingPlace(claim, shortPurse);
+    }
+    return heldPurse != NONE
+        ? delay(claim, heldPurse, waitingForFunds)
+        : reserve(firstPart, endPart);
+  }
+
+  private boolean isContended(int firstPart, int endPart) {
+    for (int part = firstPart; part < endPart; part++) {
+      if (contended.get(tensor.purse(part))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long outstanding(int purse) {
+    return balances[purse]
+        - available[purse]
+        + standing.reservedByRunning(tensor.purses().get(purse));
+  }
+
+  private Ruling reserve(int firstPart, int endPart) {
+    for (int part = firstPart; part < endPart; part++) {
+      available[tensor.purse(part)] -= tensor.tokens(part);
+    }
+    return ACCEPT;
+  }
+
+  private Ruling refuseAsShort(int purse, long demand, long outstanding) {
+    return new Ruling.Refuse(
+        new Refusal.ShortOfFunds(
+            tensor.purses().get(purse), demand, available[purse], outstanding));
+  }
+
+  private Ruling delayHoldingPlace(C claim, int purse) {
+    Ruling ruling = delay(claim, purse, waitingForFunds);
+    if (ruling == DELAY && !awaited.get(purse)) {
+      awaited.set(purse);
+      if (claim.cutsWaited() < HOLD_CUTS) {
+        held.set(purse);
+      }
+    }
+    return ruling;
+  }
+
+  private Ruling delay(C claim, int purse, Room room) {
+    if (delayedCounts[purse] == DELAYED_PER_PURSE_MAX || !room.take(claim.sizeBytes())) {
+      return new Ruling.Refuse(new Refusal.QueueFull(tensor.purses().get(purse)));
+    }
+    delayedCounts[purse]++;
+    return DELAY;
+  }
+
+  private static final class Room {
+    private int claims;
+    private int bytes;
+
+    boolean take(int sizeBytes) {
+      if (claims == DELAYED_MAX || sizeBytes > DELAYED_BYTES_MAX - bytes) {
+        return false;
+      }
+      claims++;
+      bytes += sizeBytes;
+      return true;
+    }
+  }
+}
