@@ -21,5 +21,28 @@
       <artifactId>tollgate-prover</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-state</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- The workload runs the very files that people read. -->
+      <resource>
+        <directory>../../examples</directory>
+        <targetPath>tollgate/examples</targetPath>
+        <includes>
+          <include>**/*.rho</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,0 +1,59 @@
+package tollgate.load.plan;
+
+import java.util.List;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Purse;
+
+/**
+ * Who takes part: the development purses of a network, numbered as its genesis numbers them, and
+ * the regions that their owners live in.
+ *
+ * <p>A user's main purse pays only for fuel, and its others hold only money. That lets the audit
+ * check every payment to the token.
+ */
+public record Population(DevelopmentPurses purses, int regions) {
+  public Population(int purses, int regions) {
+    this(new DevelopmentPurses(purses), regions);
+  }
+
+  public int users() {
+    return purses.users();
+  }
+
+  public int fuelPurse(int user) {
+    return user;
+  }
+
+  public int moneyPursesEach() {
+    return purses.pursesPerUser() - 1;
+  }
+
+  public int moneyPurse(int user, int which) {
+    return (1 + which) * users() + user;
+  }
+
+  public int companyPurse(int company) {
+    return purses.count() + company;
+  }
+
+  public int jointPurse(int joint) {
+    return purses.count() + DevelopmentPurses.COMPANIES + joint;
+  }
+
+  public Purse purse(int number) {
+    if (number < companyPurse(0)) {
+      return DevelopmentPurses.purse(number % users(), number / users());
+    }
+    return number < jointPurse(0)
+        ? purses.company(number - companyPurse(0))
+        : purses.joint(number - jointPurse(0));
+  }
+
+  /** Who must sign to draw on a purse. For a company's, the member of staff who sends is enough. */
+  public List<Integer> signers(int number) {
+    if (number < companyPurse(0)) {
+      return List.of(number % users());
+    }
+    return number < jointPurse(0) ? List.of() : purses.partners(number - jointPurse(0));
+  }
+}

@@ -1,0 +1,52 @@
+package tollgate.load.plan;
+
+import java.util.List;
+
+/** The rate over time: steps that follow one another. */
+public record Schedule(List<Step> steps) {
+  public static final int RATE_MAX = 1_000_000;
+  public static final int SECONDS_MAX = 86_400;
+
+  /** Exactly {@code rate} deployments in each of {@code seconds} seconds. */
+  public record Step(int rate, int seconds) {
+    public Step {
+      if (rate < 1 || rate > RATE_MAX) {
+        throw new IllegalArgumentException("a rate must be from 1 to " + RATE_MAX + " a second");
+      }
+      if (seconds < 1 || seconds > SECONDS_MAX) {
+        throw new IllegalArgumentException("a step must last from 1 to " + SECONDS_MAX + " s");
+      }
+    }
+  }
+
+  public Schedule {
+    steps = List.copyOf(steps);
+    if (steps.isEmpty() || steps.stream().mapToLong(Step::seconds).sum() > SECONDS_MAX) {
+      throw new IllegalArgumentException("a run must last from 1 to " + SECONDS_MAX + " s");
+    }
+  }
+
+  public static Schedule steady(int rate, int seconds) {
+    return new Schedule(List.of(new Step(rate, seconds)));
+  }
+
+  public int seconds() {
+    return steps.stream().mapToInt(Step::seconds).sum();
+  }
+
+  public long deployments() {
+    return steps.stream().mapToLong(step -> (long) step.rate() * step.seconds()).sum();
+  }
+
+  /** The rate during a second, counted from 0. It is 0 after the end. */
+  public int rateAt(long second) {
+    long end = 0;
+    for (Step step : steps) {
+      end += step.seconds();
+      if (second < end) {
+        return step.rate();
+      }
+    }
+    return 0;
+  }
+}
