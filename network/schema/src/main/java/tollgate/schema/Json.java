@@ -23,7 +23,7 @@ import tollgate.crypto.PublicKey;
 /**
  * Writes plain Java values as JSON: maps, collections, records, text, numbers and booleans.
  *
- * <p>Hashes, keys and bytes become hexadecimal, and enum constants their names in lower case. A
+ * <p>Hashes, keys and bytes become hexadecimal, and enum constants their names in kebab case. A
  * field that is null or an empty {@link Optional} is left out. This uses Jackson's streaming layer
  * alone, because starting its object mapper would double the run time of a short command.
  */
@@ -77,7 +77,7 @@ public final class Json {
 
   /** The word that stands for an enum constant. */
   public static String word(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   private static byte[] render(Object value, boolean indented) {

@@ -1,0 +1,44 @@
+package tollgate.client;
+
+import java.util.concurrent.CompletionException;
+import tollgate.client.http.Response;
+import tollgate.codec.MalformedException;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.JsonValue;
+import tollgate.schema.Problem;
+
+/** A read that brought no answer that could be believed. */
+public final class ApiException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final transient Problem problem;
+
+  ApiException(Problem problem) {
+    super(problem.message(), null, false, false);
+    this.problem = problem;
+  }
+
+  /** The problem behind whatever failed one of this library's futures. */
+  public static Problem problemOf(Throwable thrown) {
+    return switch (thrown) {
+      case ApiException e -> e.problem;
+      case CompletionException e when e.getCause() != null -> problemOf(e.getCause());
+      case MalformedException e ->
+          new Problem(ErrorCode.FALSE_ANSWER, "the answer does not decode: " + e.getMessage());
+      default -> new Problem(ErrorCode.UNREACHABLE, String.valueOf(thrown.getMessage()));
+    };
+  }
+
+  /** The problem that an unsuccessful response reports. */
+  public static Problem problemOf(Response response) {
+    try {
+      return Problem.fromJson(JsonValue.parse(response.body().array()));
+    } catch (MalformedException e) {
+      return new Problem(ErrorCode.UNREACHABLE, "HTTP status " + response.status());
+    }
+  }
+
+  public Problem problem() {
+    return problem;
+  }
+}

@@ -1,0 +1,219 @@
+package tollgate.client;
+
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/**
+ * Carries one deployment to its fate. It keeps one timer, for the next thing to do if nothing is
+ * heard. Attempts that it has moved on from stay open, and may still bring the receipt.
+ */
+final class Delivery {
+  private static final int QUICK_RETRIES = 3;
+  private static final long PAUSE_MS_MIN = 50;
+  private static final long PAUSE_MS_MAX = 1_000;
+
+  private final Dispatch dispatch;
+  private final Deployment deployment;
+  private final Hash id;
+  private final Itinerary itinerary;
+  private final CompletableFuture<Result> result;
+  private final long deadlineNanos;
+  private final BitSet sayExpired = new BitSet(0);
+  private final BitSet sayInvalid = new BitSet(0);
+  private @Nullable Peer current;
+  private @Nullable ScheduledFuture<?> timer;
+  private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "no validator answered");
+  private int lastValidator;
+  private long hedgeMs;
+  private int attempts;
+  private int setbacks;
+  private boolean isCheckedLocally;
+
+  Delivery(
+      Dispatch dispatch,
+      Deployment deployment,
+      List<Integer> preference,
+      CompletableFuture<Result> result) {
+    this.dispatch = dispatch;
+    this.deployment = deployment;
+    this.id = deployment.id();
+    this.itinerary = dispatch.itinerary(preference);
+    this.result = result;
+    this.hedgeMs = dispatch.options().hedgeMs();
+    this.deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
+  }
+
+  Hash id() {
+    return id;
+  }
+
+  void start() {
+    dispatch.onOpened(this);
+    tryNext();
+  }
+
+  void giveUp() {
+    finish(new Fate.Unknown(lastProblem));
+  }
+
+  void onAdmitted(Peer peer) {
+    lastProblem = new Problem(ErrorCode.UNKNOWN, "it was admitted, but has no receipt yet");
+    lastValidator = peer.index();
+    if (peer.equals(current)) {
+      after(hedgeMs, () -> hedge(peer));
+    }
+  }
+
+  void onReceipt(Peer peer, CertifiedReceipt proof) {
+    if (proof.receipt().status() != Receipt.Status.REFUSED) {
+      dispatch.onProgramRun(deployment.programHash());
+    }
+    lastValidator = peer.index();
+    finish(new Fate.Final(proof));
+  }
+
+  void onProblem(Attempt attempt, Problem problem) {
+    Peer peer = attempt.peer();
+    peer.judgeBy(problem);
+    if (result.isDone()) {
+      return;
+    }
+    if (problem.code() == ErrorCode.NEEDS_PROGRAM
+        && !attempt.hasProgram()
+        && deployment.programBytes().isPresent()) {
+      send(peer, deployment);
+      return;
+    }
+    itinerary.release(peer);
+    lastValidator = peer.index();
+    // A validator that is down says less of the deployment than one that turned it away.
+    if (problem.code() != ErrorCode.UNREACHABLE || lastProblem.code() == ErrorCode.UNREACHABLE) {
+      lastProblem = problem;
+    }
+    switch (problem.code()) {
+      case INVALID -> onCalledInvalid(peer, problem);
+      case EXPIRED -> onCalledExpired(peer);
+      default -> retryIfCurrent(peer);
+    }
+  }
+
+  private void onCalledInvalid(Peer peer, Problem problem) {
+    sayInvalid.set(peer.index());
+    if (sayInvalid.cardinality() >= dispatch.witnessesMin()) {
+      finish(new Fate.Invalid(problem));
+    } else if (isCheckedLocally) {
+      retryIfCurrent(peer);
+    } else {
+      isCheckedLocally = true;
+      Threads threads = dispatch.threads();
+      CompletableFuture.supplyAsync(
+              () -> Validity.faultOf(deployment, dispatch.domain()), threads.checker())
+          .thenAcceptAsync(
+              fault ->
+                  fault.ifPresentOrElse(
+                      found -> finish(new Fate.Invalid(Problem.of(found))),
+                      () -> retryIfCurrent(peer)),
+              threads.loop());
+    }
+  }
+
+  /**
+   * Each witness brings two more, so a third of a large committee is asked in a few round trips.
+   */
+  private void onCalledExpired(Peer peer) {
+    boolean isNewWitness = !sayExpired.get(peer.index());
+    sayExpired.set(peer.index());
+    if (sayExpired.cardinality() >= dispatch.witnessesMin()) {
+      finish(new Fate.Expired());
+    } else if (isNewWitness) {
+      tryNext();
+      if (attempts < 2 * dispatch.witnessesMin()) {
+        tryNext();
+      }
+    } else {
+      retryIfCurrent(peer);
+    }
+  }
+
+  private void retryIfCurrent(Peer peer) {
+    if (!peer.equals(current)) {
+      return;
+    }
+    current = null;
+    int doublings = Math.min(setbacks++ - QUICK_RETRIES, Integer.SIZE);
+    after(doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN << doublings, PAUSE_MS_MAX), this::tryNext);
+  }
+
+  private void hedge(Peer slow) {
+    if (dispatch.tryHedge()) {
+      hedgeMs *= 2;
+      itinerary.doubtRegionOf(slow);
+      tryNext();
+    } else {
+      after(hedgeMs, () -> hedge(slow));
+    }
+  }
+
+  private void onSilence(Peer silent) {
+    silent.suspect();
+    itinerary.doubtRegionOf(silent);
+    tryNext();
+  }
+
+  private void tryNext() {
+    Optional<Peer> next = itinerary.next();
+    if (next.isEmpty()) {
+      after(PAUSE_MS_MAX, this::tryNext);
+    } else {
+      boolean isHashEnough = dispatch.isRecent(deployment.programHash());
+      send(next.get(), isHashEnough ? deployment.withoutProgram() : deployment);
+    }
+  }
+
+  private void send(Peer peer, Deployment copy) {
+    current = peer;
+    attempts++;
+    after(dispatch.options().silenceMs(), () -> onSilence(peer));
+    peer.send(new Attempt(this, peer, Bytes.wrap(copy.toBytes()), copy.programBytes().isPresent()));
+  }
+
+  /** Replaces the timer. If the deadline comes first, the delivery gives up then. */
+  private void after(long delayMs, Runnable step) {
+    cancelTimer();
+    if (!result.isDone()) {
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs);
+      long leftNanos = deadlineNanos - System.nanoTime();
+      Runnable next = delayNanos < leftNanos ? step : this::giveUp;
+      timer =
+          dispatch
+              .threads()
+              .loop()
+              .schedule(next, Math.min(delayNanos, leftNanos), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private void finish(Fate fate) {
+    cancelTimer();
+    dispatch.onClosed(this);
+    result.complete(new Result(fate, lastValidator, attempts));
+  }
+}

@@ -1,0 +1,86 @@
+package tollgate.client;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+
+/** What all of one client's deliveries share. Only the loop touches it. */
+final class Dispatch {
+  private static final int PROGRAMS_MAX = 1024;
+
+  /** When the network is slow for everyone, copies make it slower, so few deliveries get one. */
+  private static final int DELIVERIES_PER_HEDGE = 10;
+
+  private static final int SAVED_HEDGES_MAX = 200;
+
+  private final List<Peer> peers;
+  private final Domain domain;
+  private final Options options;
+  private final Threads threads;
+  private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
+  private final Set<Delivery> open = new HashSet<>();
+  private int hedgeCredit = SAVED_HEDGES_MAX * DELIVERIES_PER_HEDGE;
+
+  Dispatch(List<Peer> peers, Domain domain, Options options, Threads threads) {
+    this.peers = peers;
+    this.domain = domain;
+    this.options = options;
+    this.threads = threads;
+  }
+
+  Options options() {
+    return options;
+  }
+
+  Threads threads() {
+    return threads;
+  }
+
+  Domain domain() {
+    return domain;
+  }
+
+  Itinerary itinerary(List<Integer> preference) {
+    return new Itinerary(peers, preference);
+  }
+
+  /** The fewest validators among whom one is surely honest. */
+  int witnessesMin() {
+    return (peers.size() - 1) / 3 + 1;
+  }
+
+  void onOpened(Delivery delivery) {
+    open.add(delivery);
+    hedgeCredit = Math.min(hedgeCredit + 1, SAVED_HEDGES_MAX * DELIVERIES_PER_HEDGE);
+  }
+
+  void onClosed(Delivery delivery) {
+    open.remove(delivery);
+  }
+
+  void giveUpAll() {
+    List.copyOf(open).forEach(Delivery::giveUp);
+  }
+
+  boolean tryHedge() {
+    boolean affordable = hedgeCredit >= DELIVERIES_PER_HEDGE;
+    hedgeCredit -= affordable ? DELIVERIES_PER_HEDGE : 0;
+    return affordable;
+  }
+
+  /** Whether the ledger probably has the program, so that its hash will do. */
+  boolean isRecent(Hash program) {
+    return recentPrograms.contains(program);
+  }
+
+  void onProgramRun(Hash program) {
+    recentPrograms.addLast(program);
+    if (recentPrograms.size() > PROGRAMS_MAX) {
+      recentPrograms.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package tollgate.client;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/**
+ * Carries one read to its answer. It asks the next validator whenever one fails or is slow, each at
+ * most once, and takes the first answer.
+ */
+final class Inquiry<T> {
+  /** "Not here" proves nothing however many say it, so a few are as good as all. */
+  private static final int DENIALS_MAX = 3;
+
+  private final Dispatch dispatch;
+  private final Itinerary itinerary;
+  private final Function<Peer, CompletableFuture<T>> ask;
+  private final CompletableFuture<T> result;
+  private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "no validator answered");
+  private int asked;
+  private int failed;
+  private int denials;
+
+  Inquiry(
+      Dispatch dispatch,
+      Itinerary itinerary,
+      Function<Peer, CompletableFuture<T>> ask,
+      CompletableFuture<T> result) {
+    this.dispatch = dispatch;
+    this.itinerary = itinerary;
+    this.ask = ask;
+    this.result = result;
+  }
+
+  void start() {
+    askNext(dispatch.options().silenceMs());
+  }
+
+  private void askNext(long patienceMs) {
+    Optional<Peer> next = result.isDone() ? Optional.empty() : itinerary.next();
+    if (next.isEmpty()) {
+      return;
+    }
+    Peer peer = next.get();
+    int number = ++asked;
+    ask.apply(peer)
+        .whenCompleteAsync(
+            (value, thrown) -> {
+              if (thrown == null) {
+                result.complete(value);
+              } else {
+                onProblem(peer, ApiException.problemOf(thrown));
+              }
+            },
+            dispatch.threads().loop());
+    Runnable hedge =
+        () -> {
+          if (asked == number) {
+            itinerary.doubtRegionOf(peer);
+            askNext(2 * patienceMs);
+          }
+        };
+    dispatch.threads().loop().schedule(hedge, patienceMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void onProblem(Peer peer, Problem problem) {
+    failed++;
+    boolean isDenial = !peer.judgeBy(problem);
+    denials += isDenial ? 1 : 0;
+    if (isDenial || bestProblem.code() == ErrorCode.UNREACHABLE) {
+      bestProblem = problem;
+    }
+    boolean isDenied = denials >= Math.min(DENIALS_MAX, dispatch.witnessesMin());
+    if (!isDenied) {
+      start();
+    }
+    if (isDenied || failed == asked) {
+      result.completeExceptionally(new ApiException(bestProblem));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package tollgate.client;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The order in which one job tries the validators: the preferred ones, then all the others. */
+final class Itinerary {
+  private final List<Peer> peers;
+  private final List<Integer> preference;
+  private final int start;
+  private final BitSet tried = new BitSet();
+  private final BitSet inUse = new BitSet();
+  private Set<String> doubtedRegions = Set.of();
+
+  Itinerary(List<Peer> peers, List<Integer> preference) {
+    this.peers = peers;
+    this.preference = preference;
+    this.start = ThreadLocalRandom.current().nextInt(peers.size());
+  }
+
+  /** The best validator that is not in use, which it then is. */
+  Optional<Peer> next() {
+    Peer best = null;
+    int bestRank = Integer.MAX_VALUE;
+    for (int i = 0; i < preference.size() + peers.size() && bestRank > 0; i++) {
+      Peer peer = peers.get(i < preference.size() ? preference.get(i) : (start + i) % peers.size());
+      int rank = inUse.get(peer.index()) ? Integer.MAX_VALUE : rank(peer);
+      if (rank < bestRank) {
+        best = peer;
+        bestRank = rank;
+      }
+    }
+    if (best != null) {
+      use(best);
+    }
+    return Optional.ofNullable(best);
+  }
+
+  void release(Peer peer) {
+    inUse.clear(peer.index());
+  }
+
+  /** Validators fail by the region, so after one is silent its neighbours are a poor bet. */
+  void doubtRegionOf(Peer peer) {
+    doubtedRegions = new HashSet<>(doubtedRegions);
+    doubtedRegions.add(peer.region());
+  }
+
+  private int rank(Peer peer) {
+    return (tried.get(peer.index()) ? 4 : 0)
+        + (peer.isTrusted() ? 0 : 2)
+        + (doubtedRegions.contains(peer.region()) ? 1 : 0);
+  }
+
+  private void use(Peer peer) {
+    if (tried.get(peer.index())) {
+      tried.clear();
+    }
+    tried.set(peer.index());
+    inUse.set(peer.index());
+  }
+}

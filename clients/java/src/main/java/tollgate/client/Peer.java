@@ -1,0 +1,114 @@
+package tollgate.client;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tollgate.client.http.Call;
+import tollgate.client.http.Endpoint;
+import tollgate.schema.Batch;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/** One validator as a destination: whether it is worth trying, and what is about to go to it. */
+final class Peer {
+  /** Requests to one validator are this far apart, and what comes between shares the next one. */
+  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final int BATCH_BYTES_MAX = 128 << 10;
+  private static final long PROBE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROBE_TIMEOUT_MS = 2_000;
+
+  /** A liar may well pass a probe, so it gets none for a while. */
+  private static final long LIAR_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final Set<ErrorCode> OWN_FAULTS =
+      Set.of(
+          ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.INTERNAL, ErrorCode.FALSE_ANSWER);
+
+  private final int index;
+  private final String region;
+  private final Endpoint endpoint;
+  private final Threads threads;
+  private List<Attempt> waiting = new ArrayList<>();
+  private int waitingBytes;
+  private boolean isSendScheduled;
+  private long nextSendNanos;
+  private boolean suspected;
+  private long nextProbeNanos;
+
+  Peer(int index, String region, Endpoint endpoint, Threads threads) {
+    this.index = index;
+    this.region = region;
+    this.endpoint = endpoint;
+    this.threads = threads;
+    this.nextSendNanos = System.nanoTime();
+    this.nextProbeNanos = nextSendNanos;
+  }
+
+  int index() {
+    return index;
+  }
+
+  String region() {
+    return region;
+  }
+
+  /** Whether it is in good standing. If not, it is probed, so that no deployment has to be. */
+  boolean isTrusted() {
+    if (suspected && System.nanoTime() - nextProbeNanos >= 0) {
+      probe();
+    }
+    return !suspected;
+  }
+
+  void suspect() {
+    suspected = true;
+  }
+
+  /** Suspects the validator if the problem is its own, and says whether it is. */
+  boolean judgeBy(Problem problem) {
+    boolean isAtFault = OWN_FAULTS.contains(problem.code());
+    suspected |= isAtFault;
+    if (problem.code() == ErrorCode.FALSE_ANSWER) {
+      nextProbeNanos = System.nanoTime() + LIAR_NANOS;
+    }
+    return isAtFault;
+  }
+
+  void send(Attempt attempt) {
+    waiting.add(attempt);
+    waitingBytes += attempt.bytes().array().length;
+    if (waiting.size() == Batch.DEPLOYMENTS_MAX || waitingBytes >= BATCH_BYTES_MAX) {
+      sendWaiting();
+    } else if (!isSendScheduled) {
+      isSendScheduled = true;
+      EventLoop loop = threads.loop();
+      loop.schedule(this::onSendDue, nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void onSendDue() {
+    isSendScheduled = false;
+    if (!waiting.isEmpty()) {
+      sendWaiting();
+    }
+  }
+
+  private void sendWaiting() {
+    List<Attempt> attempts = waiting;
+    waiting = new ArrayList<>();
+    waitingBytes = 0;
+    nextSendNanos = System.nanoTime() + GAP_NANOS;
+    new Shipment(attempts, threads).sendTo(endpoint);
+  }
+
+  private void probe() {
+    long dueNanos = System.nanoTime() + PROBE_GAP_NANOS;
+    nextProbeNanos = dueNanos;
+    endpoint
+        .fetch(Call.get("/v1/ready"), PROBE_TIMEOUT_MS)
+        .thenAccept(response -> suspected &= !(response.isOk() && nextProbeNanos == dueNanos));
+  }
+}

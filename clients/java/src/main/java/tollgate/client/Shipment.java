@@ -1,0 +1,129 @@
+package tollgate.client;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import tollgate.client.http.Call;
+import tollgate.client.http.Endpoint;
+import tollgate.client.http.Listener;
+import tollgate.client.http.Response;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.schema.Answer;
+import tollgate.schema.Batch;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/**
+ * One batch request. It verifies what streams back, and ends each attempt exactly once: with a true
+ * final receipt for the right id, or with a problem.
+ */
+final class Shipment implements Listener {
+  private static final long WAIT_MS = 15_000;
+  private static final long TIMEOUT_MS = WAIT_MS + 5_000;
+  private static final String TARGET = "/v1/batches?waitMs=" + WAIT_MS;
+  private static final Problem NO_RECEIPT =
+      new Problem(ErrorCode.UNKNOWN, "it was admitted, but has no receipt yet");
+  private static final Problem FALSE_RECEIPT =
+      new Problem(ErrorCode.FALSE_ANSWER, "the validator sent a receipt that does not hold");
+
+  private final List<Attempt> attempts;
+  private final Threads threads;
+  private final BitSet ended = new BitSet();
+  private int frames;
+
+  /** Only the checker touches this. It spares the verifier the rest of a liar's answers. */
+  private boolean hasLied;
+
+  Shipment(List<Attempt> attempts, Threads threads) {
+    this.attempts = attempts;
+    this.threads = threads;
+  }
+
+  void sendTo(Endpoint endpoint) {
+    List<byte[]> deployments = attempts.stream().map(each -> each.bytes().array()).toList();
+    endpoint.send(Call.post(TARGET, Batch.encodeRequest(deployments)), TIMEOUT_MS, this);
+  }
+
+  @Override
+  public void onData(ByteBuf received) {
+    while (received.readableBytes() >= Integer.BYTES
+        && received.getUnsignedInt(received.readerIndex())
+            <= received.readableBytes() - Integer.BYTES) {
+      if (++frames > 2 * attempts.size() + 1) {
+        throw new MalformedException("there are more answers than deployments");
+      }
+      byte[] frame = new byte[received.readInt()];
+      received.readBytes(frame);
+      threads.checker().execute(() -> check(frame));
+    }
+  }
+
+  @Override
+  public void onEnd(Response response) {
+    endAllWith(response.isOk() ? NO_RECEIPT : ApiException.problemOf(response));
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    endAllWith(ApiException.problemOf(cause));
+  }
+
+  /** Goes by way of the checker, so as not to overtake the frames that it is still checking. */
+  private void endAllWith(Problem problem) {
+    threads.checker().execute(() -> deliver(rejectAll(problem)));
+  }
+
+  private void check(byte[] frame) {
+    List<Answer> checked = new ArrayList<>();
+    try {
+      for (Answer answer : Batch.decodeFrame(frame)) {
+        if (answer.index() >= attempts.size()) {
+          throw new MalformedException("there is an answer for no deployment");
+        }
+        checked.add(answer instanceof Answer.Certified claim ? verify(claim) : answer);
+      }
+    } catch (MalformedException e) {
+      checked.addAll(rejectAll(ApiException.problemOf(e)));
+    }
+    deliver(checked);
+  }
+
+  private Answer verify(Answer.Certified claim) {
+    CertifiedReceipt proof = hasLied ? null : threads.verifier().verified(claim.receipt());
+    if (proof == null
+        || !proof.receipt().id().equals(attempts.get(claim.index()).delivery().id())
+        || !proof.receipt().status().isFinal()) {
+      hasLied = true;
+      return new Answer.Rejected(claim.index(), FALSE_RECEIPT);
+    }
+    return new Answer.Certified(claim.index(), proof);
+  }
+
+  private List<Answer> rejectAll(Problem problem) {
+    List<Answer> answers = new ArrayList<>(attempts.size());
+    for (int index = 0; index < attempts.size(); index++) {
+      answers.add(new Answer.Rejected(index, problem));
+    }
+    return answers;
+  }
+
+  private void deliver(List<Answer> answers) {
+    threads.loop().execute(() -> answers.forEach(this::deliver));
+  }
+
+  private void deliver(Answer answer) {
+    if (ended.get(answer.index())) {
+      return;
+    }
+    ended.set(answer.index(), !(answer instanceof Answer.Pending));
+    Attempt attempt = attempts.get(answer.index());
+    switch (answer) {
+      case Answer.Pending _ -> attempt.delivery().onAdmitted(attempt.peer());
+      case Answer.Rejected(_, Problem problem) -> attempt.delivery().onProblem(attempt, problem);
+      case Answer.Certified(_, CertifiedReceipt proof) ->
+          attempt.delivery().onReceipt(attempt.peer(), proof);
+    }
+  }
+}

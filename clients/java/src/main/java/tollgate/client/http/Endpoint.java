@@ -1,0 +1,141 @@
+package tollgate.client.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.URI;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import tollgate.schema.MediaType;
+
+/** One server, and the connections that are kept open to it. */
+public final class Endpoint {
+  private final Transport transport;
+  private final URI base;
+  private final int connectionsMax;
+  private final SequencedSet<Link> idle = new LinkedHashSet<>();
+  private int connections;
+
+  Endpoint(Transport transport, URI base, int connectionsMax) {
+    this.transport = transport;
+    this.base = base;
+    this.connectionsMax = connectionsMax;
+  }
+
+  public URI base() {
+    return base;
+  }
+
+  /** Makes a call from any thread, and gathers its response. */
+  public CompletableFuture<Response> fetch(Call call, long timeoutMs) {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    Listener listener =
+        new Listener() {
+          @Override
+          public void onEnd(Response whole) {
+            response.complete(whole);
+          }
+
+          @Override
+          public void onFailure(Throwable cause) {
+            response.completeExceptionally(cause);
+          }
+        };
+    transport.loop().execute(() -> send(call, timeoutMs, listener));
+    return response;
+  }
+
+  /** Makes a call from the transport's thread. It fails at once if all connections are taken. */
+  public void send(Call call, long timeoutMs, Listener listener) {
+    if (!idle.isEmpty()) {
+      Link link = idle.removeLast();
+      link.begin(listener, timeoutMs);
+      link.write(toRequest(call));
+    } else if (connections < connectionsMax) {
+      connect(call, timeoutMs, listener);
+    } else {
+      listener.onFailure(new IOException("all " + connectionsMax + " connections are in use"));
+    }
+  }
+
+  void onIdle(Link link) {
+    idle.add(link);
+  }
+
+  void onClosed(Link link) {
+    idle.remove(link);
+    connections--;
+  }
+
+  private void connect(Call call, long timeoutMs, Listener listener) {
+    connections++;
+    Link link = new Link(this, transport.loop());
+    link.begin(listener, timeoutMs);
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(transport.loop())
+            .channel(NioSocketChannel.class)
+            .handler(initializer(link))
+            .connect(base.getHost(), port());
+    connected.addListener(
+        _ -> {
+          if (connected.isSuccess()) {
+            link.write(toRequest(call));
+          } else {
+            link.fail(connected.cause());
+          }
+        });
+  }
+
+  private ChannelInitializer<Channel> initializer(Link link) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) throws SSLException {
+        if (isSecure()) {
+          channel
+              .pipeline()
+              .addLast(transport.tls().newHandler(channel.alloc(), base.getHost(), port()));
+        }
+        channel.pipeline().addLast(new HttpClientCodec(), link);
+      }
+    };
+  }
+
+  private FullHttpRequest toRequest(Call call) {
+    boolean hasBody = call.body().length() > 0;
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            hasBody ? HttpMethod.POST : HttpMethod.GET,
+            base.getRawPath() + call.target(),
+            Unpooled.wrappedBuffer(call.body().array()));
+    request.headers().set(HttpHeaderNames.HOST, base.getRawAuthority());
+    request.headers().set(HttpHeaderNames.ACCEPT, call.accepts());
+    if (hasBody) {
+      request.headers().set(HttpHeaderNames.CONTENT_TYPE, MediaType.BINARY);
+      request.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length());
+    }
+    return request;
+  }
+
+  private boolean isSecure() {
+    return base.getScheme().equals("https");
+  }
+
+  private int port() {
+    int usual = isSecure() ? 443 : 80;
+    return base.getPort() < 0 ? usual : base.getPort();
+  }
+}

@@ -1,0 +1,150 @@
+package tollgate.client.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+
+/** One connection, which carries one call at a time. */
+final class Link extends SimpleChannelInboundHandler<HttpObject> {
+  static final int RESPONSE_BYTES_MAX = 32 << 20;
+
+  /** Shorter than a validator's own limit, so that it never closes a link that is being reused. */
+  private static final long IDLE_MS_MAX = 60_000;
+
+  private final Endpoint endpoint;
+  private final EventLoop loop;
+  private @Nullable Channel channel;
+  private @Nullable Listener listener;
+  private @Nullable ScheduledFuture<?> deadline;
+  private ByteBuf received = Unpooled.EMPTY_BUFFER;
+  private int status;
+  private boolean keepAlive;
+  private boolean closed;
+
+  Link(Endpoint endpoint, EventLoop loop) {
+    this.endpoint = endpoint;
+    this.loop = loop;
+  }
+
+  void begin(Listener next, long timeoutMs) {
+    listener = next;
+    received = Unpooled.buffer(0, RESPONSE_BYTES_MAX);
+    failAfter(timeoutMs);
+  }
+
+  void write(FullHttpRequest request) {
+    if (channel != null) {
+      channel.writeAndFlush(request, channel.voidPromise());
+    }
+  }
+
+  void fail(Throwable cause) {
+    Listener waiting = listener;
+    close();
+    if (waiting != null) {
+      waiting.onFailure(cause);
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail(new IOException("the connection was closed"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    Listener current = listener;
+    if (current == null || part.decoderResult().isFailure()) {
+      fail(new IOException("the answer is not HTTP, or was cut short"));
+      return;
+    }
+    if (part instanceof HttpResponse head) {
+      status = head.status().code();
+      keepAlive = HttpUtil.isKeepAlive(head);
+    }
+    if (part instanceof HttpContent content) {
+      append(current, content.content());
+    }
+    if (part instanceof LastHttpContent) {
+      end(current);
+    }
+  }
+
+  private void append(Listener current, ByteBuf piece) {
+    if (piece.readableBytes() > received.maxWritableBytes()) {
+      throw new IllegalStateException("the answer is over " + RESPONSE_BYTES_MAX + " bytes");
+    }
+    received.writeBytes(piece);
+    if (status == HttpResponseStatus.OK.code()) {
+      current.onData(received);
+      received.discardSomeReadBytes();
+    }
+  }
+
+  private void end(Listener current) {
+    Response response = new Response(status, Bytes.wrap(ByteBufUtil.getBytes(received)));
+    received = Unpooled.EMPTY_BUFFER;
+    listener = null;
+    if (keepAlive) {
+      failAfter(IDLE_MS_MAX);
+      endpoint.onIdle(this);
+    } else {
+      close();
+    }
+    current.onEnd(response);
+  }
+
+  private void failAfter(long delayMs) {
+    cancelDeadline();
+    deadline =
+        loop.schedule(
+            () -> fail(new IOException("no answer in " + delayMs + " ms")),
+            delayMs,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void cancelDeadline() {
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+  }
+
+  private void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    listener = null;
+    cancelDeadline();
+    endpoint.onClosed(this);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package tollgate.client.http;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that all of a client's connections share. */
+public final class Transport implements AutoCloseable {
+  private final EventLoopGroup group;
+  private final Optional<Path> authorities;
+  private @Nullable SslContext tls;
+
+  public Transport(String threadName) {
+    this(threadName, Optional.empty());
+  }
+
+  /** Trusts the certificate authorities in a PEM file, in place of the system's. */
+  public Transport(String threadName, Optional<Path> authorities) {
+    this.authorities = authorities;
+    this.group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+  }
+
+  public Endpoint endpoint(URI base, int connectionsMax) {
+    return new Endpoint(this, base, connectionsMax);
+  }
+
+  public EventLoop loop() {
+    return group.next();
+  }
+
+  /** Closes every connection, which fails the calls that are under way. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  /** Built on first use, because loading the system's authorities is slow. */
+  SslContext tls() throws SSLException {
+    if (tls == null) {
+      SslContextBuilder builder = SslContextBuilder.forClient();
+      authorities.ifPresent(file -> builder.trustManager(file.toFile()));
+      tls = builder.endpointIdentificationAlgorithm("HTTPS").build();
+    }
+    return tls;
+  }
+}

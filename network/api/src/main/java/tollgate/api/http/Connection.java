@@ -1,0 +1,239 @@
+package tollgate.api.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import tollgate.api.http.Crowd.Phase;
+import tollgate.schema.ErrorCode;
+
+/** One client's socket. It gathers a request, and reads no more until that exchange is over. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final System.Logger LOG = System.getLogger(Connection.class.getName());
+
+  private final Channel channel;
+  private final Crowd crowd;
+  private final Router router;
+  private final Account account = new Account();
+  private final long number;
+
+  /** What had been read already when reading stopped: at most one buffer's worth. */
+  private final Queue<HttpObject> unread = new ArrayDeque<>(2);
+
+  private Phase phase = Phase.IDLE;
+  private @Nullable Exchange exchange;
+  private @Nullable Runnable giveUpTurn;
+  private long bufferedBytes;
+  private boolean reading;
+  private boolean closed;
+
+  Connection(Channel channel, Crowd crowd, Router router) {
+    this.channel = channel;
+    this.crowd = crowd;
+    this.router = router;
+    this.number = crowd.join(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closed || !(message instanceof HttpObject part)) {
+      ReferenceCountUtil.release(message);
+      return;
+    }
+    unread.add(part);
+    buffer(sizeOf(part));
+    readOn();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    boolean isClientsDoing =
+        cause instanceof IOException || cause.getCause() instanceof IOException;
+    LOG.log(isClientsDoing ? Level.DEBUG : Level.WARNING, "closing an API connection", cause);
+    close();
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  long number() {
+    return number;
+  }
+
+  long bufferedBytes() {
+    return bufferedBytes;
+  }
+
+  void buffer(long changeBytes) {
+    if (!closed) {
+      bufferedBytes += changeBytes;
+      crowd.buffer(changeBytes);
+    }
+  }
+
+  void enter(Phase next) {
+    if (!closed) {
+      crowd.move(this, phase, next);
+      phase = next;
+    }
+  }
+
+  /** Runs {@code proceed} once an exchange's waste has been paid for. */
+  void settle(long usefulMicros, long wastedMicros, Runnable proceed) {
+    long debtMicros = account.settle(usefulMicros, wastedMicros);
+    pay(crowd.waste(), debtMicros, proceed);
+  }
+
+  /** Runs {@code proceed} once a read has been paid for. */
+  void payForRead(long costMicros, Runnable proceed) {
+    pay(crowd.reads(), costMicros, proceed);
+  }
+
+  /** The response has been written, so the next request may be read. */
+  void onAnswered(boolean keepAlive) {
+    exchange = null;
+    if (keepAlive) {
+      enter(Phase.IDLE);
+      readOn();
+    } else {
+      close();
+    }
+  }
+
+  void close() {
+    if (closed) {
+      return;
+    }
+    buffer(-bufferedBytes);
+    closed = true;
+    crowd.leave(this, phase);
+    unread.forEach(ReferenceCountUtil::release);
+    unread.clear();
+    if (giveUpTurn != null) {
+      giveUpTurn.run();
+    }
+    if (exchange != null) {
+      exchange.finish();
+    }
+    channel.close();
+  }
+
+  private void pay(Budget budget, long costMicros, Runnable proceed) {
+    if (costMicros == 0 || budget.tryTake(costMicros)) {
+      proceed.run();
+    } else if (!closed) {
+      Phase before = phase;
+      enter(Phase.HELD);
+      giveUpTurn =
+          budget.await(
+              costMicros,
+              () -> {
+                giveUpTurn = null;
+                enter(before);
+                proceed.run();
+              });
+    }
+  }
+
+  /** Reading stops only once something arrives out of turn, since stopping is a system call. */
+  private void readOn() {
+    if (reading) {
+      return;
+    }
+    reading = true;
+    while (!unread.isEmpty() && (phase == Phase.IDLE || phase == Phase.RECEIVING)) {
+      HttpObject part = unread.remove();
+      try {
+        buffer(-sizeOf(part));
+        read(part);
+      } finally {
+        ReferenceCountUtil.release(part);
+      }
+    }
+    reading = false;
+    if (!closed && channel.config().isAutoRead() != unread.isEmpty()) {
+      channel.config().setAutoRead(unread.isEmpty());
+    }
+  }
+
+  private void read(HttpObject part) {
+    if (part instanceof HttpRequest head) {
+      exchange = new Exchange(this, head);
+      enter(Phase.RECEIVING);
+    }
+    Exchange current = exchange;
+    if (current == null) {
+      close();
+    } else if (part.decoderResult().isFailure()) {
+      current.abort(ErrorCode.BAD_REQUEST, "this is not an HTTP request, or its head is too long");
+    } else if (part instanceof HttpRequest head) {
+      admitBody(current, head);
+    } else if (part instanceof HttpContent content) {
+      readBody(current, content);
+    }
+  }
+
+  private void admitBody(Exchange current, HttpRequest head) {
+    long bytes = HttpUtil.getContentLength(head, 0L);
+    if (bytes > crowd.limits().bodyBytesMax()) {
+      refuseAsTooLarge(current);
+      return;
+    }
+    long costMicros =
+        Account.costMicros(
+            HttpUtil.isTransferEncodingChunked(head) ? crowd.limits().bodyBytesMax() : bytes);
+    boolean isDear = costMicros > Account.costMicros(Account.TRUSTED_BYTES);
+    boolean mustPrepay = isDear && !account.covers(costMicros) && crowd.waste().isOverdrawn();
+    pay(
+        crowd.waste(),
+        mustPrepay ? costMicros : 0,
+        () -> {
+          account.prepay(mustPrepay ? costMicros : 0);
+          if (HttpUtil.is100ContinueExpected(head)) {
+            channel.writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+          }
+          readOn();
+        });
+  }
+
+  private void readBody(Exchange current, HttpContent content) {
+    if (current.bodyBytes() + sizeOf(content) > crowd.limits().bodyBytesMax()) {
+      refuseAsTooLarge(current);
+      return;
+    }
+    current.append(content.content());
+    if (content instanceof LastHttpContent && !closed) {
+      enter(Phase.SERVED);
+      router.serve(current);
+    }
+  }
+
+  private void refuseAsTooLarge(Exchange current) {
+    int bytesMax = crowd.limits().bodyBytesMax();
+    current.abort(ErrorCode.TOO_LARGE, "a request's body has at most " + bytesMax + " bytes");
+  }
+
+  private static int sizeOf(HttpObject part) {
+    return part instanceof HttpContent content ? content.content().readableBytes() : 0;
+  }
+}

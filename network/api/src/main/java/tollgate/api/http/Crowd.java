@@ -1,0 +1,143 @@
+package tollgate.api.http;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+
+/** What all connections share: the ceilings, the budgets, and the choice of whom to drop. */
+public final class Crowd {
+  /** What a connection is doing, in the order in which connections are dropped to make room. */
+  public enum Phase {
+    /** Waiting for its turn in a budget. */
+    HELD,
+    RECEIVING,
+    SENDING,
+    IDLE,
+    /** Following events, for as long as it likes. */
+    FOLLOWING,
+    /** Waiting for the validator. */
+    SERVED
+  }
+
+  private final Limits limits;
+  private final EventExecutor loop;
+  private final Budget waste;
+  private final Budget reads;
+
+  /** For each phase, its connections and when they entered it, oldest first. */
+  private final Map<Phase, SequencedMap<Connection, Long>> phases = new EnumMap<>(Phase.class);
+
+  private int count;
+  private long accepted;
+  private long dropped;
+  private long bufferedBytes;
+
+  Crowd(Limits limits, EventExecutor loop) {
+    this.limits = limits;
+    this.loop = loop;
+    this.waste = new Budget(limits.wastePercent(), loop, this::nowMicros);
+    this.reads = new Budget(limits.readPercent(), loop, this::nowMicros);
+    for (Phase phase : Phase.values()) {
+      phases.put(phase, new LinkedHashMap<>());
+    }
+  }
+
+  public int connections(Phase phase) {
+    return in(phase).size();
+  }
+
+  /** How many connections were closed to make room, or for being too slow. */
+  public long dropped() {
+    return dropped;
+  }
+
+  public long bufferedBytes() {
+    return bufferedBytes;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  Budget waste() {
+    return waste;
+  }
+
+  Budget reads() {
+    return reads;
+  }
+
+  long nowMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(loop.ticker().nanoTime());
+  }
+
+  /** Makes room for a new connection, and returns its number. */
+  long join(Connection connection) {
+    if (count >= limits.connectionsMax()) {
+      drop(phases.values().stream().flatMap(each -> each.keySet().stream()).iterator().next());
+    }
+    count++;
+    in(Phase.IDLE).put(connection, nowMicros());
+    return ++accepted;
+  }
+
+  void move(Connection connection, Phase from, Phase to) {
+    in(from).remove(connection);
+    in(to).put(connection, nowMicros());
+  }
+
+  void leave(Connection connection, Phase from) {
+    in(from).remove(connection);
+    count--;
+  }
+
+  /** Books bytes that a connection has begun or ceased to hold, and keeps the sum bounded. */
+  void buffer(long changeBytes) {
+    bufferedBytes += changeBytes;
+    if (changeBytes <= 0 || bufferedBytes <= limits.bufferedBytesMax()) {
+      return;
+    }
+    // Dropping an eighth at once spares a walk over all connections for each packet.
+    long goal = limits.bufferedBytesMax() - limits.bufferedBytesMax() / 8;
+    for (Connection connection : all()) {
+      if (bufferedBytes > goal && connection.bufferedBytes() > 0) {
+        drop(connection);
+      }
+    }
+  }
+
+  void dropTheSlow() {
+    dropOlderThan(Phase.RECEIVING, limits.transferMsMax());
+    dropOlderThan(Phase.SENDING, limits.transferMsMax());
+    dropOlderThan(Phase.IDLE, limits.idleMsMax());
+  }
+
+  List<Connection> all() {
+    List<Connection> all = new ArrayList<>(count);
+    phases.values().forEach(each -> all.addAll(each.keySet()));
+    return all;
+  }
+
+  private void dropOlderThan(Phase phase, long ageMs) {
+    SequencedMap<Connection, Long> connections = in(phase);
+    long oldest = nowMicros() - TimeUnit.MILLISECONDS.toMicros(ageMs);
+    while (!connections.isEmpty() && connections.firstEntry().getValue() <= oldest) {
+      drop(connections.firstEntry().getKey());
+    }
+  }
+
+  private void drop(Connection connection) {
+    dropped++;
+    connection.close();
+  }
+
+  private SequencedMap<Connection, Long> in(Phase phase) {
+    return Objects.requireNonNull(phases.get(phase));
+  }
+}

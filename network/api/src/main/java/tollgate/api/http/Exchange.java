@@ -1,0 +1,271 @@
+package tollgate.api.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tollgate.api.http.Crowd.Phase;
+import tollgate.codec.MalformedException;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.MediaType;
+import tollgate.schema.Problem;
+
+/**
+ * One request and its response, which is sent whole or in pieces. Once the response has ended or
+ * the client has gone, all further calls do nothing.
+ */
+public final class Exchange {
+  private static final System.Logger LOG = System.getLogger(Exchange.class.getName());
+  private static final byte[] EMPTY = new byte[0];
+
+  private final Connection connection;
+  private final HttpRequest head;
+  private final List<Runnable> cleanups = new ArrayList<>(2);
+  private Map<String, String> extraHeaders = Map.of();
+  private byte[] body = EMPTY;
+  private int bodyBytes;
+  private long usefulMicros;
+  private long wastedMicros;
+  private boolean keepAlive;
+  private boolean streaming;
+  private boolean finished;
+
+  Exchange(Connection connection, HttpRequest head) {
+    this.connection = connection;
+    this.head = head;
+    this.keepAlive = HttpUtil.isKeepAlive(head);
+  }
+
+  /** Hands over the body, which the exchange then forgets. */
+  public byte[] takeBody() {
+    byte[] taken = body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes);
+    connection.buffer(-body.length);
+    body = EMPTY;
+    return taken;
+  }
+
+  /** Books a submission of this size as admitted. An exchange that books none is a read. */
+  public void bookUseful(int bytes) {
+    usefulMicros += Account.costMicros(bytes);
+  }
+
+  /** Books a submission of this size as having come to nothing. */
+  public void bookWasted(int bytes) {
+    wastedMicros += Account.costMicros(bytes);
+  }
+
+  public boolean isFinished() {
+    return finished;
+  }
+
+  /** Runs a task when the response has ended or the client has gone. */
+  public void onFinish(Runnable cleanup) {
+    if (finished) {
+      cleanup.run();
+    } else {
+      cleanups.add(cleanup);
+    }
+  }
+
+  /** Runs a task after a delay, unless the exchange has finished by then. */
+  public void after(long delayMs, Runnable task) {
+    ScheduledFuture<?> timer =
+        connection.channel().eventLoop().schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
+    onFinish(() -> timer.cancel(false));
+  }
+
+  /** Wraps a callback, so that a failure in it fails this request and not the validator. */
+  public <T> Consumer<T> guard(Consumer<T> callback) {
+    return value -> run(() -> callback.accept(value));
+  }
+
+  public Exchange withHeaders(Map<String, String> headers) {
+    extraHeaders = headers;
+    return this;
+  }
+
+  public void replyJson(Object json) {
+    reply(HttpResponseStatus.OK.code(), MediaType.JSON, Json.toBytes(json));
+  }
+
+  public void replyBinary(byte[] bytes) {
+    reply(HttpResponseStatus.OK.code(), MediaType.BINARY, bytes);
+  }
+
+  public void fail(ErrorCode code, String message) {
+    fail(new Problem(code, message));
+  }
+
+  public void fail(Problem problem) {
+    if (streaming) {
+      connection.close();
+      return;
+    }
+    // Asking after something that is not there yet is no fault, but a bad request is.
+    if (isRead() && problem.code().isCallersFault()) {
+      bookWasted(bodyBytes);
+    }
+    reply(problem.code().httpStatus(), MediaType.JSON, Json.toBytes(problem.toJson()));
+  }
+
+  public void reply(int status, String mediaType, byte[] bytes) {
+    HttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.wrappedBuffer(bytes));
+    response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
+    conclude(describe(response, mediaType), bytes.length);
+  }
+
+  /** Sends a piece of the response. {@code written} runs once the socket has taken all of it. */
+  public void send(String mediaType, byte[] piece, Runnable written) {
+    if (finished) {
+      return;
+    }
+    if (!streaming) {
+      streaming = true;
+      HttpResponse response =
+          new DefaultHttpResponse(head.protocolVersion(), HttpResponseStatus.OK);
+      keepAlive &= head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+      HttpUtil.setTransferEncodingChunked(response, keepAlive);
+      connection.channel().write(describe(response, mediaType));
+    }
+    connection.buffer(piece.length);
+    write(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)), piece.length, () -> run(written));
+  }
+
+  /** Sends a piece of an endless response. {@code next} runs once it is written and paid for. */
+  public void feed(byte[] piece, Runnable next) {
+    connection.enter(Phase.SENDING);
+    send(
+        MediaType.EVENTS,
+        piece,
+        () -> {
+          connection.enter(Phase.FOLLOWING);
+          connection.payForRead(Account.costMicros(piece.length), () -> run(next));
+        });
+  }
+
+  /** Ends the response with its last piece, which may also be its first. */
+  public void end(String mediaType, byte[] piece) {
+    if (streaming) {
+      conclude(new DefaultLastHttpContent(Unpooled.wrappedBuffer(piece)), piece.length);
+    } else {
+      reply(HttpResponseStatus.OK.code(), mediaType, piece);
+    }
+  }
+
+  HttpRequest head() {
+    return head;
+  }
+
+  long source() {
+    return connection.number();
+  }
+
+  int bodyBytes() {
+    return bodyBytes;
+  }
+
+  /** The array grows with what has arrived, so a length that is only announced costs nothing. */
+  void append(ByteBuf part) {
+    int start = bodyBytes;
+    int before = body.length;
+    bodyBytes += part.readableBytes();
+    if (bodyBytes > before) {
+      body = Arrays.copyOf(body, Math.max(bodyBytes, 2 * before));
+    }
+    part.readBytes(body, start, bodyBytes - start);
+    connection.buffer(body.length - before);
+  }
+
+  /** Refuses a request that was not read to its end, so no other can follow it. */
+  void abort(ErrorCode code, String message) {
+    keepAlive = false;
+    fail(code, message);
+  }
+
+  void run(Runnable task) {
+    if (finished) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (MalformedException e) {
+      fail(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "a request failed", e);
+      fail(ErrorCode.INTERNAL, "the validator has a bug; its log says more");
+    }
+  }
+
+  void finish() {
+    if (!finished) {
+      finished = true;
+      connection.buffer(-body.length);
+      body = EMPTY;
+      cleanups.forEach(Runnable::run);
+    }
+  }
+
+  private boolean isRead() {
+    return usefulMicros + wastedMicros == 0;
+  }
+
+  /** The end of the response is what waits for a budget, so a client knows when to go on. */
+  private void conclude(Object last, int bytes) {
+    if (finished) {
+      return;
+    }
+    finish();
+    connection.enter(Phase.SENDING);
+    connection.buffer(bytes);
+    Runnable proceed = () -> write(last, bytes, () -> connection.onAnswered(keepAlive));
+    if (isRead()) {
+      connection.payForRead(Account.costMicros((long) bodyBytes + bytes), proceed);
+    } else {
+      connection.settle(usefulMicros, wastedMicros, proceed);
+    }
+  }
+
+  private void write(Object message, int bytes, Runnable written) {
+    ChannelFuture future = connection.channel().writeAndFlush(message);
+    future.addListener(
+        _ -> {
+          connection.buffer(-bytes);
+          if (future.isSuccess()) {
+            written.run();
+          } else {
+            connection.close();
+          }
+        });
+  }
+
+  private HttpResponse describe(HttpResponse response, String mediaType) {
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, mediaType);
+    // The API holds no secret and takes no cookie, so any page may call it.
+    response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    extraHeaders.forEach(response.headers()::set);
+    HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
+    return response;
+  }
+}

@@ -1,0 +1,43 @@
+package tollgate.api.http;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Serves a router's routes on the channels that it is given, which must all be on its loop. */
+public final class HttpServer {
+  private static final int HEAD_BYTES_MAX = 8 << 10;
+  private static final long SWEEP_MS = 2_000;
+
+  private final Router router;
+  private final Crowd crowd;
+  private final ScheduledFuture<?> sweeper;
+
+  public HttpServer(Router router, Limits limits, EventExecutor loop) {
+    this.router = router;
+    this.crowd = new Crowd(limits, loop);
+    this.sweeper =
+        loop.scheduleWithFixedDelay(crowd::dropTheSlow, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
+  }
+
+  public void accept(Channel channel) {
+    HttpDecoderConfig config =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(HEAD_BYTES_MAX)
+            .setMaxHeaderSize(HEAD_BYTES_MAX)
+            .setMaxChunkSize(crowd.limits().bodyBytesMax());
+    channel.pipeline().addLast(new HttpServerCodec(config), new Connection(channel, crowd, router));
+  }
+
+  public Crowd crowd() {
+    return crowd;
+  }
+
+  public void close() {
+    sweeper.cancel(false);
+    crowd.all().forEach(Connection::close);
+  }
+}

@@ -1,0 +1,20 @@
+package tollgate.api.http;
+
+/**
+ * The server's ceilings.
+ *
+ * @param bufferedBytesMax for request bodies and unsent responses, over all connections
+ * @param transferMsMax the time allowed for sending one request, or for reading one response
+ * @param wastePercent the share of the core for requests that come to nothing
+ * @param readPercent the share of the core for reads
+ */
+public record Limits(
+    int connectionsMax,
+    int bodyBytesMax,
+    int bufferedBytesMax,
+    long transferMsMax,
+    long idleMsMax,
+    int wastePercent,
+    int readPercent) {
+  public static final Limits DEFAULT = new Limits(8192, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25);
+}

@@ -1,0 +1,127 @@
+package tollgate.api.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import tollgate.codec.MalformedException;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.MediaType;
+
+/** Finds the handler for a request, from paths in OpenAPI's notation. */
+public final class Router {
+  private static final Map<String, String> PREFLIGHT_HEADERS =
+      Map.of(
+          "access-control-allow-headers", "content-type, last-event-id",
+          "access-control-max-age", "86400");
+
+  private static final class Route {
+    final HttpMethod method;
+    final String path;
+    final String[] segments;
+    final BiConsumer<Request, Exchange> handler;
+    long requests;
+
+    Route(HttpMethod method, String path, BiConsumer<Request, Exchange> handler) {
+      this.method = method;
+      this.path = path;
+      this.segments = split(path);
+      this.handler = handler;
+    }
+  }
+
+  private final List<Route> routes = new ArrayList<>();
+
+  public Router get(String path, BiConsumer<Request, Exchange> handler) {
+    routes.add(new Route(HttpMethod.GET, path, handler));
+    return this;
+  }
+
+  public Router post(String path, BiConsumer<Request, Exchange> handler) {
+    routes.add(new Route(HttpMethod.POST, path, handler));
+    return this;
+  }
+
+  /** How many requests each route has had, by names such as {@code GET /v1/status}. */
+  public Map<String, Long> requestCounts() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    routes.forEach(route -> counts.put(route.method + " " + route.path, route.requests));
+    return counts;
+  }
+
+  void serve(Exchange exchange) {
+    exchange.run(() -> dispatch(exchange.head(), exchange));
+  }
+
+  private void dispatch(HttpRequest head, Exchange exchange) {
+    QueryStringDecoder target = new QueryStringDecoder(head.uri());
+    String[] segments = split(target.rawPath());
+    List<String> allowed = new ArrayList<>(0);
+    for (Route route : routes) {
+      if (!matches(route.segments, segments)) {
+        continue;
+      }
+      if (route.method.equals(head.method())) {
+        route.requests++;
+        Map<String, List<String>> parameters = parameters(route.segments, segments, target);
+        route.handler.accept(new Request(parameters, head.headers(), exchange.source()), exchange);
+        return;
+      }
+      allowed.add(route.method.name());
+    }
+    if (allowed.isEmpty()) {
+      exchange.fail(ErrorCode.NO_SUCH_PATH, "no such path; /v1/openapi.json lists them all");
+    } else if (head.method().equals(HttpMethod.OPTIONS)) {
+      exchange
+          .withHeaders(PREFLIGHT_HEADERS)
+          .reply(HttpResponseStatus.OK.code(), MediaType.JSON, new byte[0]);
+    } else {
+      String methods = String.join(", ", allowed);
+      exchange
+          .withHeaders(Map.of("allow", methods))
+          .fail(ErrorCode.WRONG_METHOD, "this path takes " + methods);
+    }
+  }
+
+  private static boolean matches(String[] pattern, String[] segments) {
+    if (pattern.length != segments.length) {
+      return false;
+    }
+    for (int i = 0; i < pattern.length; i++) {
+      if (!isParameter(pattern[i]) && !pattern[i].equals(segments[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Map<String, List<String>> parameters(
+      String[] pattern, String[] segments, QueryStringDecoder target) {
+    try {
+      Map<String, List<String>> parameters = new HashMap<>(target.parameters());
+      for (int i = 0; i < pattern.length; i++) {
+        if (isParameter(pattern[i])) {
+          String name = pattern[i].substring(1, pattern[i].length() - 1);
+          parameters.put(name, List.of(new QueryStringDecoder(segments[i]).path()));
+        }
+      }
+      return parameters;
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("the URL has a bad percent escape");
+    }
+  }
+
+  private static boolean isParameter(String segment) {
+    return segment.startsWith("{");
+  }
+
+  private static String[] split(String path) {
+    return path.split("/", -1);
+  }
+}

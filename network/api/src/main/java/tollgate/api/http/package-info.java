@@ -1,0 +1,20 @@
+/**
+ * An HTTP/1.1 server that shares one thread with a validator, and so must stay cheap under a flood.
+ *
+ * <p>Clients cannot be told apart by address, so each connection is judged by what it has sent:
+ *
+ * <ul>
+ *   <li>A request has a cost: an estimate of the microseconds spent on it.
+ *   <li>Useful requests earn their connection credit, and wasted ones spend it. A connection with
+ *       none left waits for its turn in one budget that all waste shares, so more connections buy
+ *       no more of the core. Reads share a second budget.
+ *   <li>A connection carries one exchange at a time, and is not read until that has been paid for
+ *       and written. While waste is over its budget, a body that its connection's credit does not
+ *       cover is paid for before it is read.
+ *   <li>Connections and buffered bytes have ceilings. At a ceiling, the connection that is least
+ *       likely to be doing honest work makes room.
+ * </ul>
+ *
+ * <p>Everything here runs on the server's event loop.
+ */
+package tollgate.api.http;

@@ -1,0 +1,93 @@
+package tollgate.schema;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptPath;
+
+/**
+ * The binary form of several deployments in one request, and of the answers that stream back.
+ *
+ * <p>A response is a sequence of frames, each a four-byte length and some answers. Receipts that
+ * follow each other in a frame and were certified together share one copy of their checkpoint.
+ */
+public final class Batch {
+  public static final int DEPLOYMENTS_MAX = 256;
+
+  private static final int VERSION = 1;
+  private static final int PENDING = 0;
+  private static final int REJECTED = 1;
+  private static final int CERTIFIED = 2;
+  private static final int CERTIFIED_AS_BEFORE = 3;
+
+  private Batch() {}
+
+  public static byte[] encodeRequest(List<byte[]> deployments) {
+    Encoder out = new Encoder(512 * deployments.size()).u8(VERSION);
+    return out.list(deployments, (bytes, next) -> next.bytes(bytes)).toArray();
+  }
+
+  public static List<byte[]> decodeRequest(byte[] body) {
+    return Decoder.whole(
+        body,
+        in -> {
+          in.version(VERSION, "the batch");
+          return in.list(DEPLOYMENTS_MAX, next -> next.bytes(body.length));
+        });
+  }
+
+  /** A frame, with its length. */
+  public static byte[] encodeFrame(List<Answer> answers) {
+    Encoder out = new Encoder(512).raw(new byte[Integer.BYTES]).u8(VERSION);
+    CertifiedCheckpoint last = null;
+    for (Answer answer : answers) {
+      out.nat(answer.index());
+      switch (answer) {
+        case Answer.Pending _ -> out.u8(PENDING);
+        case Answer.Rejected(_, Problem problem) -> problem.encode(out.u8(REJECTED));
+        case Answer.Certified(_, CertifiedReceipt proved) -> {
+          if (proved.certified().equals(last)) {
+            out.u8(CERTIFIED_AS_BEFORE);
+          } else {
+            last = proved.certified();
+            last.encode(out.u8(CERTIFIED));
+          }
+          proved.path().encode(proved.receipt().encode(out));
+        }
+      }
+    }
+    byte[] frame = out.toArray();
+    return ByteBuffer.wrap(frame).putInt(frame.length - Integer.BYTES).array();
+  }
+
+  /** The answers in a frame that has lost its length. */
+  public static List<Answer> decodeFrame(byte[] frame) {
+    Decoder in = new Decoder(frame);
+    in.version(VERSION, "the answer");
+    List<Answer> answers = new ArrayList<>();
+    CertifiedCheckpoint last = null;
+    while (in.remaining() > 0) {
+      int index = in.natUpTo(DEPLOYMENTS_MAX - 1);
+      int kind = in.u8();
+      last = kind == CERTIFIED ? CertifiedCheckpoint.decode(in) : last;
+      if (kind == PENDING) {
+        answers.add(new Answer.Pending(index));
+      } else if (kind == REJECTED) {
+        answers.add(new Answer.Rejected(index, Problem.decode(in)));
+      } else if (kind <= CERTIFIED_AS_BEFORE && last != null) {
+        CertifiedReceipt proved =
+            new CertifiedReceipt(Receipt.decode(in), ReceiptPath.decode(in), last);
+        answers.add(new Answer.Certified(index, proved));
+      } else {
+        throw new MalformedException("unknown kind of answer");
+      }
+    }
+    return answers;
+  }
+}

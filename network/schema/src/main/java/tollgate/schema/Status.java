@@ -1,0 +1,41 @@
+package tollgate.schema;
+
+import java.util.Optional;
+import tollgate.codec.Hash;
+
+/**
+ * What a validator says of itself. Nothing here is proved.
+ *
+ * @param phase {@code ready}, or why not
+ * @param height of its last certified checkpoint
+ * @param ageMs how long ago that checkpoint's cut was, by the validator's clock
+ * @param retainedFromHeight the lowest height whose receipts it still has
+ * @param pending deployments that it has admitted and that have no receipt yet
+ */
+public record Status(
+    Hash networkId,
+    int validator,
+    String region,
+    String phase,
+    boolean ready,
+    long height,
+    Optional<Hash> stateHash,
+    long ageMs,
+    long executedHeight,
+    long retainedFromHeight,
+    long pending) {
+  public static Status fromJson(JsonValue json) {
+    return new Status(
+        json.get("networkId").hash(),
+        (int) json.get("validator").nat(),
+        json.get("region").text(),
+        json.get("phase").text(),
+        json.get("ready").bool(),
+        json.get("height").nat(),
+        json.find("stateHash").map(JsonValue::hash),
+        json.get("ageMs").integer(),
+        json.get("executedHeight").integer(),
+        json.get("retainedFromHeight").integer(),
+        json.get("pending").nat());
+  }
+}
