@@ -1,0 +1,69 @@
+package tollgate.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Charge;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.schema.Json;
+
+/** A receipt for people to read. */
+public final class ReceiptText {
+  private ReceiptText() {}
+
+  public static String of(Receipt receipt) {
+    List<String> lines = new ArrayList<>();
+    lines.add(Json.word(receipt.status()) + " at height " + receipt.height());
+    lines.add(row("id", receipt.id()));
+    Refusal refusal = receipt.refusal();
+    if (refusal != null) {
+      lines.add(row("why", refusal.message() + " (" + refusal.code() + ")"));
+      lines.add(row("charge", "nothing: it never ran"));
+    } else if (receipt.status() == Receipt.Status.FOLLOW_UP) {
+      lines.add(row("reductions", count(receipt.reductions())));
+    } else {
+      lines.add(
+          row("reductions", count(receipt.reductions()) + ", bound " + count(receipt.bound())));
+      lines.add(row("charge", describe(receipt.charge())));
+    }
+    receipt.movements().debits().forEach(each -> lines.add(row("debit", describe(each))));
+    receipt.movements().credits().forEach(each -> lines.add(row("credit", describe(each))));
+    Effects effects = receipt.effects();
+    effects.output().forEach(each -> lines.add(row("output", each)));
+    effects
+        .events()
+        .forEach(each -> lines.add(row("event", each.value() + " for " + each.topic())));
+    effects.faults().forEach(each -> lines.add(describe(each)));
+    return String.join("\n", lines);
+  }
+
+  /** An indented line, whose value lines up with those of its neighbours. */
+  public static String row(String name, Object value) {
+    return String.format(Locale.ROOT, "  %-11s %s", name, value.toString().replace("\n", "\\n"));
+  }
+
+  public static String count(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
+  }
+
+  private static String describe(Charge charge) {
+    return String.join(
+        ", ",
+        count(charge.spent()) + " spent",
+        count(charge.held()) + " held",
+        count(charge.returned()) + " returned",
+        count(charge.paid()) + " paid to others");
+  }
+
+  private static String describe(Amount amount) {
+    return count(amount.tokens()) + " at " + amount.purse();
+  }
+
+  private static String describe(Effects.Fault fault) {
+    String place = " (" + fault.code() + ", line " + fault.line() + ", column " + fault.column();
+    return row(fault.isBounce() ? "bounced" : "fault", fault.message() + place + ")");
+  }
+}
