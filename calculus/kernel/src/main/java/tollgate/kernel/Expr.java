@@ -6,7 +6,7 @@ import java.util.List;
  * An expression. Names and processes are the same values, so {@code @P} and {@code *x} in an
  * expression need no term. A value past the {@link Limits} is a fault.
  */
-public sealed interface Expr {
+public sealed interface Expr extends Node {
   /** The value in a slot, for nothing. It moves a stack, except under {@link Op#STACK_COUNT}. */
   record Var(int slot) implements Expr {}
 

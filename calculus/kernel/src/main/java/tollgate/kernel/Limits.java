@@ -44,6 +44,9 @@ public final class Limits {
   /** What each node of a value weighs, besides its text or bytes. */
   public static final int NODE_BYTES = 8;
 
+  /** The items of a list or set, or the entries of a map, as the limit on weight implies. */
+  public static final int ITEMS_MAX = VALUE_BYTES_MAX / NODE_BYTES;
+
   /** The depth of a value. A scalar has depth 1. */
   public static final int VALUE_DEPTH_MAX = 64;
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A pattern. Its binders take consecutive slots from left to right. Matching has no steps of its
  * own; the machine caps its work. No pattern looks inside a bundle.
  */
-public sealed interface Pattern {
+public sealed interface Pattern extends Node {
   Pattern WILDCARD = new Wildcard();
 
   record Wildcard() implements Pattern {}

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A process. Operands are evaluated from left to right, and their steps come on top of those given
  * here. {@code at} is a {@link Position}.
  */
-public sealed interface Proc {
+public sealed interface Proc extends Node {
   /** Does nothing, for nothing. */
   Proc NIL = new Par(List.of());
 

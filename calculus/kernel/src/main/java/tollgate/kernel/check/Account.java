@@ -1,0 +1,212 @@
+package tollgate.kernel.check;
+
+import static java.lang.Math.addExact;
+import static java.lang.Math.multiplyExact;
+import static java.lang.Math.subtractExact;
+import static tollgate.kernel.Measure.NONE;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
+import tollgate.kernel.check.Refusal.Cause;
+
+/**
+ * The tokens of one body: what it has in hand, and what the path being checked needs. A need is a
+ * vector: the activation's own steps, the constant, then a coefficient for each measure in hand.
+ * There are few measures, so a branch costs the checker a bounded amount however many variables are
+ * live.
+ */
+final class Account {
+  private static final int OWN = 0;
+  private static final int CONSTANT = 1;
+  private static final int TERMS = 2;
+  private static final long NO_FLOOR = Long.MIN_VALUE;
+  private static final int ABSENT = -1;
+
+  private final Measure[] measures = new Measure[Limits.MEASURES_MAX];
+  private final long[] hand = new long[TERMS + Limits.MEASURES_MAX];
+  private int count;
+
+  private long[] need = new long[TERMS + Limits.MEASURES_MAX];
+
+  /** For each measure, a lower bound on {@code high - low}. Forks share it, so it is replaced. */
+  private long[] floors = new long[Limits.MEASURES_MAX];
+
+  /** Starts a body with nothing in hand. */
+  void clear() {
+    count = 0;
+    hand[CONSTANT] = 0;
+    need = new long[TERMS + Limits.MEASURES_MAX];
+  }
+
+  /** Puts a form in hand. Its variables are these values, the body's inputs from {@code first}. */
+  void receive(Linear form, List<Known> values, int first) {
+    hand[CONSTANT] = addExact(hand[CONSTANT], form.constant());
+    for (Linear.Term term : form.terms()) {
+      Refused.unless(count < Limits.MEASURES_MAX, Cause.LIMIT, "a hand has too many measures");
+      Measure m = term.measure();
+      int high = m.high() == NONE ? NONE : first + m.high();
+      int low = m.low() == NONE ? NONE : first + m.low();
+      long floor = m.natural() ? Math.negateExact(m.offset()) : NO_FLOOR;
+      boolean isNatural = low == NONE && values.get(m.high()).isNeverNegative();
+      floors[count] = isNatural ? Math.max(floor, 0) : floor;
+      hand[TERMS + count] = term.coefficient();
+      measures[count++] = new Measure(high, low, m.offset(), m.natural());
+    }
+  }
+
+  /** Steps that this activation takes itself. */
+  void step(long steps) {
+    need[OWN] = addExact(need[OWN], steps);
+    pay(steps);
+  }
+
+  /** Tokens that leave the hand for later activations. */
+  void pay(long tokens) {
+    need[CONSTANT] = addExact(need[CONSTANT], tokens);
+  }
+
+  /** A toll or a reserve, at the sizes of these values. */
+  void pay(Linear form, List<Known> values) {
+    pay(form.constant());
+    for (Linear.Term term : form.terms()) {
+      Measure m = term.measure();
+      Known high = m.high() == NONE ? Known.ZERO : values.get(m.high());
+      Size low = m.low() == NONE ? Size.ZERO : values.get(m.low()).size();
+      boolean paid =
+          pay(term, Size.difference(high.size(), low))
+              || (high.isCollection() && pay(term, Size.difference(Size.ITEMS_MAX, low)));
+      Refused.unless(
+          paid, Cause.UNKNOWN_SIZE, "a cost depends on a size that nothing in hand pays for");
+    }
+  }
+
+  /**
+   * Pays for {@code max(0, bound + offset)}, if the bound's variables are measures in hand. With
+   * {@code m} their sum, it is at most {@code m + max(rest, -least)}: {@code rest} is the constant
+   * left over, and {@code least} is what {@code m} is known to reach.
+   */
+  private boolean pay(Linear.Term term, @Nullable Size bound) {
+    if (bound == null) {
+      return false;
+    }
+    int first = find(bound.plus(), bound.minus());
+    int second = find(bound.extra(), NONE);
+    if ((first == ABSENT && !bound.isConstant()) || (second == ABSENT && bound.extra() != NONE)) {
+      return false;
+    }
+    long rest = addExact(bound.offset(), term.measure().offset());
+    long least = 0;
+    for (int i : new int[] {first, second}) {
+      if (i != ABSENT) {
+        long offset = measures[i].offset();
+        need[TERMS + i] = addExact(need[TERMS + i], term.coefficient());
+        rest = subtractExact(rest, offset);
+        least =
+            addExact(least, floors[i] == NO_FLOOR ? 0 : Math.max(0, addExact(floors[i], offset)));
+      }
+    }
+    pay(multiplyExact(term.coefficient(), Math.max(rest, -least)));
+    return true;
+  }
+
+  /** The fact that a size is at least 0, or not 0, if it says anything of a measure in hand. */
+  @Nullable Fact fact(@Nullable Size size, boolean isNonZero) {
+    if (size == null || size.extra() != NONE || (isNonZero && !size.exact())) {
+      return null;
+    }
+    boolean matters =
+        find(size.plus(), size.minus()) != ABSENT
+            || (isNonZero && find(size.minus(), size.plus()) != ABSENT);
+    return matters ? new Fact(size, isNonZero) : null;
+  }
+
+  /** Assumes a fact until the current alternative ends. */
+  void assume(@Nullable Fact fact) {
+    if (fact != null) {
+      Size size = fact.size();
+      raise(find(size.plus(), size.minus()), -size.offset(), fact.isNonZero());
+      if (fact.isNonZero()) {
+        raise(find(size.minus(), size.plus()), size.offset(), true);
+      }
+    }
+  }
+
+  private void raise(int i, long value, boolean isExcluded) {
+    if (i != ABSENT && (isExcluded ? floors[i] == value : floors[i] < value)) {
+      floors = floors.clone();
+      floors[i] = isExcluded ? value + 1 : value;
+    }
+  }
+
+  private int find(int high, int low) {
+    for (int i = 0; i < count; i++) {
+      if (measures[i].high() == high && measures[i].low() == low) {
+        return i;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** Whether a measure in hand reads this input. */
+  boolean measures(int input) {
+    for (int i = 0; i < count; i++) {
+      if (measures[i].high() == input || measures[i].low() == input) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long ownSteps() {
+    return need[OWN];
+  }
+
+  /** Refuses a need that the hand does not cover, term by term. */
+  void settle() {
+    for (int i = CONSTANT; i < TERMS + count; i++) {
+      if (need[i] > hand[i]) {
+        String unit = i == CONSTANT ? "" : " for each unit of a size";
+        throw new Refused(
+            Cause.UNDERFUNDED,
+            "this code needs " + need[i] + " tokens" + unit + ", but has " + hand[i] + " in hand");
+      }
+    }
+  }
+
+  /**
+   * Alternatives, of which at most one runs. They need the dearest of them in each term, and never
+   * less than nothing, since choosing may fault.
+   */
+  final class Choice {
+    private final long[] before = need;
+    private final long[] dearest = new long[TERMS + count];
+    private final long[] floorsBefore = floors;
+    private long[] floorsOfTheRest = floors;
+
+    Choice() {
+      need = new long[TERMS + count];
+    }
+
+    /** Ends an alternative, after which those that remain may assume a fact. */
+    void endAlternative(@Nullable Fact ofTheRest) {
+      for (int i = 0; i < dearest.length; i++) {
+        dearest[i] = Math.max(dearest[i], need[i]);
+        need[i] = 0;
+      }
+      floors = floorsOfTheRest;
+      assume(ofTheRest);
+      floorsOfTheRest = floors;
+    }
+
+    void close() {
+      for (int i = 0; i < dearest.length; i++) {
+        before[i] = addExact(before[i], dearest[i]);
+      }
+      need = before;
+      floors = floorsBefore;
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package tollgate.kernel.check;
+
+import java.util.List;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Proc;
+
+/**
+ * A body that is yet to be checked, with all that it starts with.
+ *
+ * @param funds what it has in hand besides tolls, over the captures
+ * @param binds the messages that it takes
+ */
+record Activation(
+    Kind kind, int at, List<Known> captures, Linear funds, List<Proc.Bind> binds, Proc proc) {
+  enum Kind {
+    /** A deployment's root, a quote or a funding slot. */
+    DIRECT,
+    /** A one-shot continuation, which gives its messages back if it faults. */
+    CONTINUATION,
+    /** A contract or a deadline's branch. */
+    WOKEN
+  }
+
+  static Activation direct(int at, List<Known> captures, Linear funds, Proc proc) {
+    return new Activation(Kind.DIRECT, at, captures, funds, List.of(), proc);
+  }
+}

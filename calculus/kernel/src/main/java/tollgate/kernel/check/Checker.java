@@ -1,0 +1,127 @@
+package tollgate.kernel.check;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+import tollgate.kernel.Sort.Basic;
+import tollgate.kernel.Steps;
+import tollgate.kernel.check.Refusal.Cause;
+
+/** Checks that no activation of a program can need more tokens than it starts with. */
+public final class Checker {
+  private final Frame frame = new Frame();
+  private final Account account = new Account();
+  private final Queue<Activation> bodies = new ArrayDeque<>();
+  private final Patterns patterns = new Patterns(frame, account);
+  private final Processes processes = new Processes(frame, account, patterns, bodies);
+
+  private Checker() {}
+
+  /** Decodes and checks a program. It keeps the array, which no one may change afterwards. */
+  public static Verdict check(byte[] bytes) {
+    Checker checker = new Checker();
+    try {
+      Program program = ProgramCodec.decode(bytes);
+      checker.check(program);
+      return new VerifiedProgram(program, bytes);
+    } catch (MalformedException e) {
+      return new Refusal(Cause.MALFORMED, String.valueOf(e.getMessage()), Position.NONE);
+    } catch (Refused e) {
+      return e.at(checker.processes.at());
+    } catch (ArithmeticException e) {
+      return new Refusal(Cause.OVERFLOW, "a cost is too large to count", checker.processes.at());
+    }
+  }
+
+  private void check(Program program) {
+    List<Known> root = rootFrame(program.header());
+    bodies.add(Activation.direct(Position.NONE, root, program.fuel(), program.body()));
+    for (Activation body = bodies.poll(); body != null; body = bodies.poll()) {
+      check(body);
+    }
+  }
+
+  private void check(Activation body) {
+    frame.clear();
+    account.clear();
+    processes.moveTo(body.at());
+    takeCaptures(body.captures(), body.funds());
+    takeMessages(body.binds());
+    if (body.kind() != Activation.Kind.DIRECT) {
+      account.step(Steps.COMMUNICATE);
+    }
+    processes.check(body.proc());
+    processes.moveTo(body.at());
+    account.settle();
+    Refused.unless(
+        body.kind() != Activation.Kind.CONTINUATION
+            || account.ownSteps() <= body.funds().constant(),
+        Cause.UNDERFUNDED,
+        "a continuation's reserve must cover its own steps, so that a fault can return its tolls");
+  }
+
+  private void takeCaptures(List<Known> captures, Linear funds) {
+    account.receive(funds, captures, 0);
+    for (int slot = 0; slot < captures.size(); slot++) {
+      frame.bind(slot, captures.get(slot).captured(slot, account.measures(slot)));
+    }
+  }
+
+  private void takeMessages(List<Proc.Bind> binds) {
+    int captures = frame.size();
+    int inputs = captures;
+    for (Proc.Bind bind : binds) {
+      List<Known> fields = new ArrayList<>(bind.shape().arity());
+      for (Sort sort : bind.shape().fields()) {
+        fields.add(Known.input(sort, inputs + fields.size()));
+      }
+      if (!bind.peek()) {
+        account.receive(bind.shape().toll(), fields, inputs);
+      }
+      for (int i = 0; i < fields.size(); i++) {
+        patterns.bind(bind.patterns().get(i), fields.get(i), captures);
+      }
+      inputs += fields.size();
+    }
+  }
+
+  private static List<Known> rootFrame(Header header) {
+    List<Known> slots = new ArrayList<>(header.slots());
+    header.parameters().forEach(each -> slots.add(Known.of(each.sort(), null).expect(false)));
+    header.purses().forEach(_ -> slots.add(Known.ANY));
+    header.imports().forEach(each -> slots.add(Known.name(each.type())));
+    for (Header.Publication each : header.publications()) {
+      int suffix = each.suffixParameter();
+      Refused.unless(
+          suffix == Header.Publication.NO_SUFFIX
+              || header.parameters().get(suffix).sort() == Basic.TEXT,
+          Cause.MALFORMED,
+          "a label ends in a parameter that is not text");
+      slots.add(Known.name(each.type()));
+    }
+    Set<Data> opens = new TreeSet<>();
+    for (Header.Open each : header.opens()) {
+      Refused.unless(opens.add(each.name()), Cause.MALFORMED, "an open name is declared twice");
+      Refused.unless(
+          each.type().shapes().stream().noneMatch(Shape::hasStack),
+          Cause.LINEARITY,
+          "an open name carries a stack, which anyone could take");
+      slots.add(Known.name(each.type()));
+    }
+    header.draws().forEach(_ -> slots.add(Known.STACK));
+    return slots;
+  }
+}

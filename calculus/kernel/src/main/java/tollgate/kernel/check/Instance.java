@@ -1,0 +1,194 @@
+package tollgate.kernel.check;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Header.Amount;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Steps;
+import tollgate.kernel.check.Refusal.Cause;
+
+/** A verified program with its arguments and purses, and the tokens that it demands for them. */
+public final class Instance implements Instantiation {
+  /** All that a deployment takes from one purse. */
+  public record Claim(Hash purse, long amount) {}
+
+  private final VerifiedProgram program;
+  private final List<Data> arguments;
+  private final List<Hash> purses;
+  private final long unwrapSteps;
+  private final long fuel;
+  private final long bound;
+  private final long[] drawAmounts;
+  private final List<Claim> demand = new ArrayList<>(2);
+  private final List<String> labels = new ArrayList<>(0);
+
+  Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses) {
+    this.program = program;
+    this.arguments = arguments;
+    this.purses = purses;
+    Header header = program.program().header();
+    expectCount("purses", header.purses().size(), purses.size());
+    unwrapSteps = Steps.unwrap(program.bytes().length + weighArguments(header.parameters()));
+    fuel = add(unwrapSteps, evaluate(program.program().fuel()));
+    claim(purses.getFirst(), fuel);
+
+    long total = fuel;
+    long fuelInAll = fuel;
+    drawAmounts = new long[header.draws().size()];
+    for (int i = 0; i < drawAmounts.length; i++) {
+      Header.Draw draw = header.draws().get(i);
+      drawAmounts[i] = evaluate(draw.amount());
+      total = add(total, drawAmounts[i]);
+      fuelInAll += draw.amount() instanceof Amount.Fuel ? drawAmounts[i] : 0;
+      claim(purses.get(draw.purse()), drawAmounts[i]);
+    }
+    bound = fuelInAll;
+    header.publications().forEach(this::label);
+  }
+
+  public VerifiedProgram program() {
+    return program;
+  }
+
+  public List<Data> arguments() {
+    return arguments;
+  }
+
+  public List<Hash> purses() {
+    return purses;
+  }
+
+  /** The steps that the root activation takes before its process. */
+  public long unwrapSteps() {
+    return unwrapSteps;
+  }
+
+  /** The root activation's hand, unwrapping included, from the first purse. */
+  public long fuel() {
+    return fuel;
+  }
+
+  /** All the fuel that the proof reserves: {@link #fuel} and the draws that are fuel. */
+  public long bound() {
+    return bound;
+  }
+
+  public long drawAmount(int draw) {
+    return drawAmounts[draw];
+  }
+
+  /** Fuel and draws together, one positive claim for each purse. Their sum fits in a long. */
+  public List<Claim> demand() {
+    return Collections.unmodifiableList(demand);
+  }
+
+  /** The whole label of each publication. They are distinct. */
+  public List<String> labels() {
+    return Collections.unmodifiableList(labels);
+  }
+
+  private long weighArguments(List<Header.Parameter> parameters) {
+    expectCount("arguments", parameters.size(), arguments.size());
+    long total = 0;
+    for (int i = 0; i < parameters.size(); i++) {
+      if (!parameters.get(i).sort().admits(arguments.get(i))) {
+        throw bad(i, "must be of sort " + parameters.get(i).sort().name().toLowerCase(Locale.ROOT));
+      }
+      long weightBytes = arguments.get(i).weightBytes();
+      if (weightBytes > Limits.VALUE_BYTES_MAX) {
+        throw bad(
+            i, "weighs " + weightBytes + " bytes, over the limit of " + Limits.VALUE_BYTES_MAX);
+      }
+      total += weightBytes;
+    }
+    return total;
+  }
+
+  private long evaluate(Amount amount) {
+    return switch (amount) {
+      case Amount.Money money -> evaluate(money.form());
+      case Amount.Fuel forFuel -> evaluate(forFuel.form());
+      case Amount.Sum sum -> evaluate(sum);
+    };
+  }
+
+  private long evaluate(Linear form) {
+    long tokens = form.at(parameter -> arguments.get(parameter).size());
+    Refused.unless(
+        tokens != Linear.NOT_NATURAL, Cause.ARGUMENTS, "the arguments make a count negative");
+    return tokens;
+  }
+
+  private long evaluate(Amount.Sum sum) {
+    if (!(arguments.get(sum.parameter()) instanceof Data.ListOf rows)) {
+      throw bad(sum.parameter(), "must be a list");
+    }
+    long total = 0;
+    for (int i = 0; i < rows.items().size(); i++) {
+      if (!(cell(rows.items().get(i), sum.column()) instanceof Data.Int(long amount))
+          || amount < 0) {
+        throw bad(sum.parameter(), "needs an amount of 0 or more in row " + (i + 1));
+      }
+      total = add(total, amount);
+    }
+    return total;
+  }
+
+  private static Data cell(Data row, int column) {
+    if (column == Amount.Sum.WHOLE_ROW) {
+      return row;
+    }
+    boolean isRow = row instanceof Data.Tuple || row instanceof Data.ListOf;
+    return isRow && column < row.size() ? row.children().get(column) : Data.NIL;
+  }
+
+  private void claim(Hash purse, long amount) {
+    for (int i = 0; i < demand.size(); i++) {
+      if (demand.get(i).purse().equals(purse)) {
+        demand.set(i, new Claim(purse, demand.get(i).amount() + amount));
+        return;
+      }
+    }
+    if (amount > 0) {
+      demand.add(new Claim(purse, amount));
+    }
+  }
+
+  private void label(Header.Publication publication) {
+    int suffix = publication.suffixParameter();
+    String label = publication.label();
+    if (suffix != Header.Publication.NO_SUFFIX) {
+      label += ((Data.Text) arguments.get(suffix)).value();
+      if (label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES_MAX) {
+        throw bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
+      }
+    }
+    Refused.unless(!labels.contains(label), Cause.ARGUMENTS, "a label is published twice");
+    labels.add(label);
+  }
+
+  /** A sum below {@link Long#MAX_VALUE}, which is what a form gives when it overflows. */
+  private static long add(long a, long b) {
+    Refused.unless(b < Long.MAX_VALUE - a, Cause.OVERFLOW, "the demand is too large to count");
+    return a + b;
+  }
+
+  private static void expectCount(String what, int expected, int given) {
+    if (expected != given) {
+      throw new Refused(
+          Cause.ARGUMENTS, "the program takes " + expected + " " + what + ", but got " + given);
+    }
+  }
+
+  private Refused bad(int parameter, String problem) {
+    String name = program.program().header().parameters().get(parameter).name();
+    return new Refused(Cause.ARGUMENTS, "the argument for " + name + " " + problem);
+  }
+}

@@ -1,0 +1,80 @@
+package tollgate.kernel.check;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Sort;
+import tollgate.kernel.Sort.Basic;
+
+/**
+ * What the checker knows of a value, should evaluating it not fault.
+ *
+ * @param type its type, if it is a name that the program declared
+ * @param ifTrue what follows if it is a Bool that is true
+ */
+record Known(
+    Basic sort,
+    @Nullable Size size,
+    @Nullable ChannelType type,
+    @Nullable Fact ifTrue,
+    @Nullable Fact ifFalse) {
+  static final Known ANY = of(Basic.ANY, null);
+  static final Known ZERO = of(Basic.NAT, Size.ZERO);
+  static final Known STACK = of(Basic.STACK, null);
+
+  static Known of(Basic sort, @Nullable Size size) {
+    return new Known(sort, size, null, null, null);
+  }
+
+  static Known literal(Data data) {
+    return of(data instanceof Data.Int ? Basic.INT : Basic.ANY, Size.shift(Size.ZERO, data.size()));
+  }
+
+  static Known name(ChannelType type) {
+    return new Known(Basic.ANY, null, type, null, null);
+  }
+
+  static Known test(@Nullable Fact ifTrue, @Nullable Fact ifFalse) {
+    return new Known(Basic.BOOL, null, null, ifTrue, ifFalse);
+  }
+
+  /** An argument or a message's field, whose sort was tested on its way in. */
+  static Known input(Sort sort, int input) {
+    return of(sort instanceof Basic basic ? basic : Basic.ANY, Size.ofInput(input));
+  }
+
+  /**
+   * This value as the input of another body, where sizes and facts over this body's inputs mean
+   * nothing. A constant bound is kept, unless that body's hand measures the input.
+   */
+  Known captured(int input, boolean isMeasured) {
+    boolean keeps = !isMeasured && size != null && size.isConstant();
+    return new Known(sort, keeps ? size : Size.ofInput(input), type, null, null);
+  }
+
+  /** Refuses a stack where it could hide in a value, and anything else where a stack must be. */
+  Known expect(boolean stack) {
+    if (isStack() != stack) {
+      throw new Refused(
+          Refusal.Cause.LINEARITY,
+          stack ? "a stack is needed here" : "a stack is used as a plain value");
+    }
+    return this;
+  }
+
+  boolean isStack() {
+    return sort == Basic.STACK;
+  }
+
+  boolean isInt() {
+    return sort == Basic.INT || sort == Basic.NAT;
+  }
+
+  boolean isNeverNegative() {
+    return sort == Basic.NAT || isCollection();
+  }
+
+  boolean isCollection() {
+    return sort == Basic.LIST || sort == Basic.SET || sort == Basic.MAP;
+  }
+}
