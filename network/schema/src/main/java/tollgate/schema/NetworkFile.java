@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -91,6 +92,17 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
 
   public List<Member> members() {
     return validators.stream().map(Seat::member).toList();
+  }
+
+  /** A hash of all that validators must agree on, which is everything but the addresses. */
+  public Hash fingerprint() {
+    Encoder out = new Encoder().u8(VERSION).hash(networkId).nat(epoch);
+    out.nat(funding.developmentPurses()).hash(funding.balancesHash().orElse(Hash.ZERO));
+    for (Member member : members()) {
+      member.identity().encode(out);
+      out.bytes(member.voteKey().array()).text(member.region());
+    }
+    return out.digest();
   }
 
   /** Decompresses every vote key, so keep the result. */

@@ -1,0 +1,103 @@
+package tollgate.node.config;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+
+/**
+ * One validator's private settings. In the file, paths are relative to the file's own folder.
+ *
+ * @param archive whether to keep all history, and prune nothing
+ */
+public record NodeConfig(
+    Path network, Path key, Path data, Listen listen, boolean archive, Development development) {
+  private static final String FORMAT = "tollgate-node";
+  private static final int VERSION = 1;
+
+  /** Where to listen, if not on the validator's own addresses in the network file. */
+  public record Listen(
+      Optional<InetSocketAddress> peers, Optional<InetSocketAddress> api, Optional<Pem> apiTls) {
+    public static final Listen AS_LISTED =
+        new Listen(Optional.empty(), Optional.empty(), Optional.empty());
+  }
+
+  /** A certificate chain and its PKCS #8 key. */
+  public record Pem(Path certificate, Path key) {}
+
+  /** Faults on purpose, for tests. */
+  public record Development(boolean regionDelays, Optional<Path> partitionFile) {
+    public static final Development OFF = new Development(false, Optional.empty());
+  }
+
+  public static NodeConfig read(Path file) throws IOException {
+    Path absolute = file.toAbsolutePath();
+    return JsonValue.read(
+        file, json -> fromJson(json, path -> path.textAs(absolute::resolveSibling).normalize()));
+  }
+
+  /** The text of the file. */
+  public String toText() {
+    return Json.toIndentedText(
+        Json.object(
+            "format", FORMAT,
+            "version", VERSION,
+            "network", network,
+            "key", key,
+            "data", data,
+            "peerListen", listen.peers().map(Addresses::toText),
+            "apiListen", listen.api().map(Addresses::toText),
+            "apiTls", listen.apiTls(),
+            "archive", archive,
+            "development", development));
+  }
+
+  private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
+    json.checkFormat(FORMAT, VERSION);
+    refuseOthers(
+        json,
+        "format version network key data peerListen apiListen apiTls archive development");
+    Listen listen =
+        new Listen(
+            json.find("peerListen").map(text -> text.textAs(Addresses::parse)),
+            json.find("apiListen").map(text -> text.textAs(Addresses::parse)),
+            json.find("apiTls").map(tls -> readPem(tls, path)));
+    return new NodeConfig(
+        path.apply(json.get("network")),
+        path.apply(json.get("key")),
+        path.apply(json.get("data")),
+        listen,
+        isSet(json, "archive"),
+        json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF));
+  }
+
+  private static Pem readPem(JsonValue json, Function<JsonValue, Path> path) {
+    refuseOthers(json, "certificate key");
+    return new Pem(path.apply(json.get("certificate")), path.apply(json.get("key")));
+  }
+
+  private static Development readDevelopment(JsonValue json, Function<JsonValue, Path> path) {
+    refuseOthers(json, "regionDelays partitionFile");
+    return new Development(isSet(json, "regionDelays"), json.find("partitionFile").map(path));
+  }
+
+  private static boolean isSet(JsonValue json, String name) {
+    return json.find(name).map(JsonValue::bool).orElse(false);
+  }
+
+  /** A misspelt setting would otherwise turn TLS or the archive off without a word. */
+  private static void refuseOthers(JsonValue json, String names) {
+    List<String> known = List.of(names.split(" "));
+    json.fields()
+        .forEach(
+            (name, value) -> {
+              if (!known.contains(name)) {
+                throw value.complaint("is not a setting. These are: " + String.join(", ", known));
+              }
+            });
+  }
+}

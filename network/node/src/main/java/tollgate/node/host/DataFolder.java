@@ -1,0 +1,110 @@
+package tollgate.node.host;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.host.Disk;
+
+/**
+ * A validator's data folder, held by one process at a time.
+ *
+ * <p>It contains {@code lock}, the validator's files in {@code store/}, and an empty file whose name
+ * says which layout, network and key the folder belongs to. A name, unlike content, cannot be torn.
+ */
+public final class DataFolder implements AutoCloseable {
+  private static final String STAMP_PREFIX = "owner-";
+  private static final String LAYOUT_VERSION = "v1";
+
+  /** Closing any handle on a file drops a process's lock on it, so a second is never opened. */
+  private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lock;
+
+  private DataFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /** Locks the folder, making an empty one if there is none. This formats nothing.
+ *
+ * @param network the fingerprint of the network file */
+  public static DataFolder open(Path path, Hash network, PublicKey identity) throws IOException {
+    createDurably(path.toAbsolutePath().resolve("store"));
+    DataFolder folder = lock(path.toRealPath());
+    try {
+      folder.claim(network, identity);
+      return folder;
+    } catch (RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  public Disk disk() {
+    return new FileDisk(path.resolve("store"));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+    HELD_HERE.remove(path);
+  }
+
+  private static DataFolder lock(Path path) throws IOException {
+    if (!HELD_HERE.contains(path)) {
+      FileChannel channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+      if (channel.tryLock() != null) {
+        HELD_HERE.add(path);
+        return new DataFolder(path, channel);
+      }
+      channel.close();
+    }
+    throw new SetupException(
+        "data_locked", "another validator is running on " + path + ". Stop it first.");
+  }
+
+  private void claim(Hash network, PublicKey identity) {
+    Disk top = new FileDisk(path);
+    String ours = STAMP_PREFIX + String.join("-", LAYOUT_VERSION, "" + network, "" + identity);
+    List<String> stamps = top.names().stream().filter(n -> n.startsWith(STAMP_PREFIX)).toList();
+    for (String stamp : stamps) {
+      if (!stamp.equals(ours)) {
+        throw new SetupException(
+            "foreign_data",
+            "%s belongs to another %s (see its file %s). Choose another folder, or move it away."
+                .formatted(path, difference(stamp, network), stamp));
+      }
+    }
+    if (stamps.isEmpty()) {
+      top.open(ours).close();
+      top.syncNames();
+    }
+  }
+
+  private static String difference(String stamp, Hash network) {
+    if (!stamp.startsWith(STAMP_PREFIX + LAYOUT_VERSION + "-")) {
+      return "release";
+    }
+    return stamp.contains("-" + network + "-") ? "validator's key" : "network";
+  }
+
+  /** A synced file is still lost in a power cut if the folder above it was never synced. */
+  private static void createDurably(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createDurably(parent);
+      Files.createDirectories(folder);
+      new FileDisk(parent).syncNames();
+    }
+  }
+}

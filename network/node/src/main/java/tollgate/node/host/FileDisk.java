@@ -1,0 +1,157 @@
+package tollgate.node.host;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import tollgate.host.Disk;
+
+/**
+ * A real folder. A failed sync is thrown and never retried: Linux may have dropped the pages, and
+ * would then report success for bytes that are gone.
+ */
+public final class FileDisk implements Disk {
+  /** The JDK keeps, for each thread, a native buffer as large as its largest read or write. */
+  static final int TRANSFER_BYTES_MAX = 128 << 10;
+
+  private final Path folder;
+
+  public FileDisk(Path folder) {
+    this.folder = folder;
+  }
+
+  @Override
+  public List<String> names() {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (IOException e) {
+      throw failure("list", folder, e);
+    }
+  }
+
+  @Override
+  public File open(String name) {
+    Path path = folder.resolve(name);
+    try {
+      return new OpenFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+    } catch (IOException e) {
+      throw failure("open", path, e);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    Path path = folder.resolve(from);
+    attempt(
+        "rename", path, () -> Files.move(path, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void delete(String name) {
+    Path path = folder.resolve(name);
+    attempt("delete", path, () -> Files.deleteIfExists(path));
+  }
+
+  @Override
+  public void syncNames() {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(/* metaData= */ true);
+    } catch (IOException e) {
+      throw failure("sync", folder, e);
+    }
+  }
+
+  private interface Action {
+    void run() throws IOException;
+  }
+
+  private static void attempt(String verb, Path path, Action action) {
+    try {
+      action.run();
+    } catch (IOException e) {
+      throw failure(verb, path, e);
+    }
+  }
+
+  private static UncheckedIOException failure(String verb, Path path, IOException cause) {
+    return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
+  }
+
+  private static final class OpenFile implements File {
+    private final Path path;
+    private final FileChannel channel;
+    private volatile long size;
+
+    OpenFile(Path path, FileChannel channel) throws IOException {
+      this.path = path;
+      this.channel = channel;
+      this.size = channel.size();
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public void append(byte[] bytes) {
+      long start = size;
+      try {
+        for (int done = 0; done < bytes.length; ) {
+          done += channel.write(piece(bytes, done), start + done);
+        }
+      } catch (IOException e) {
+        throw failure("write", path, e);
+      }
+      size = start + bytes.length;
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      byte[] bytes = new byte[length];
+      try {
+        for (int done = 0; done < length; ) {
+          int count = channel.read(piece(bytes, done), offset + done);
+          if (count < 0) {
+            throw new EOFException("the file ends at byte " + (offset + done));
+          }
+          done += count;
+        }
+      } catch (IOException e) {
+        throw failure("read", path, e);
+      }
+      return bytes;
+    }
+
+    @Override
+    public void truncate(long newSize) {
+      attempt("truncate", path, () -> channel.truncate(newSize));
+      size = Math.min(size, newSize);
+    }
+
+    @Override
+    public void sync() {
+      // This is fdatasync, which covers the file's length too.
+      attempt("sync", path, () -> channel.force(/* metaData= */ false));
+    }
+
+    @Override
+    public void close() {
+      attempt("close", path, channel::close);
+    }
+
+    private static ByteBuffer piece(byte[] bytes, int from) {
+      return ByteBuffer.wrap(bytes, from, Math.min(bytes.length - from, TRANSFER_BYTES_MAX));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package tollgate.node.host;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tollgate.host.Loop;
+
+/**
+ * A loop on the thread that also reads and writes the links, so that a vote goes from socket to
+ * consensus and back without waking another thread. Each worker is one more thread.
+ */
+public final class ThreadLoop implements Loop, AutoCloseable {
+  private static final long CLOSE_MILLIS_MAX = 2_000;
+
+  private final EventLoopGroup group;
+  private final EventLoop eventLoop;
+  private final Map<Worker, ExecutorService> workers = new EnumMap<>(Worker.class);
+  private final Consumer<Throwable> halt;
+  private final long originNanos = System.nanoTime();
+  private volatile boolean stopped;
+
+  /** Makes a loop that hands whatever escapes a task to {@code halt}, and runs no task after it. */
+  public ThreadLoop(Consumer<Throwable> halt) {
+    this.halt = halt;
+    group =
+        new MultiThreadIoEventLoopGroup(
+            1, threads("loop", Thread.NORM_PRIORITY), EpollIoHandler.newFactory());
+    eventLoop = group.next();
+    for (Worker worker : Worker.values()) {
+      String name = worker.name().toLowerCase(Locale.ROOT);
+      workers.put(worker, Executors.newSingleThreadExecutor(threads(name, priority(worker))));
+    }
+  }
+
+  /** The Netty loop, on which channels may be registered. */
+  public EventLoop eventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public long wallMicros() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+
+  @Override
+  public long nowMicros() {
+    return (System.nanoTime() - originNanos) / 1_000;
+  }
+
+  @Override
+  public void after(long delayMicros, Runnable task) {
+    Runnable guarded = () -> guard(task);
+    try {
+      if (delayMicros <= 0) {
+        eventLoop.execute(guarded);
+      } else {
+        eventLoop.schedule(guarded, delayMicros, TimeUnit.MICROSECONDS);
+      }
+    } catch (RejectedExecutionException e) {
+      fail(e);
+    }
+  }
+
+  @Override
+  public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
+    Runnable task =
+        () -> {
+          T result = job.get();
+          after(0, () -> done.accept(result));
+        };
+    try {
+      workers.getOrDefault(worker, eventLoop).execute(() -> guard(task));
+    } catch (RejectedExecutionException e) {
+      fail(e);
+    }
+  }
+
+  /** Runs a task at once. Netty would log an exception and carry on, which a validator must not. */
+  public void guard(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable e) {
+      fail(e);
+    }
+  }
+
+  /** Starts no more tasks, closes every channel, and waits a little for the jobs under way. */
+  @Override
+  public void close() {
+    stopped = true;
+    // No interrupts: one would close a file under a job that is writing it.
+    workers.values().forEach(ExecutorService::shutdown);
+    group.shutdownGracefully(0, CLOSE_MILLIS_MAX, TimeUnit.MILLISECONDS);
+    try {
+      group.awaitTermination(CLOSE_MILLIS_MAX, TimeUnit.MILLISECONDS);
+      for (ExecutorService worker : workers.values()) {
+        worker.awaitTermination(CLOSE_MILLIS_MAX, TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void fail(Throwable cause) {
+    if (!stopped) {
+      stopped = true;
+      halt.accept(cause);
+    }
+  }
+
+  /** The validator's JVM options map these to nice values: see {@code validator.options}. */
+  private static int priority(Worker worker) {
+    return switch (worker) {
+      case SYNC, CHECK, EXECUTE -> Thread.NORM_PRIORITY;
+      case DOOR -> Thread.NORM_PRIORITY - 1;
+      case BULK -> Thread.MIN_PRIORITY;
+    };
+  }
+
+  private static ThreadFactory threads(String name, int priority) {
+    return new DefaultThreadFactory(name, /* daemon= */ true, priority);
+  }
+}

@@ -1,0 +1,212 @@
+package tollgate.node.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Invariant;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Signer;
+import tollgate.host.Network;
+import tollgate.node.host.SetupException;
+import tollgate.node.host.ThreadLoop;
+
+/** One validator's links to all the others. They close with the loop. */
+public final class Mesh implements Network {
+  static final int DIALED_HANDSHAKES_MAX = 64;
+
+  /** Strangers who fill these cannot cut a validator off, because its own dials count apart. */
+  static final int ACCEPTED_HANDSHAKES_MAX = 256;
+
+  private static final long HANDSHAKE_MICROS_MAX = 15_000_000;
+
+  /** Two links to one peer that opened this close together are taken to have crossed. */
+  private static final long CROSSING_MICROS = 3_000_000;
+
+  private final ThreadLoop loop;
+  private final Roster roster;
+  private final int self;
+  private final Sockets sockets;
+  private final Dialer dialer;
+  private final Link.Shared shared;
+  private final LinkReport report;
+  private final @Nullable Link[] links;
+  private final Set<Link> dialedHandshakes = new HashSet<>();
+  private final Set<Link> acceptedHandshakes = new HashSet<>();
+  private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
+  private Receiver receiver = (_, _) -> {};
+  private @Nullable Channel listener;
+
+  public Mesh(ThreadLoop loop, Roster roster, Signer signer) {
+    Committee committee = roster.committee();
+    this.loop = loop;
+    this.roster = roster;
+    self = committee.indexOf(signer.identity()).orElseThrow();
+    links = new Link[committee.size()];
+    sockets = new Sockets(loop);
+    report = new LinkReport(loop, this, self, committee.size());
+    Events events = new Events();
+    dialer = new Dialer(loop, new SplittableRandom(), events, self, committee.size());
+    Tls tls = new Tls();
+    byte[] hello = Hello.sign(roster, signer, tls.certificate()).toBytes();
+    shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());
+  }
+
+  /** Takes the port, and accepts nothing until {@link #start}. Not to be called on the loop. */
+  public void bind(InetSocketAddress address) {
+    ChannelFuture bound = sockets.listen(address, this::accept).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new SetupException(
+          "cannot_listen", "cannot listen for peers on " + address + ": " + bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  /** Starts to dial and to accept. Call it on the loop. */
+  public void start(Receiver frames) {
+    receiver = frames;
+    if (listener != null) {
+      listener.config().setAutoRead(true);
+    }
+    dialer.start();
+  }
+
+  @Override
+  public void send(int peer, byte[] frame) {
+    Invariant.check(frame.length <= FRAME_BYTES_MAX, "a frame fits the limit");
+    Link link = links[peer];
+    if (link == null) {
+      return;
+    }
+    boolean wasEmpty = link.outbox().bytes() == 0;
+    if (!link.outbox().offer(frame)) {
+      report.onFrameDropped(peer);
+    } else if (wasEmpty) {
+      if (unflushed.isEmpty()) {
+        loop.after(0, this::flush);
+      }
+      unflushed.add(link);
+    }
+  }
+
+  @Override
+  public boolean isLinked(int peer) {
+    return links[peer] != null;
+  }
+
+  private void flush() {
+    for (Link link = unflushed.poll(); link != null; link = unflushed.poll()) {
+      link.flush();
+    }
+  }
+
+  private void accept(Channel channel) {
+    if (acceptedHandshakes.size() < ACCEPTED_HANDSHAKES_MAX) {
+      shakeHands(channel, Link.NOBODY, acceptedHandshakes);
+    } else {
+      channel.close();
+    }
+  }
+
+  private void shakeHands(Channel channel, int dialedPeer, Set<Link> handshakes) {
+    Link link = new Link(shared, channel, dialedPeer, loop.nowMicros());
+    handshakes.add(link);
+    loop.after(
+        HANDSHAKE_MICROS_MAX,
+        () -> {
+          if (handshakes.contains(link)) {
+            link.close("no hello came");
+          }
+        });
+    link.start();
+  }
+
+  private void endHandshake(Link link) {
+    acceptedHandshakes.remove(link);
+    if (dialedHandshakes.remove(link)) {
+      dialer.onDialEnded(link.dialedPeer());
+    }
+  }
+
+  private boolean replaces(Link fresh, Link old) {
+    boolean crossed =
+        fresh.isDialed() != old.isDialed()
+            && fresh.openedMicros() - old.openedMicros() < CROSSING_MICROS;
+    return !crossed || fresh.isDialed() == Dialer.isCaller(self, fresh.peer());
+  }
+
+  private final class Events implements Link.Owner, Dialer.Links {
+    @Override
+    public boolean isLinked(int peer) {
+      return Mesh.this.isLinked(peer);
+    }
+
+    @Override
+    public boolean canDial() {
+      return dialedHandshakes.size() < DIALED_HANDSHAKES_MAX;
+    }
+
+    @Override
+    public void dial(int peer) {
+      sockets.dial(
+          roster.addresses().get(peer),
+          channel -> loop.guard(() -> shakeHands(channel, peer, dialedHandshakes)),
+          () -> loop.guard(() -> dialer.onDialEnded(peer)));
+    }
+
+    @Override
+    public int authenticate(Link link, byte[] hello, byte[] certificate) {
+      int peer = Decoder.whole(hello, Hello::decode).authenticate(roster, certificate);
+      if (peer == self) {
+        throw new MalformedException("it uses this validator's own key");
+      }
+      if (link.isDialed() && peer != link.dialedPeer()) {
+        throw new MalformedException("it is validator " + peer + ", not " + link.dialedPeer());
+      }
+      return peer;
+    }
+
+    @Override
+    public void onLinked(Link link) {
+      Link old = links[link.peer()];
+      Link spare = old == null || replaces(link, old) ? old : link;
+      if (spare != link) {
+        links[link.peer()] = link;
+        report.onLinked();
+      }
+      endHandshake(link);
+      if (spare != null) {
+        spare.close("another link to the same peer is up");
+      }
+    }
+
+    @Override
+    public void onFrame(int peer, byte[] frame) {
+      loop.guard(() -> receiver.onFrame(peer, frame));
+    }
+
+    @Override
+    public void onClosed(Link link, String reason) {
+      loop.guard(() -> forget(link, reason));
+    }
+
+    private void forget(Link link, String reason) {
+      int peer = link.peer();
+      if (peer == Link.NOBODY) {
+        report.onTrouble("no link with " + link + ": " + reason);
+        endHandshake(link);
+      } else if (links[peer] == link) {
+        links[peer] = null;
+        report.onTrouble("lost validator " + peer + ": " + reason);
+        dialer.onUnlinked(peer, loop.nowMicros() - link.openedMicros());
+      }
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package tollgate.node.link;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tollgate.host.Loop;
+import tollgate.node.config.Addresses;
+import tollgate.node.host.ThreadLoop;
+
+/** Opens TCP connections, with the settings that make the kernel notice a dead one. */
+final class Sockets {
+  /** A link breaks when bytes go unacknowledged for this long. */
+  static final int SILENCE_MILLIS_MAX = 5_000;
+
+  /** Time for the first SYN and two more. The kernel's later retries would be too far apart. */
+  private static final int CONNECT_MILLIS_MAX = 3_500;
+
+  /** The kernel probes only a link on which nothing has arrived for this long. */
+  private static final int IDLE_SECONDS = 20;
+
+  private static final int RESOLVERS_MAX = 4;
+  private static final int READ_BYTES_MAX = 32 << 10;
+
+  private final Loop loop;
+  private final EventLoop eventLoop;
+
+  /** Looking up a name can block, so it has threads of its own, which end when idle. */
+  private final ThreadPoolExecutor resolvers =
+      new ThreadPoolExecutor(
+          RESOLVERS_MAX,
+          RESOLVERS_MAX,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("resolver", /* daemon= */ true));
+
+  Sockets(ThreadLoop loop) {
+    this.loop = loop;
+    this.eventLoop = loop.eventLoop();
+    resolvers.allowCoreThreadTimeOut(true);
+  }
+
+  ChannelFuture listen(InetSocketAddress address, Consumer<Channel> accepted) {
+    return new ServerBootstrap()
+        .group(eventLoop)
+        .channel(EpollServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.AUTO_READ, false)
+        .childHandler(configuring(accepted))
+        .bind(address);
+  }
+
+  /** Looks the host up afresh and connects. One of the callbacks then runs on the loop. */
+  void dial(InetSocketAddress named, Consumer<Channel> connected, Runnable failed) {
+    resolvers.execute(
+        () -> {
+          InetSocketAddress found = Addresses.resolve(named);
+          loop.after(0, found.isUnresolved() ? failed : () -> connect(found, connected, failed));
+        });
+  }
+
+  private void connect(InetSocketAddress address, Consumer<Channel> connected, Runnable failed) {
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS_MAX)
+            .handler(configuring(_ -> {}))
+            .connect(address);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            connected.accept(attempt.channel());
+          } else {
+            failed.run();
+          }
+        });
+  }
+
+  private static ChannelInitializer<EpollSocketChannel> configuring(Consumer<Channel> then) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(EpollSocketChannel channel) {
+        configure(channel.config());
+        then.accept(channel);
+      }
+    };
+  }
+
+  private static void configure(EpollSocketChannelConfig config) {
+    config.setTcpNoDelay(true);
+    config.setTcpUserTimeout(SILENCE_MILLIS_MAX);
+    config.setKeepAlive(true);
+    config.setTcpKeepIdle(IDLE_SECONDS);
+    config.setTcpKeepIntvl(SILENCE_MILLIS_MAX / 1_000);
+    config.setWriteBufferWaterMark(new WriteBufferWaterMark(16 << 10, 48 << 10));
+    // A peer that floods gets one read a turn, like everyone else.
+    config.setRecvByteBufAllocator(
+ new FixedRecvByteBufAllocator(READ_BYTES_MAX).maxMessagesPerRead(1));
+  }
+}

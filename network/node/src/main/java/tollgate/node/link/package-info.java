@@ -1,0 +1,20 @@
+/**
+ * Authenticated links between all pairs of validators. Everything here runs on the loop.
+ *
+ * <p><b>Who is there.</b> A link is TLS 1.3 with a certificate on both sides. Each process makes a
+ * P-256 key and certificate of its own when it starts. TLS proves that the other side holds its
+ * certificate's key, and the first frame, a {@link tollgate.node.link.Hello}, proves that a member
+ * of this network's committee vouches for that certificate. Nothing else is read until then.
+ *
+ * <p><b>Frames</b> are a four-byte big-endian length and that many bytes. All frames queued for a
+ * peer during one turn of the loop leave in one TLS record and one system call.
+ *
+ * <p><b>Staying linked.</b> A validator that starts dials everyone, and whoever misses a link dials
+ * again. A new link replaces the old one, which may be half dead; of two that crossed, both sides
+ * keep the one that the pair's <em>caller</em> dialed. The kernel breaks a link whose bytes go
+ * unacknowledged. There are no heartbeats.
+ *
+ * <p><b>Memory</b> is bounded for each link and for all together, in both directions: see {@link
+ * tollgate.node.link.Outbox} and {@link tollgate.node.link.Inbox}.
+ */
+package tollgate.node.link;
