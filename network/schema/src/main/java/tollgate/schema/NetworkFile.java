@@ -5,7 +5,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -47,6 +49,26 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
         throw new MalformedException(api + " is not an http or https URL");
       }
     }
+
+  public static Seat fromJson(JsonValue json) {
+    Member member =
+        new Member(
+            json.get("identity").textAs(PublicKey::fromHex),
+            json.get("voteKey").hex(),
+            json.get("possession").hex(),
+            json.get("region").text());
+    return new Seat(member, json.get("peer").text(), json.get("api").textAs(URI::create));
+  }
+
+  public Map<String, @Nullable Object> toJson() {
+    return Json.object(
+        "identity", member.identity(),
+        "voteKey", member.voteKey(),
+        "possession", member.possession(),
+        "region", member.region(),
+        "peer", peer,
+        "api", api);
+  }
   }
 
   public NetworkFile {
@@ -68,7 +90,7 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
         json.get("networkId").hash(),
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
-        json.get("validators").list(NetworkFile::readSeat));
+        json.get("validators").list(Seat::fromJson));
   }
 
   public Object toJson() {
@@ -78,7 +100,7 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
         "networkId", networkId,
         "epoch", epoch,
         "funding", funding,
-        "validators", validators.stream().map(NetworkFile::seatToJson).toList());
+        "validators", validators.stream().map(Seat::toJson).toList());
   }
 
   /** The text of the file. */
@@ -116,25 +138,5 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
       throw purses.complaint("is too large");
     }
     return new Funding((int) purses.nat(), json.find("balancesHash").map(JsonValue::hash));
-  }
-
-  private static Seat readSeat(JsonValue json) {
-    Member member =
-        new Member(
-            json.get("identity").textAs(PublicKey::fromHex),
-            json.get("voteKey").hex(),
-            json.get("possession").hex(),
-            json.get("region").text());
-    return new Seat(member, json.get("peer").text(), json.get("api").textAs(URI::create));
-  }
-
-  private static Object seatToJson(Seat seat) {
-    return Json.object(
-        "identity", seat.member().identity(),
-        "voteKey", seat.member().voteKey(),
-        "possession", seat.member().possession(),
-        "region", seat.member().region(),
-        "peer", seat.peer(),
-        "api", seat.api());
   }
 }

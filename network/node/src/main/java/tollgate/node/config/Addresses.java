@@ -27,6 +27,19 @@ public final class Addresses {
     throw new MalformedException("expected host:port, but found \"" + text + "\"");
   }
 
+  /** Parses the base URL of an API. */
+  public static URI parseUrl(String text) {
+    try {
+      URI url = new URI(text.replaceFirst("/$", ""));
+      if (url.getHost() != null && text.matches("https?://.*")) {
+        return url;
+      }
+    } catch (URISyntaxException _) {
+      // The complaint below says it better.
+    }
+    throw new MalformedException("expected an http or https URL, but found \"" + text + "\"");
+  }
+
   /** The host and port of an http or https URL. */
   public static InetSocketAddress of(URI url) {
     int usual = url.getScheme().equals("https") ? 443 : 80;

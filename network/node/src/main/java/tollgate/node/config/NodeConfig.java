@@ -16,6 +16,9 @@ import tollgate.schema.JsonValue;
  */
 public record NodeConfig(
     Path network, Path key, Path data, Listen listen, boolean archive, Development development) {
+  /** The file's usual name. */
+  public static final String NAME = "config.json";
+
   private static final String FORMAT = "tollgate-node";
   private static final int VERSION = 1;
 
@@ -32,6 +35,12 @@ public record NodeConfig(
   /** Faults on purpose, for tests. */
   public record Development(boolean regionDelays, Optional<Path> partitionFile) {
     public static final Development OFF = new Development(false, Optional.empty());
+  }
+
+  /** The usual settings, with the key and the data beside the config file. */
+  public static NodeConfig beside(Path network, Development development) {
+    return new NodeConfig(
+        network, Path.of("validator.key"), Path.of("data"), Listen.AS_LISTED, false, development);
   }
 
   public static NodeConfig read(Path file) throws IOException {

@@ -5,7 +5,15 @@ import tollgate.cli.Entry;
 
 /** The commands that create and run validators. */
 public final class Commands {
-  public static final List<Entry> ALL = List.of();
+  public static final List<Entry> ALL =
+      List.of(
+          new Entry("devnet", DevnetCommand.class),
+          new Entry("validator-key", ValidatorKeyCommand.class),
+          new Entry("genesis", GenesisCommand.class),
+          new Entry("format", FormatCommand.class),
+          new Entry("node", NodeCommand.class),
+          new Entry("inventory", InventoryCommand.class),
+          new Entry("host", HostCommand.class));
 
   private Commands() {}
 }

@@ -1,0 +1,55 @@
+package tollgate.node.config;
+
+import java.io.IOException;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.ValidatorKey;
+import tollgate.node.host.DataFolder;
+import tollgate.node.host.SetupException;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.NetworkFile.Seat;
+import tollgate.validator.Validator;
+
+/** A config with the files that it names, read and checked against each other. */
+public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key, int index) {
+  public static NodeFiles read(NodeConfig config) throws IOException {
+    return read(config, NetworkFile.read(config.network()));
+  }
+
+  /** For several validators, which need not each parse the one network file. */
+  public static NodeFiles read(NodeConfig config, NetworkFile network) throws IOException {
+    ValidatorKey key = ValidatorKeyFile.read(config.key());
+    PublicKey identity = key.identity();
+    for (int index = 0; index < network.validators().size(); index++) {
+      if (network.validators().get(index).member().identity().equals(identity)) {
+        return new NodeFiles(config, network, key, index);
+      }
+    }
+    throw new SetupException(
+        "not_a_member",
+        "the key in %s (%s) is not a validator's in %s"
+            .formatted(config.key(), identity, config.network()));
+  }
+
+  public Seat seat() {
+    return network.validators().get(index);
+  }
+
+  public DataFolder openData() throws IOException {
+    return DataFolder.open(config.data(), network.fingerprint(), key.identity());
+  }
+
+  /**
+   * Prepares the disk of a network that has never run. On any other, the validator would take
+   * itself for one that has never voted, and could vote twice.
+   */
+  public void format() throws IOException {
+    try (DataFolder data = openData()) {
+      if (!data.disk().names().isEmpty()) {
+        throw new SetupException(
+            "already_formatted",
+            config.data() + " is in use. Format only once, before a new network's first start.");
+      }
+      Validator.format(data.disk());
+    }
+  }
+}

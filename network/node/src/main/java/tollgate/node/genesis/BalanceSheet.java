@@ -1,0 +1,105 @@
+package tollgate.node.genesis;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Policy;
+import tollgate.protocol.Purse;
+
+/**
+ * First balances from a spreadsheet. A row has a {@code balance}, and either a {@code purse}
+ * address or an {@code owner}'s public key with an optional {@code label}.
+ */
+public final class BalanceSheet {
+  /** Digits, perhaps in groups under one mark, then perhaps a fraction of zeros under another. */
+  private static final Pattern WHOLE =
+      Pattern.compile(
+          "\\+?(?<digits>\\d+|[1-9]\\d{0,2}(?<group>[,. '\u2019\u202F])(?:\\d{2,3}\\k<group>)*\\d{3})"
+              + "(?:(?!\\k<group>)[.,]0+)?");
+
+  private static final Pattern AMBIGUOUS = Pattern.compile("\\+?[1-9]\\d{0,2}([.,])\\d{3}");
+  private static final int NUMBER_CHARS_MAX = 64;
+
+  private BalanceSheet() {}
+
+  /** Reads the rows. The decimal mark matters only for numbers such as 1,000 and 1.000. */
+  public static List<Amount> read(Path file, Optional<Character> decimalMark) throws IOException {
+    List<Amount> balances = new ArrayList<>();
+    Map<Hash, Long> lines = new HashMap<>();
+    Sheet.read(
+        file,
+        names -> names.contains("balance") && (names.contains("purse") || names.contains("owner")),
+        "the columns purse (or owner) and balance",
+        row -> {
+          Hash purse = purse(row);
+          Long earlier = lines.put(purse, row.line());
+          if (earlier != null) {
+            throw new MalformedException("purse " + purse + " is on line " + earlier + " too");
+          }
+          balances.add(new Amount(purse, tokens(row.get("balance"), decimalMark)));
+        });
+    if (balances.isEmpty()) {
+      throw new MalformedException(file + " has no rows below its header");
+    }
+    return balances;
+  }
+
+  static long tokens(String text, Optional<Character> decimalMark) {
+    Matcher ambiguous = AMBIGUOUS.matcher(text);
+    String number = text;
+    if (ambiguous.matches()) {
+      char mark = ambiguous.group(1).charAt(0);
+      if (decimalMark.isEmpty()) {
+        throw new MalformedException(
+            "the balance %s has either thousands or decimals. Say which with --decimal-mark"
+                .formatted(text));
+      }
+      // A fourth decimal changes no value, and keeps the three from reading as a group.
+      number = decimalMark.get() == mark ? text + "0" : text.replace("" + mark, "");
+    }
+    Matcher whole = WHOLE.matcher(number);
+    if (number.length() > NUMBER_CHARS_MAX || !whole.matches()) {
+      throw new MalformedException(
+          "the balance %s is not a whole number of tokens. Format the column to show every digit"
+              .formatted(text));
+    }
+    BigInteger tokens = new BigInteger(whole.group("digits").replaceAll("\\D", ""));
+    if (tokens.compareTo(BigInteger.valueOf(Genesis.SUPPLY_MAX)) > 0) {
+      throw new MalformedException("the balance " + text + " is over " + Genesis.SUPPLY_MAX);
+    }
+    return tokens.longValue();
+  }
+
+  private static Hash purse(Sheet.Row row) {
+    Optional<Hash> stated = row.find("purse").map(text -> hex(text, "purse"));
+    if (row.find("owner").isEmpty()) {
+      return stated.orElseThrow(() -> new MalformedException("the row has no purse or owner"));
+    }
+    PublicKey owner = PublicKey.fromHex(hex(row.get("owner"), "owner").toString());
+    Hash derived = new Purse(Policy.ownedBy(owner), row.find("label").orElse("")).address();
+    if (stated.isPresent() && !stated.get().equals(derived)) {
+      throw new MalformedException("the owner and label give purse " + derived + " instead");
+    }
+    return derived;
+  }
+
+  private static Hash hex(String text, String column) {
+    try {
+      return Hash.fromHex(text);
+    } catch (MalformedException e) {
+      throw new MalformedException("the " + column + " is \"" + text + "\", but " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package tollgate.node.launch;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import tollgate.crypto.Member;
+import tollgate.node.config.Addresses;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
+import tollgate.node.config.ReferenceRegions;
+import tollgate.node.config.ValidatorKeyFile;
+import tollgate.node.genesis.Founding;
+import tollgate.node.host.SetupException;
+import tollgate.node.link.PartitionedNetwork;
+import tollgate.protocol.Genesis;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.NetworkFile.Seat;
+
+/** A whole network on this machine's loopback, in one folder, and the faults one can do to it. */
+public final class Devnet {
+  public static final int VALIDATORS_MAX = 400;
+
+  private static final String PARTITION_FILE = "partition.json";
+  private static final String LOCK_FILE = "devnet.lock";
+  private static final String SAVED_DISK = "saved-data";
+
+  /** What a new network is like. With {@code fourRegions}, its links have the reference delays. */
+  public record Shape(int validators, int purses, boolean fourRegions) {
+    public static final Shape SMALL = new Shape(4, 1_000, false);
+  }
+
+  private final Path folder;
+  private NetworkFile network;
+  private Fleet fleet;
+
+  private Devnet(Path folder) throws IOException {
+    this.folder = folder.toRealPath();
+    network = NetworkFile.read(folder);
+    fleet = fleetOf(this.folder, network);
+  }
+
+  public static boolean exists(Path folder) {
+    return Files.exists(folder.resolve(NetworkFile.NAME));
+  }
+
+  public static Devnet open(Path folder) throws IOException {
+    if (!exists(folder) || !Files.exists(folder.resolve(ValidatorProcess.nameOf(0)))) {
+      throw new SetupException(
+          "no_devnet", folder + " holds no development network. Make one with: devnet up --dir");
+    }
+    return new Devnet(folder);
+  }
+
+  /** Opens the network in a folder, whatever its shape, or else creates one there. */
+  public static Devnet openOrCreate(Path folder, Shape shape) throws IOException {
+    Genesis genesis = Genesis.forDevelopment(shape.purses());
+    Files.createDirectories(folder);
+    try (FileChannel _ = lock(folder)) {
+      if (!exists(folder)) {
+        create(folder, shape, genesis);
+      }
+    }
+    return open(folder);
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public NetworkFile network() {
+    return network;
+  }
+
+  public Shape shape() {
+    return new Shape(
+        network.validators().size(),
+        network.funding().developmentPurses(),
+        ReferenceRegions.NAMES.contains(validator(0).region()));
+  }
+
+  public Fleet fleet() {
+    return fleet;
+  }
+
+  public ValidatorProcess validator(int index) {
+    return fleet.validators().get(index);
+  }
+
+  /** How long {@link #up} waits by default: far more than a healthy network needs. */
+  public Duration patience() {
+    return Duration.ofSeconds(120 + 2L * network.validators().size());
+  }
+
+  /** Starts the validators that are not running, and returns once all serve. */
+  public void up(Consumer<String> progress) throws IOException, InterruptedException {
+    startMissing();
+    fleet.awaitReady(patience(), progress);
+  }
+
+  /** Starts the validators that are not running, and does not wait. */
+  public void startMissing() throws IOException {
+    try (FileChannel _ = lock(folder)) {
+      moveOffTakenPorts();
+      for (ValidatorProcess validator : fleet.validators()) {
+        fleet.start(validator, List.of());
+      }
+    }
+  }
+
+  /** Starts one validator unless it runs, and does not wait. */
+  public void start(int index) throws IOException {
+    fleet.start(validator(index), List.of());
+  }
+
+  public void down() throws IOException, InterruptedException {
+    fleet.stop();
+    heal();
+  }
+
+  /** Cuts these validators off from the rest, within a tenth of a second. */
+  public void partition(Set<Integer> side) throws IOException {
+    PartitionedNetwork.write(folder.resolve(PARTITION_FILE), side);
+  }
+
+  public void heal() throws IOException {
+    Files.deleteIfExists(folder.resolve(PARTITION_FILE));
+  }
+
+  /** Kills a validator and deletes its data. */
+  public void wipe(int index) throws IOException, InterruptedException {
+    validator(index).kill();
+    Folders.delete(validator(index).dataFolder());
+  }
+
+  /** Copies a validator's data as it is now, running or not, for {@link #rollBack}. */
+  public void saveDisk(int index) throws IOException {
+    Path saved = validator(index).folder().resolve(SAVED_DISK);
+    Folders.delete(saved);
+    Folders.copy(validator(index).dataFolder(), saved);
+  }
+
+  /** Kills a validator and puts back the data that {@link #saveDisk} copied. */
+  public void rollBack(int index) throws IOException, InterruptedException {
+    Path saved = validator(index).folder().resolve(SAVED_DISK).toRealPath();
+    wipe(index);
+    Folders.copy(saved, validator(index).dataFolder());
+  }
+
+  /** The network file is written last, so a folder that has one is complete. */
+  private static void create(Path folder, Shape shape, Genesis genesis) throws IOException {
+    if (Files.exists(folder.resolve(ValidatorProcess.nameOf(0)))) {
+      throw new SetupException(
+          "damaged_devnet",
+          folder + " has validators but no " + NetworkFile.NAME + ". Use a new or empty folder.");
+    }
+    LoopbackPorts ports = new LoopbackPorts();
+    List<Seat> seats = new ArrayList<>();
+    List<NodeConfig> configs = new ArrayList<>();
+    for (int index = 0; index < shape.validators(); index++) {
+      Path own = Files.createDirectory(folder.resolve(ValidatorProcess.nameOf(index)));
+      Path configFile = Files.writeString(own.resolve(NodeConfig.NAME), configFor(shape).toText());
+      NodeConfig config = NodeConfig.read(configFile);
+      List<String> regions = shape.fourRegions() ? ReferenceRegions.NAMES : List.of("local");
+      String region = regions.get(index % regions.size());
+      seats.add(seat(ValidatorKeyFile.create(config.key()).toMember(region), ports));
+      configs.add(config);
+    }
+    NetworkFile network = Founding.found(folder, seats, genesis);
+    for (NodeConfig config : configs) {
+      NodeFiles.read(config, network).format();
+    }
+    Folders.replace(folder.resolve(NetworkFile.NAME), network.toText());
+  }
+
+  private static NodeConfig configFor(Shape shape) {
+    return NodeConfig.beside(
+        Path.of("..", NetworkFile.NAME),
+        new NodeConfig.Development(
+            shape.fourRegions(), Optional.of(Path.of("..", PARTITION_FILE))));
+  }
+
+  /**
+   * Gives new ports to a stopped validator whose old ones another program took. Running peers need
+   * not hear of it, because a validator that starts dials them all.
+   */
+  private void moveOffTakenPorts() throws IOException {
+    NetworkFile found = NetworkFile.read(folder);
+    LoopbackPorts ports = new LoopbackPorts();
+    found.validators().forEach(seat -> portsOf(seat).forEach(ports::reserve));
+    List<Seat> seats = new ArrayList<>();
+    for (Seat seat : found.validators()) {
+      boolean stays =
+          validator(seats.size()).isRunning()
+              || portsOf(seat).stream().allMatch(LoopbackPorts::becomesFree);
+      seats.add(stays ? seat : seat(seat.member(), ports));
+    }
+    network = new NetworkFile(found.networkId(), found.epoch(), found.funding(), seats);
+    fleet = fleetOf(folder, network);
+    if (!network.equals(found)) {
+      Folders.replace(folder.resolve(NetworkFile.NAME), network.toText());
+    }
+  }
+
+  private static List<Integer> portsOf(Seat seat) {
+    return List.of(Addresses.parse(seat.peer()).getPort(), seat.api().getPort());
+  }
+
+  private static Seat seat(Member member, LoopbackPorts ports) {
+    String host = LoopbackPorts.HOST + ":";
+    return new Seat(member, host + ports.take(), URI.create("http://" + host + ports.take()));
+  }
+
+  private static Fleet fleetOf(Path folder, NetworkFile network) {
+    List<ValidatorProcess> validators = new ArrayList<>();
+    for (Seat seat : network.validators()) {
+      int index = validators.size();
+      Path own = folder.resolve(ValidatorProcess.nameOf(index));
+      validators.add(new ValidatorProcess(index, seat.member().region(), seat.api(), own));
+    }
+    return new Fleet(validators);
+  }
+
+  /** Makes two commands on one folder take turns. */
+  private static FileChannel lock(Path folder) throws IOException {
+    FileChannel channel = FileChannel.open(folder.resolve(LOCK_FILE), CREATE, WRITE);
+    channel.lock();
+    return channel;
+  }
+}

@@ -1,0 +1,99 @@
+package tollgate.cli.network;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.node.launch.Devnet;
+import tollgate.node.launch.Devnet.Shape;
+import tollgate.schema.Json;
+
+@Command(
+    name = "devnet",
+    description = "Runs a development network on this machine's loopback.",
+    subcommands = {
+      DevnetCommand.Up.class,
+      DevnetCommand.Status.class,
+      DevnetCommand.Down.class,
+      DevnetCommand.Partition.class,
+      DevnetCommand.Heal.class
+    })
+final class DevnetCommand {
+  abstract static class InFolder implements Action {
+    @Option(names = "--dir", required = true, paramLabel = "D", description = "Its folder.")
+    Path dir;
+  }
+
+  @Command(
+      name = "up",
+      description = "Creates a network if there is none, and starts the validators not running.")
+  static final class Up extends InFolder {
+    @Mixin ShapeOptions shape;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for them.")
+    @Nullable Integer timeoutSeconds;
+
+    @Override
+    public int run(Console console) throws IOException, InterruptedException {
+      Devnet devnet = Devnet.openOrCreate(dir, shape.or(Shape.SMALL));
+      if (!shape.or(devnet.shape()).equals(devnet.shape())) {
+        console.progress(dir + " already holds a network of another shape, which is kept");
+      }
+      devnet.startMissing();
+      Duration timeout =
+          timeoutSeconds == null ? devnet.patience() : Duration.ofSeconds(timeoutSeconds);
+      devnet.fleet().awaitReady(timeout, console::progress);
+      return FleetReport.print(console, devnet.fleet());
+    }
+  }
+
+  @Command(name = "status", description = "Lists the validators.")
+  static final class Status extends InFolder {
+    @Override
+    public int run(Console console) throws IOException {
+      return FleetReport.print(console, Devnet.open(dir).fleet());
+    }
+  }
+
+  @Command(name = "down", description = "Stops the validators, and keeps their data.")
+  static final class Down extends InFolder {
+    @Override
+    public int run(Console console) throws IOException, InterruptedException {
+      Devnet devnet = Devnet.open(dir);
+      devnet.down();
+      return FleetReport.print(console, devnet.fleet());
+    }
+  }
+
+  @Command(name = "partition", description = "Cuts some validators off from the others.")
+  static final class Partition extends InFolder {
+    @Option(names = "--side", required = true, split = ",", paramLabel = "I", description = "Who.")
+    Set<Integer> side;
+
+    @Override
+    public int run(Console console) throws IOException {
+      Devnet devnet = Devnet.open(dir);
+      int last = devnet.shape().validators() - 1;
+      side.forEach(index -> ShapeOptions.checkRange("--side", index, 0, last));
+      devnet.partition(side);
+      console.result(Json.object("side", side), "Validators " + side + " are cut off.");
+      return OK;
+    }
+  }
+
+  @Command(name = "heal", description = "Ends a partition.")
+  static final class Heal extends InFolder {
+    @Override
+    public int run(Console console) throws IOException {
+      Devnet.open(dir).heal();
+      console.result(Json.object("side", Set.of()), "No validator is cut off.");
+      return OK;
+    }
+  }
+}

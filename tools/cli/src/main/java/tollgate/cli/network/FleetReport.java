@@ -1,0 +1,54 @@
+package tollgate.cli.network;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.node.launch.Fleet;
+import tollgate.node.launch.ValidatorProcess;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+
+/** The answer of every command that starts, stops or lists validators. */
+final class FleetReport {
+  /** Scripts read {@code pid} whether or not a validator runs, so it is never left out. */
+  private static final Object NO_PID = JsonValue.parse("null");
+
+  private static final String ROW = "%-9s  %-8s  %-8s  %-8s  %-22s  %s\n";
+
+  private FleetReport() {}
+
+  static int print(Console console, Fleet fleet) throws IOException {
+    List<Object> rows = new ArrayList<>();
+    StringBuilder text =
+        new StringBuilder(String.format(ROW, "validator", "state", "pid", "region", "api", "data"));
+    for (ValidatorProcess validator : fleet.validators()) {
+      Optional<Object> pid = validator.process().map(ProcessHandle::pid);
+      String state = pid.isEmpty() ? "stopped" : Fleet.isReady(validator) ? "ready" : "unready";
+      rows.add(
+          Json.object(
+              "index", validator.index(),
+              "state", state,
+              "pid", pid.orElse(NO_PID),
+              "region", validator.region(),
+              "api", validator.api(),
+              "data", validator.dataFolder(),
+              "config", validator.configFile(),
+              "log", validator.logFile()));
+      text.append(
+          String.format(
+              ROW,
+              validator.index(),
+              state,
+              pid.orElse("-"),
+              validator.region(),
+              validator.api(),
+              validator.dataFolder()));
+    }
+    console.result(Map.of("validators", rows), text.toString());
+    return Action.OK;
+  }
+}

@@ -1,0 +1,106 @@
+package tollgate.cli.network;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.node.launch.Fleet;
+import tollgate.node.launch.HostFolder;
+
+@Command(
+    name = "host",
+    description = "Runs this machine's validators, from the folder that inventory made for it.",
+    subcommands = {
+      HostCommand.Format.class,
+      HostCommand.Start.class,
+      HostCommand.Status.class,
+      HostCommand.Stop.class
+    })
+final class HostCommand {
+  private static final String DATA = "Holds a data folder for each validator.";
+
+  abstract static class InFolder implements Action {
+    @Option(names = "--dir", required = true, paramLabel = "D", description = "This host's folder.")
+    Path dir;
+  }
+
+  abstract static class WithLogs extends InFolder {
+    @Option(
+        names = "--logs",
+        required = true,
+        paramLabel = "D",
+        description = "Holds each validator's log, config and process id.")
+    Path logs;
+  }
+
+  @Command(name = "format", description = FormatCommand.DESCRIPTION)
+  static final class Format extends InFolder {
+    @Option(names = "--data", required = true, paramLabel = "D", description = DATA)
+    Path data;
+
+    @Override
+    public int run(Console console) throws IOException {
+      return FormatCommand.report(console, new HostFolder(dir).format(data));
+    }
+  }
+
+  @Command(name = "start", description = "Starts the validators not running. It formats nothing.")
+  static final class Start extends WithLogs {
+    @Option(names = "--data", required = true, paramLabel = "D", description = DATA)
+    Path data;
+
+    @Option(names = "--listen", paramLabel = "ADDRESS", description = "Default: 0.0.0.0.")
+    String listen = "0.0.0.0";
+
+    @Option(names = "--cores", paramLabel = "N", description = "Pin each to N cores of its own.")
+    int cores;
+
+    @Option(names = "--archive", description = "Keep all history.")
+    boolean archive;
+
+    @Option(names = "--region-delays", description = "For tests: imitate the reference delays.")
+    boolean regionDelays;
+
+    @Option(names = "--ready", description = "Wait until they are ready, not just listening.")
+    boolean ready;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 180.")
+    int timeoutSeconds = 180;
+
+    @Override
+    public int run(Console console) throws IOException, InterruptedException {
+      ShapeOptions.checkRange("--cores", cores, 0, Runtime.getRuntime().availableProcessors());
+      Fleet fleet =
+          new HostFolder(dir)
+              .start(logs, new HostFolder.Options(data, listen, cores, archive, regionDelays));
+      Duration timeout = Duration.ofSeconds(timeoutSeconds);
+      if (ready) {
+        fleet.awaitReady(timeout, console::progress);
+      } else {
+        fleet.awaitListening(timeout, console::progress);
+      }
+      return FleetReport.print(console, fleet);
+    }
+  }
+
+  @Command(name = "status", description = "Lists the validators.")
+  static final class Status extends WithLogs {
+    @Override
+    public int run(Console console) throws IOException {
+      return FleetReport.print(console, new HostFolder(dir).fleet(logs));
+    }
+  }
+
+  @Command(name = "stop", description = "Stops the validators, and keeps their data.")
+  static final class Stop extends WithLogs {
+    @Override
+    public int run(Console console) throws IOException, InterruptedException {
+      Fleet fleet = new HostFolder(dir).fleet(logs);
+      fleet.stop();
+      return FleetReport.print(console, fleet);
+    }
+  }
+}
