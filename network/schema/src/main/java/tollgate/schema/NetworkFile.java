@@ -50,25 +50,25 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
       }
     }
 
-  public static Seat fromJson(JsonValue json) {
-    Member member =
-        new Member(
-            json.get("identity").textAs(PublicKey::fromHex),
-            json.get("voteKey").hex(),
-            json.get("possession").hex(),
-            json.get("region").text());
-    return new Seat(member, json.get("peer").text(), json.get("api").textAs(URI::create));
-  }
+    public static Seat fromJson(JsonValue json) {
+      Member member =
+          new Member(
+              json.get("identity").textAs(PublicKey::fromHex),
+              json.get("voteKey").hex(),
+              json.get("possession").hex(),
+              json.get("region").text());
+      return new Seat(member, json.get("peer").text(), json.get("api").textAs(URI::create));
+    }
 
-  public Map<String, @Nullable Object> toJson() {
-    return Json.object(
-        "identity", member.identity(),
-        "voteKey", member.voteKey(),
-        "possession", member.possession(),
-        "region", member.region(),
-        "peer", peer,
-        "api", api);
-  }
+    public Map<String, @Nullable Object> toJson() {
+      return Json.object(
+          "identity", member.identity(),
+          "voteKey", member.voteKey(),
+          "possession", member.possession(),
+          "region", member.region(),
+          "peer", peer,
+          "api", api);
+    }
   }
 
   public NetworkFile {

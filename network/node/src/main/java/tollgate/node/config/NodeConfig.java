@@ -68,8 +68,7 @@ public record NodeConfig(
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
     json.checkFormat(FORMAT, VERSION);
     refuseOthers(
-        json,
-        "format version network key data peerListen apiListen apiTls archive development");
+        json, "format version network key data peerListen apiListen apiTls archive development");
     Listen listen =
         new Listen(
             json.find("peerListen").map(text -> text.textAs(Addresses::parse)),

@@ -17,8 +17,9 @@ import tollgate.host.Disk;
 /**
  * A validator's data folder, held by one process at a time.
  *
- * <p>It contains {@code lock}, the validator's files in {@code store/}, and an empty file whose name
- * says which layout, network and key the folder belongs to. A name, unlike content, cannot be torn.
+ * <p>It contains {@code lock}, the validator's files in {@code store/}, and an empty file whose
+ * name says which layout, network and key the folder belongs to. A name, unlike content, cannot be
+ * torn.
  */
 public final class DataFolder implements AutoCloseable {
   private static final String STAMP_PREFIX = "owner-";
@@ -35,9 +36,11 @@ public final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Locks the folder, making an empty one if there is none. This formats nothing.
- *
- * @param network the fingerprint of the network file */
+  /**
+   * Locks the folder, making an empty one if there is none. This formats nothing.
+   *
+   * @param network the fingerprint of the network file
+   */
   public static DataFolder open(Path path, Hash network, PublicKey identity) throws IOException {
     createDurably(path.toAbsolutePath().resolve("store"));
     DataFolder folder = lock(path.toRealPath());

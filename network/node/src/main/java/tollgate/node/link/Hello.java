@@ -18,9 +18,10 @@ record Hello(Hash networkId, Hash fingerprint, PublicKey identity, Bytes signatu
   static final int BYTES_MAX = 256;
 
   static Hello sign(Roster roster, Signer signer, byte[] certificate) {
- Committee committee = roster.committee();
+    Committee committee = roster.committee();
     return new Hello(
-        committee.domain().networkId(), roster.fingerprint(),
+        committee.domain().networkId(),
+        roster.fingerprint(),
         signer.identity(),
         signer.sign(statement(committee, certificate)));
   }
@@ -38,7 +39,7 @@ record Hello(Hash networkId, Hash fingerprint, PublicKey identity, Bytes signatu
 
   /** The index of the member who vouches for the certificate. Throws if there is none. */
   int authenticate(Roster roster, byte[] certificate) {
- Committee committee = roster.committee();
+    Committee committee = roster.committee();
     if (!networkId.equals(committee.domain().networkId())) {
       throw new MalformedException("it belongs to network " + networkId);
     }

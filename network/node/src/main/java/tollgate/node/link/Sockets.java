@@ -112,6 +112,6 @@ final class Sockets {
     config.setWriteBufferWaterMark(new WriteBufferWaterMark(16 << 10, 48 << 10));
     // A peer that floods gets one read a turn, like everyone else.
     config.setRecvByteBufAllocator(
- new FixedRecvByteBufAllocator(READ_BYTES_MAX).maxMessagesPerRead(1));
+        new FixedRecvByteBufAllocator(READ_BYTES_MAX).maxMessagesPerRead(1));
   }
 }
