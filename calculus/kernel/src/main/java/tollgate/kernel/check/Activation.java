@@ -2,16 +2,24 @@ package tollgate.kernel.check;
 
 import java.util.List;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 
 /**
  * A body that is yet to be checked, with all that it starts with.
  *
+ * @param site the receive, quote or funding slot that it belongs to, or Nil for the root
  * @param funds what it has in hand besides tolls, over the captures
  * @param binds the messages that it takes
  */
 record Activation(
-    Kind kind, int at, List<Known> captures, Linear funds, List<Proc.Bind> binds, Proc proc) {
+    Kind kind,
+    Node site,
+    int at,
+    List<Known> captures,
+    Linear funds,
+    List<Proc.Bind> binds,
+    Proc proc) {
   enum Kind {
     /** A deployment's root, a quote or a funding slot. */
     DIRECT,
@@ -21,7 +29,7 @@ record Activation(
     WOKEN
   }
 
-  static Activation direct(int at, List<Known> captures, Linear funds, Proc proc) {
-    return new Activation(Kind.DIRECT, at, captures, funds, List.of(), proc);
+  static Activation direct(Node site, int at, List<Known> captures, Linear funds, Proc proc) {
+    return new Activation(Kind.DIRECT, site, at, captures, funds, List.of(), proc);
   }
 }

@@ -10,6 +10,7 @@ import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Node;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
@@ -25,6 +26,7 @@ public final class Checker {
   private final Frame frame = new Frame();
   private final Account account = new Account();
   private final Queue<Activation> bodies = new ArrayDeque<>();
+  private final List<Node> sites = new ArrayList<>();
   private final Patterns patterns = new Patterns(frame, account);
   private final Processes processes = new Processes(frame, account, patterns, bodies);
 
@@ -36,7 +38,7 @@ public final class Checker {
     try {
       Program program = ProgramCodec.decode(bytes);
       checker.check(program);
-      return new VerifiedProgram(program, bytes);
+      return new VerifiedProgram(program, checker.sites, bytes);
     } catch (MalformedException e) {
       return new Refusal(Cause.MALFORMED, String.valueOf(e.getMessage()), Position.NONE);
     } catch (Refused e) {
@@ -48,8 +50,9 @@ public final class Checker {
 
   private void check(Program program) {
     List<Known> root = rootFrame(program.header());
-    bodies.add(Activation.direct(Position.NONE, root, program.fuel(), program.body()));
+    bodies.add(Activation.direct(Proc.NIL, Position.NONE, root, program.fuel(), program.body()));
     for (Activation body = bodies.poll(); body != null; body = bodies.poll()) {
+      sites.add(body.site());
       check(body);
     }
   }

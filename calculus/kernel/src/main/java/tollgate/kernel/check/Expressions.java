@@ -96,7 +96,8 @@ final class Expressions {
     account.step(Steps.QUOTE);
     List<Known> captures = frame.capture(quote.body(), false);
     later.add(
-        Activation.direct(quote.at(), captures, Linear.of(quote.cost()), quote.body().proc()));
+        Activation.direct(
+            quote, quote.at(), captures, Linear.of(quote.cost()), quote.body().proc()));
     return Known.ANY;
   }
 }

@@ -172,10 +172,13 @@ final class Processes {
     account.pay(receive.reserve(), captures);
     Kind kind = runsOnce ? Kind.CONTINUATION : Kind.WOKEN;
     Proc body = receive.body().proc();
-    later.add(new Activation(kind, at, captures, receive.reserve(), receive.binds(), body));
+    later.add(
+        new Activation(kind, receive, at, captures, receive.reserve(), receive.binds(), body));
     if (deadline != null) {
       Proc otherwise = deadline.otherwise();
-      later.add(new Activation(Kind.WOKEN, at, captures, receive.reserve(), List.of(), otherwise));
+      later.add(
+          new Activation(
+              Kind.WOKEN, receive, at, captures, receive.reserve(), List.of(), otherwise));
     }
   }
 
@@ -267,7 +270,7 @@ final class Processes {
     private Proc fund(Proc.Fund slot) {
       frame.use(slot.stack()).expect(true);
       List<Known> captures = frame.capture(slot.body(), true);
-      later.add(Activation.direct(slot.at(), captures, slot.need(), slot.body().proc()));
+      later.add(Activation.direct(slot, slot.at(), captures, slot.need(), slot.body().proc()));
       return Proc.NIL;
     }
   }

@@ -1,8 +1,13 @@
 package tollgate.kernel.check;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Node;
 import tollgate.kernel.Position;
 import tollgate.kernel.Program;
 
@@ -11,8 +16,13 @@ public final class VerifiedProgram implements Verdict {
   private final Program program;
   private final byte[] bytes;
   private final Hash hash;
+  private final List<Node> sites;
 
-  VerifiedProgram(Program program, byte[] bytes) {
+  /** Built on first use, since most programs that are checked never run. */
+  private volatile @Nullable IdentityHashMap<Node, Integer> siteIndexes;
+
+  VerifiedProgram(Program program, List<Node> sites, byte[] bytes) {
+    this.sites = Collections.unmodifiableList(sites);
     this.program = program;
     this.bytes = bytes;
     this.hash = Hash.of(bytes);
@@ -30,6 +40,27 @@ public final class VerifiedProgram implements Verdict {
   /** The SHA-256 of the encoding. */
   public Hash hash() {
     return hash;
+  }
+
+  /**
+   * Its receives, quotes and funding slots, in an order that the bytes fix, so that stored state
+   * can refer to code by index. The first entry stands for the root, and is Nil.
+   */
+  public List<Node> sites() {
+    return sites;
+  }
+
+  /** The index in {@link #sites} of that very node. */
+  public int indexOf(Node site) {
+    IdentityHashMap<Node, Integer> indexes = siteIndexes;
+    if (indexes == null) {
+      indexes = new IdentityHashMap<>(sites.size());
+      for (int i = 0; i < sites.size(); i++) {
+        indexes.putIfAbsent(sites.get(i), i);
+      }
+      siteIndexes = indexes;
+    }
+    return Objects.requireNonNull(indexes.get(site), "not a site of this program");
   }
 
   /** Prices one call, in time linear in its arguments and without looking at the code. */
