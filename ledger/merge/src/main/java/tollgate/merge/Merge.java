@@ -67,7 +67,7 @@ public final class Merge<C extends Claim> {
     HashIndex ids = new HashIndex(order.size());
     for (int position = 0; position < rulings.length; position++) {
       C claim = order.get(position);
-      if (!ids.isFirstSight(claim.id()) || standing.isJudged(claim.id())) {
+      if (!ids.isFirstSight(claim.id()) || standing.isJudged(claim)) {
         rulings[position] = DUPLICATE;
         tensor.skip(position);
       } else if (claim.untilMs() < timeMs) {
@@ -163,24 +163,10 @@ public final class Merge<C extends Claim> {
   }
 
   private Ruling delay(C claim, int purse, Room room) {
-    if (delayedCounts[purse] == DELAYED_PER_PURSE_MAX || !room.take(claim.sizeBytes())) {
+    if (delayedCounts[purse] == DELAYED_PER_PURSE_MAX || !room.take(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(tensor.purses().get(purse)));
     }
     delayedCounts[purse]++;
     return DELAY;
-  }
-
-  private static final class Room {
-    private int claims;
-    private int bytes;
-
-    boolean take(int sizeBytes) {
-      if (claims == DELAYED_MAX || sizeBytes > DELAYED_BYTES_MAX - bytes) {
-        return false;
-      }
-      claims++;
-      bytes += sizeBytes;
-      return true;
-    }
   }
 }

@@ -5,7 +5,7 @@ import tollgate.codec.Hash;
 
 /** The ledger just before a cut, as far as the merge may see it. */
 public interface Standing<C extends Claim> {
-  boolean isJudged(Hash id);
+  boolean isJudged(C claim);
 
   /** Asked once for the whole cut, so that the reads can overlap. */
   long[] balances(List<Hash> purses);

@@ -1,0 +1,11 @@
+package tollgate.state.store;
+
+/** Whose a record is. Each kind has keys of its own. Constants may only be appended. */
+public enum RecordKind {
+  MACHINE,
+  JUDGED_IDS,
+  DELAYED,
+  RUNNING,
+  PROGRAM,
+  PROGRAM_USE
+}

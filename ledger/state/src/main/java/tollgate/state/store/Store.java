@@ -1,0 +1,182 @@
+package tollgate.state.store;
+
+import static tollgate.state.store.Section.BLOB_WORD;
+import static tollgate.state.store.Section.KEY_WORDS;
+import static tollgate.state.store.Section.PURSES;
+import static tollgate.state.store.Section.RECORDS;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.protocol.Amount;
+import tollgate.protocol.StateTree;
+
+/** The writer's side of the store. One thread at a time may use it. */
+public final class Store {
+  private static final int READ_BATCH = 32;
+
+  final Nodes nodes = new Nodes();
+  final Blobs blobs = new Blobs();
+
+  private final Tree tree = new Tree(nodes);
+  private final Rehasher rehasher = new Rehasher(nodes);
+  // Views are closed on any thread, and their memory is taken back on this one.
+  private final Queue<Long> closedPins = new ConcurrentLinkedQueue<>();
+  private long purseTotal;
+
+  /** The sum of all balances, kept up from the values that the tree really held. */
+  public long purseTotal() {
+    return purseTotal;
+  }
+
+  /** The memory that the tree takes, without the bytes of records. */
+  public long treeBytes() {
+    return nodes.arena.sizeBytes();
+  }
+
+  public long balance(Hash address) {
+    return balance(tree.root(), address);
+  }
+
+  /** Walks several paths in step, so that their cache misses overlap. */
+  public long[] balances(List<Hash> addresses) {
+    long[] balances = new long[addresses.size()];
+    Hash[] keys = new Hash[READ_BATCH];
+    int[] leaves = new int[READ_BATCH];
+    for (int start = 0; start < balances.length; start += READ_BATCH) {
+      int count = Math.min(READ_BATCH, balances.length - start);
+      for (int i = 0; i < count; i++) {
+        keys[i] = StateTree.purseKey(addresses.get(start + i));
+      }
+      descend(keys, leaves, count);
+      for (int i = 0; i < count; i++) {
+        int index = nodes.search(leaves[i], PURSES, keys[i]);
+        balances[start + i] =
+            index < 0 ? 0 : nodes.arena.word(Nodes.entry(leaves[i], PURSES, index) + KEY_WORDS);
+      }
+    }
+    return balances;
+  }
+
+  /** Takes from a purse and then adds to it. A purse that is left empty leaves the tree. */
+  public void move(Hash address, long debit, long credit) {
+    moveAt(StateTree.purseKey(address), debit, credit);
+  }
+
+  /** Credits very many purses. In the order of their keys, that is all done in the cache. */
+  public void creditAll(List<Amount> amounts) {
+    long[] order = new long[amounts.size()];
+    Arrays.parallelSetAll(
+        order, i -> StateTree.purseKey(amounts.get(i).purse()).w0() >>> 33 << 32 | i);
+    Arrays.sort(order);
+    for (long item : order) {
+      Amount amount = amounts.get((int) item);
+      move(amount.purse(), 0, amount.tokens());
+    }
+  }
+
+  public void put(RecordKind kind, Hash key, byte[] value) {
+    Part part = new Part(kind, key, 0);
+    while (true) {
+      byte[] blob = part.blob(value);
+      boolean wasFollowed = putBlob(part.treeKey(), Hash.of(blob), blob);
+      part = part.next();
+      if (!Part.isFollowed(blob)) {
+        if (wasFollowed) {
+          removeFrom(part);
+        }
+        return;
+      }
+    }
+  }
+
+  /** Does nothing if there is no such record. */
+  public void remove(RecordKind kind, Hash key) {
+    removeFrom(new Part(kind, key, 0));
+  }
+
+  /** Hashes what has changed, and returns the state root. */
+  public Hash commit() {
+    for (Long pin = closedPins.poll(); pin != null; pin = closedPins.poll()) {
+      nodes.reclaimer.unpin(pin);
+      blobs.reclaimer.unpin(pin);
+    }
+    return rehasher.rehash(tree.root());
+  }
+
+  /** The contents as they are now, until the view is closed. */
+  public StoreView view() {
+    Invariant.check(nodes.staleChildren(tree.root()) == 0, "a view is of committed state");
+    long pin = nodes.reclaimer.pin();
+    Invariant.check(blobs.reclaimer.pin() == pin, "nodes and blobs are pinned together");
+    return new StoreView(this, tree.root(), () -> closedPins.add(pin));
+  }
+
+  long balance(int root, Hash address) {
+    int entry = Tree.find(nodes, root, PURSES, StateTree.purseKey(address));
+    return entry == Tree.ABSENT ? 0 : nodes.arena.word(entry + KEY_WORDS);
+  }
+
+  void moveAt(Hash key, long debit, long credit) {
+    int value = tree.open(PURSES, key) + KEY_WORDS;
+    long before = nodes.arena.word(value);
+    Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
+    nodes.arena.setWord(value, Math.addExact(before - debit, credit));
+    long after = nodes.arena.word(value);
+    purseTotal = Math.addExact(purseTotal, after - before);
+    if (after == 0) {
+      tree.remove(PURSES, key);
+    }
+  }
+
+  /** Returns whether this replaced a piece that had more after it. */
+  boolean putBlob(Hash treeKey, Hash blobHash, byte[] blob) {
+    int entry = tree.open(RECORDS, treeKey);
+    boolean wasFollowed = retireBlob(entry);
+    nodes.arena.setHash(entry + KEY_WORDS, blobHash);
+    nodes.arena.setWord(entry + BLOB_WORD, blobs.add(blob));
+    return wasFollowed;
+  }
+
+  private void removeFrom(Part first) {
+    boolean isMore = true;
+    for (Part part = first; isMore; part = part.next()) {
+      Hash treeKey = part.treeKey();
+      int entry = Tree.find(nodes, tree.root(), RECORDS, treeKey);
+      if (entry == Tree.ABSENT) {
+        return;
+      }
+      isMore = retireBlob(entry);
+      tree.remove(RECORDS, treeKey);
+    }
+  }
+
+  private boolean retireBlob(int entry) {
+    long reference = nodes.arena.word(entry + BLOB_WORD);
+    if (reference == Blobs.NONE) {
+      return false;
+    }
+    // Only a full piece can have more after it, and the length is known without a cache miss.
+    boolean wasFollowed =
+        Blobs.length(reference) > Part.PAYLOAD_BYTES_MAX && Part.isFollowed(blobs.get(reference));
+    blobs.retire(reference);
+    return wasFollowed;
+  }
+
+  private void descend(Hash[] keys, int[] reached, int count) {
+    Arrays.fill(reached, nodes.child(tree.root(), PURSES.ordinal()));
+    boolean isDeeper = true;
+    for (int depth = 0; isDeeper; depth++) {
+      isDeeper = false;
+      for (int i = 0; i < count; i++) {
+        if (Nodes.isBranch(reached[i])) {
+          reached[i] = nodes.child(reached[i], StateTree.digit(keys[i], depth));
+          isDeeper = true;
+        }
+      }
+    }
+  }
+}
