@@ -8,6 +8,8 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
+import tollgate.kernel.Data;
+import tollgate.kernel.Limits;
 
 /**
  * All that the signers of a deployment agree to. Its hash is the deployment's id.
@@ -74,6 +76,11 @@ public record Intent(
         .list(imports, Import::encode);
   }
 
+  /** Throws {@link tollgate.codec.MalformedException} if they are not a list of ground data. */
+  public List<Data> readArguments() {
+    return Decoder.whole(arguments.array(), in -> in.list(Limits.HEADER_ENTRIES_MAX, Data::read));
+  }
+
   /** Computed at each call; {@link Deployment#id} remembers it. */
   public Hash id() {
     return encode(new Encoder(384 + arguments.length()).u8(HASH_TAG)).digest();
@@ -119,6 +126,10 @@ public record Intent(
     public Builder arguments(Bytes encoded) {
       arguments = encoded;
       return this;
+    }
+
+    public Builder arguments(List<Data> values) {
+      return arguments(Bytes.wrap(new Encoder().list(values, Data::write).toArray()));
     }
 
     public Intent build() {
