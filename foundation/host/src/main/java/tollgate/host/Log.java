@@ -128,6 +128,12 @@ public final class Log {
     synced = written;
   }
 
+  /** Syncs and lets go of the files. */
+  public synchronized void close() {
+    sync();
+    segments.values().forEach(Disk.File::close);
+  }
+
   /** Deletes the segments that end at or before a position. The last segment always stays. */
   public synchronized void dropBefore(long position) {
     while (segments.size() > 1) {

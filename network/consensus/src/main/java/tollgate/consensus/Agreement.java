@@ -1,0 +1,258 @@
+package tollgate.consensus;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tollgate.codec.Hash;
+import tollgate.consensus.Message.Appeal;
+import tollgate.consensus.Message.Ask;
+import tollgate.consensus.Message.Decline;
+import tollgate.consensus.Message.Proposal;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Ballot.Kind;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Votes;
+
+/** Agreement on cuts: takes in proposals, votes and certificates, and has us vote and lead. */
+final class Agreement {
+  private static final long REMIND_MICROS = 600_000;
+  private static final long DECLINE_MICROS = 200_000;
+
+  private final Context context;
+  private final Order order;
+  private final Certificates certificates;
+  private final Lanes lanes;
+  private final VoteLog voteLog;
+  private final Recovery recovery;
+  private final Consumer<Certificate> onCertified;
+  private final Relay relay;
+  private final OwnVotes ownVotes;
+  private final Voter voter;
+  private final Patience patience;
+  private final Attendance attendance;
+  private final Proposer proposer;
+  private List<Ballot> votesToResend = List.of();
+  private boolean wasVoting;
+  private long newsMicros;
+  private long declinedMicros = Peers.LONG_AGO;
+
+  Agreement(
+      Context context,
+      Order order,
+      Lanes lanes,
+      VoteLog voteLog,
+      Recovery recovery,
+      Consumer<Certificate> onCertified) {
+    this.context = context;
+    this.order = order;
+    this.certificates = order.certificates();
+    this.lanes = lanes;
+    this.voteLog = voteLog;
+    this.recovery = recovery;
+    this.onCertified = onCertified;
+    relay = new Relay(context, certificates, lanes.rosters(), this::onCertificate);
+    ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
+    voter = new Voter(context, order, voteLog, ownVotes);
+    patience = new Patience(context, order);
+    attendance = new Attendance(context, certificates);
+    proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
+    patience.onView(certificates.currentView());
+  }
+
+  /** Binds us to the votes of earlier runs. They are sent again if we come to vote from our log. */
+  void restore(List<Ballot> votes) {
+    votes.forEach(voter::remember);
+    voter.onFinalization(certificates.finalView());
+    votesToResend = votes;
+  }
+
+  int leader() {
+    return context.terms().leaderOf(certificates.currentView());
+  }
+
+  void hurry() {
+    proposer.hurry();
+  }
+
+  void onPresence(int sender, Message.Presence presence) {
+    attendance.onReport(sender, presence.heard());
+  }
+
+  void onDecline(int sender, Decline decline) {
+    patience.onDecline(sender, decline.term());
+  }
+
+  void onProposal(int sender, Proposal proposal) {
+    Cut cut = proposal.cut();
+    if (!takeCertificates(sender, proposal.certificates())
+        || cut.view() <= order.chain().tip().cut().view()
+        || !context.terms().isNear(cut.view(), certificates.currentView())) {
+      return;
+    }
+    Cut known = order.chain().proposal(cut.view());
+    if (known == null && !isSignedByLeader(proposal)) {
+      context.peers().blame(sender, "a forged proposal");
+      return;
+    }
+    if (known == null || known.hash().equals(cut.hash())) {
+      if (proposal.shouldForward() && sender == context.terms().leaderOf(cut.view())) {
+        proposer.forward(proposal, lanes.rosters().onCut(cut));
+      }
+      // Whoever forwarded these has not verified them, so the leader takes the blame.
+      lanes.take(context.terms().leaderOf(cut.view()), proposal.blocks(), false);
+    }
+    if (known == null) {
+      hold(cut);
+      act();
+    }
+  }
+
+  void onVotes(int sender, Votes votes) {
+    if (votes.count() >= context.committee().quorum()) {
+      takeCertificates(sender, List.of(votes));
+    } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
+      relay.onVotes(sender, votes);
+    }
+  }
+
+  void onAppeal(int sender, Appeal appeal) {
+    order.clocks().onReport(sender, appeal.clockMs());
+    if (takeCertificates(sender, appeal.certificates())) {
+      appeal.votes().stream()
+          .takeWhile(_ -> !context.peers().isBlamed(sender))
+          .forEach(vote -> onVotes(sender, vote));
+    }
+  }
+
+  /** Verifies and takes those that are news, and says whether all of those were sound. */
+  boolean takeCertificates(int sender, List<Votes> claimed) {
+    for (Votes votes : claimed) {
+      if (certificates.isNews(votes.ballot())) {
+        var certificate = context.committee().certify(votes);
+        if (certificate.isEmpty()) {
+          context.peers().blame(sender, "a certificate that does not verify");
+          return false;
+        }
+        onCertificate(certificate.get());
+      }
+    }
+    return true;
+  }
+
+  /**
+   * A checkpoint follows from final cuts alone, so its vote can never conflict and is not logged.
+   */
+  void signCheckpoint(long height, Hash digest) {
+    Ballot ballot = Ballot.checkpoint(height, digest);
+    if (recovery.mayVote() && certificates.isOpen(ballot)) {
+      ownVotes.send(ownVotes.sign(ballot));
+    }
+  }
+
+  void onFinalCut() {
+    relay.onRoster();
+  }
+
+  void onTick() {
+    ownVotes.onTick();
+    proposer.onTick();
+    if (context.microsSince(newsMicros) > REMIND_MICROS) {
+      newsMicros = context.nowMicros() - REMIND_MICROS / 2;
+      context.peers().send(context.peers().pickAny(), new Ask(0, false));
+    }
+    if (recovery.mayVote() && !wasVoting) {
+      wasVoting = true;
+      patience.restart();
+      votesToResend.stream()
+          .filter(certificates::isOpen)
+          .map(ownVotes::sign)
+          .toList()
+          .forEach(ownVotes::send);
+      votesToResend = List.of();
+    }
+    if (recovery.mayVote() && recovery.standing() != Standing.READY) {
+      proposer.hurry();
+    }
+    act();
+  }
+
+  /** Does whatever the rules now allow. */
+  void act() {
+    if (!wasVoting || !recovery.mayVote()) {
+      declineIfLeader();
+      return;
+    }
+    voter.voteToFinalize(recovery.firstVotableView());
+    if (patience.takeTurnToSkip()) {
+      voter.voteToSkip();
+    }
+    proposer.next().ifPresent(this::lead);
+    if (leader() == context.self() || !patience.isNeglected(lanes.neglectedMicros())) {
+      voter.voteOnProposals();
+    }
+  }
+
+  /** The proposal leaves after the sync of our own vote for it, which holds it and its blocks. */
+  private void lead(Proposal proposal) {
+    hold(proposal.cut());
+    voter.voteOnProposals();
+    voteLog.whenSynced(() -> proposer.send(proposal, lanes.rosters().onCut(proposal.cut())));
+    context.loop().after(context.tuning().cutMicros(), this::act);
+  }
+
+  private void hold(Cut cut) {
+    order.chain().addProposal(cut);
+    lanes.onProposal(cut);
+    patience.onProposal(cut.view());
+    relay.onRoster();
+  }
+
+  private void onCertificate(Certificate certificate) {
+    Ballot ballot = certificate.ballot();
+    if (!certificates.isNews(ballot)) {
+      return;
+    }
+    certificates.add(certificate);
+    relay.onCertificate(certificate);
+    ownVotes.onCertificate(ballot);
+    if (ballot.kind() != Kind.CHECKPOINT) {
+      newsMicros = context.nowMicros();
+      voteLog.append(new VoteLog.Entry.Certified(certificate.votes()));
+      recovery.onCertificate(certificate.votes());
+      patience.onView(certificates.currentView());
+    }
+    if (ballot.kind() == Kind.FINALIZE) {
+      voter.onFinalization(ballot.number());
+      patience.onFinalization();
+    } else if (ballot.kind() == Kind.NOTARIZE
+        && relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
+      attendance.reportSoon();
+    }
+    onCertified.accept(certificate);
+    act();
+  }
+
+  private void declineIfLeader() {
+    if (leader() == context.self()
+        && recovery.standing() != Standing.READY
+        && context.microsSince(declinedMicros) > DECLINE_MICROS) {
+      declinedMicros = context.nowMicros();
+      context.peers().sendToAll(new Decline(context.terms().termOf(certificates.currentView())));
+    }
+  }
+
+  private boolean isNear(Ballot ballot) {
+    return ballot.kind() == Kind.CHECKPOINT
+        ? ballot.number() <= order.chain().tip().height() + Chain.LOOKAHEAD_CUTS
+        : context.terms().isNear(ballot.number(), certificates.currentView());
+  }
+
+  private boolean isSignedByLeader(Proposal proposal) {
+    return context
+        .committee()
+        .scheme()
+        .isSignedBy(
+            context.terms().leaderOf(proposal.cut().view()),
+            Proposal.statement(proposal.cut(), context.committee().domain()),
+            proposal.signature());
+  }
+}

@@ -1,0 +1,132 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.host.Disk;
+import tollgate.host.Log;
+
+/**
+ * An unbroken run of final cuts with their blocks, for replay after a restart and for peers that
+ * have fallen behind. Each takes two records, so that a cut can be read without its blocks.
+ */
+final class Archive {
+  private static final long SEGMENT_BYTES = 8 << 20;
+  private static final int CUT = 1;
+  private static final int BLOCKS = 2;
+
+  /** Where a height lies. Any thread may read from it. */
+  record Place(long height, long view, long cutPosition, long blocksPosition) {}
+
+  private final Log log;
+  private final List<Place> places = new ArrayList<>();
+
+  Archive(Disk disk) {
+    List<Place> headless = new ArrayList<>(1);
+    log =
+        Log.open(
+            disk,
+            "cuts",
+            SEGMENT_BYTES,
+            (position, record) -> {
+              if (record[0] == CUT) {
+                Cut cut = decodeCut(record);
+                headless.clear();
+                headless.add(new Place(cut.height(), cut.view(), position, 0));
+              } else if (!headless.isEmpty()) {
+                Place cut = headless.removeFirst();
+                index(new Place(cut.height, cut.view, cut.cutPosition, position));
+              }
+            });
+  }
+
+  boolean wasDamaged() {
+    return log.wasDamaged();
+  }
+
+  /** The lowest height held, or {@link Long#MAX_VALUE} if there is none. */
+  long lowestHeight() {
+    return places.isEmpty() ? Long.MAX_VALUE : places.getFirst().height;
+  }
+
+  long newestView() {
+    return places.isEmpty() ? 0 : places.getLast().view;
+  }
+
+  Optional<Place> atHeight(long height) {
+    return height < lowestHeight() || height > places.getLast().height
+        ? Optional.empty()
+        : Optional.of(places.get((int) (height - lowestHeight())));
+  }
+
+  Optional<Place> atView(long view) {
+    int index =
+        Collections.binarySearch(
+            places, new Place(0, view, 0, 0), Comparator.comparingLong(Place::view));
+    return index < 0 ? Optional.empty() : Optional.of(places.get(index));
+  }
+
+  void append(FinalCut cut) {
+    long cutPosition = log.append(cut.cut().encode(new Encoder().u8(CUT)).toArray());
+    long blocksPosition =
+        log.append(new Encoder(4096).u8(BLOCKS).list(cut.blocks(), Block::encode).toArray());
+    index(new Place(cut.cut().height(), cut.cut().view(), cutPosition, blocksPosition));
+  }
+
+  /** Stops serving heights below one, and returns the job that frees their space. */
+  Runnable forgetBelow(long height) {
+    if (height <= lowestHeight()) {
+      return () -> {};
+    }
+    // The newest stays: it records how far finality had come on this disk.
+    places.subList(0, (int) Math.min(places.size() - 1, height - lowestHeight())).clear();
+    long position = places.getFirst().cutPosition;
+    return () -> log.dropBefore(position);
+  }
+
+  /** Any thread may call this. */
+  void sync() {
+    log.sync();
+  }
+
+  /**
+   * Any thread may call this.
+   *
+   * @throws MalformedException if the place has been freed meanwhile
+   */
+  Cut readCut(Place place) {
+    return decodeCut(log.read(place.cutPosition));
+  }
+
+  /** As {@link #readCut}. */
+  List<Block> readBlocks(Place place) {
+    return Decoder.whole(
+        log.read(place.blocksPosition),
+        in -> {
+          in.version(BLOCKS, "an archived block list");
+          return in.list(Cut.BLOCKS_MAX, Block::decode);
+        });
+  }
+
+  /** A jump to a snapshot breaks the run, and what came before is then of no use. */
+  private void index(Place place) {
+    if (!places.isEmpty() && place.height != places.getLast().height + 1) {
+      places.clear();
+    }
+    places.add(place);
+  }
+
+  private static Cut decodeCut(byte[] record) {
+    return Decoder.whole(
+        record,
+        in -> {
+          in.version(CUT, "an archived cut");
+          return Cut.decode(in);
+        });
+  }
+}

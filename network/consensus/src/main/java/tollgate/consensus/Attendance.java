@@ -1,0 +1,63 @@
+package tollgate.consensus;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import tollgate.consensus.Message.Presence;
+
+/**
+ * Who is up, learned without heartbeats: every voter writes to its relays in every view, and they
+ * tell the leader. Certificates would not do, as they hold only the fastest two-thirds.
+ */
+final class Attendance {
+  private static final long WAIT_MICROS = 40_000;
+  private static final int REPORT_LIFE_VIEWS = 2;
+  private static final int GROUP_LIFE_VIEWS = 12;
+
+  private final Context context;
+  private final Certificates certificates;
+  private final long[] heardViews;
+  private final long[] reportViews;
+
+  Attendance(Context context, Certificates certificates) {
+    this.context = context;
+    this.certificates = certificates;
+    heardViews = new long[context.committee().size()];
+    reportViews = new long[context.groups().count()];
+    Arrays.fill(heardViews, Peers.LONG_AGO);
+    Arrays.fill(reportViews, Peers.LONG_AGO);
+  }
+
+  /** Called on a relay of finalize votes as those begin to arrive. */
+  void reportSoon() {
+    long sinceMicros = context.nowMicros() - WAIT_MICROS;
+    context.loop().after(WAIT_MICROS, () -> report(context.peers().nearbyHeardSince(sinceMicros)));
+  }
+
+  void onReport(int sender, BitSet heard) {
+    int group = context.groups().of(sender);
+    reportViews[group] = certificates.currentView();
+    context.groups().within(group, heard).stream().forEach(i -> heardViews[i] = reportViews[group]);
+  }
+
+  /** Without fresh word from a group, all of it that is linked counts. */
+  BitSet present() {
+    BitSet present = new BitSet();
+    for (int member = 0; member < heardViews.length && context.usesRelays(); member++) {
+      long reportView = reportViews[context.groups().of(member)];
+      boolean isHeard =
+          heardViews[member] >= reportView - REPORT_LIFE_VIEWS
+              || certificates.currentView() - reportView > GROUP_LIFE_VIEWS;
+      present.set(member, isHeard && context.peers().isLinked(member));
+    }
+    return present;
+  }
+
+  private void report(BitSet heard) {
+    int leader = context.terms().leaderOf(certificates.currentView());
+    if (leader == context.self()) {
+      onReport(leader, heard);
+    } else {
+      context.peers().send(leader, new Presence(heard));
+    }
+  }
+}

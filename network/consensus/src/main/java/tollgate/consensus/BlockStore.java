@@ -1,0 +1,120 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocks that are not yet final. Each lane has room for only so many, which paces its owner: it can
+ * send more only as cuts take them.
+ */
+final class BlockStore {
+  static final int LANE_BLOCKS_MAX = 256;
+
+  private static final int LANE_BYTES_MIN = 1 << 20;
+  private static final int ALL_LANES_BYTES = 32 << 20;
+  private static final long LIFE_MICROS = 10_000_000;
+
+  record Held(Block block, long arrivedMicros) {}
+
+  private static final class Lane {
+    final NavigableMap<Long, Held> bySequence = new TreeMap<>();
+    long bytes;
+  }
+
+  private final Context context;
+  private final Application application;
+  private final List<Lane> lanes;
+  private final Map<Block.Id, Held> byId = new LinkedHashMap<>();
+  private long arrivals;
+
+  BlockStore(Context context, Application application) {
+    this.context = context;
+    this.application = application;
+    lanes = Stream.generate(Lane::new).limit(context.committee().size()).toList();
+  }
+
+  int laneBytesMax() {
+    return Math.max(LANE_BYTES_MIN, ALL_LANES_BYTES / lanes.size());
+  }
+
+  /** How many blocks have arrived since the start, in all lanes. */
+  long arrivals() {
+    return arrivals;
+  }
+
+  @Nullable Block get(Block.Id id) {
+    Held held = byId.get(id);
+    return held == null ? null : held.block;
+  }
+
+  /** The blocks, if we hold them all. */
+  Optional<List<Block>> getAll(List<Block.Id> ids) {
+    List<Block> blocks = new ArrayList<>(ids.size());
+    for (Block.Id id : ids) {
+      Block block = get(id);
+      if (block == null) {
+        return Optional.empty();
+      }
+      blocks.add(block);
+    }
+    return Optional.of(blocks);
+  }
+
+  /** A lane's blocks after a sequence number, in order. */
+  Collection<Held> after(int lane, long sequence) {
+    NavigableMap<Long, Held> held = lanes.get(lane).bySequence;
+    return held.isEmpty() ? List.of() : held.tailMap(sequence, false).values();
+  }
+
+  /** Whether to take a block that no one asked for. */
+  boolean hasRoomFor(Block block) {
+    Lane lane = lanes.get(block.lane());
+    return !lane.bySequence.containsKey(block.id().sequence())
+        && lane.bySequence.size() < LANE_BLOCKS_MAX
+        && lane.bytes + block.sizeBytes() <= laneBytesMax();
+  }
+
+  /** Keeps a block whose signature holds. */
+  void add(Block block) {
+    Held held = new Held(block, context.nowMicros());
+    if (byId.putIfAbsent(block.id(), held) == null) {
+      Lane lane = lanes.get(block.lane());
+      lane.bySequence.putIfAbsent(block.id().sequence(), held);
+      lane.bytes += block.sizeBytes();
+      arrivals++;
+      application.onBlock(block);
+    }
+  }
+
+  /** Lets go of a block that is final. */
+  void release(Block block) {
+    Held held = byId.remove(block.id());
+    if (held != null) {
+      Lane lane = lanes.get(block.lane());
+      lane.bySequence.remove(block.id().sequence(), held);
+      lane.bytes -= block.sizeBytes();
+    }
+  }
+
+  /** Drops the blocks that history has passed or no leader has taken, unless a cut names them. */
+  void sweep(Sequences delivered, Set<Block.Id> named) {
+    for (Held held : List.copyOf(byId.values())) {
+      Block.Id id = held.block.id();
+      if (!named.contains(id)
+          && (id.sequence() <= delivered.of(id.lane())
+              || context.microsSince(held.arrivedMicros) > LIFE_MICROS)) {
+        release(held.block);
+        application.onBlockDropped(held.block);
+      }
+    }
+  }
+}

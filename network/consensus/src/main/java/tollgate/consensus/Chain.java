@@ -1,0 +1,210 @@
+package tollgate.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Invariant;
+
+/**
+ * The cuts that we know, without their blocks.
+ *
+ * <p>From oldest to newest, a cut is <i>delivered</i> to the application, <i>decided</i> (final,
+ * and linked by hashes to the delivered ones) or <i>open</i>. To decide, we walk from a finalized
+ * cut down its parents, so one certificate vouches for any length of history.
+ */
+final class Chain {
+  /** How many decided cuts to fetch blocks for at once. */
+  static final int LOOKAHEAD_CUTS = 64;
+
+  /** A longer way to go is quicker by snapshot, and would take too much memory. */
+  private static final int BACKLOG_CUTS_MAX = 12_000;
+
+  private final Certificates certificates;
+  private final Deque<Cut> decided = new ArrayDeque<>();
+  private final Deque<Cut> walk = new ArrayDeque<>();
+  private final Map<Cut.Link, Cut> open = new LinkedHashMap<>();
+  private final NavigableMap<Long, Cut> proposalsByView = new TreeMap<>();
+  private Anchor delivered;
+  private Anchor tip;
+
+  Chain(Certificates certificates, Anchor start) {
+    this.certificates = certificates;
+    delivered = start;
+    tip = start;
+  }
+
+  Anchor delivered() {
+    return delivered;
+  }
+
+  /** The newest decided cut. */
+  Anchor tip() {
+    return tip;
+  }
+
+  int backlogCuts() {
+    return decided.size();
+  }
+
+  /** Whether we know every cut up to the newest finalization. */
+  boolean isLinkedUp() {
+    return tip.cut().view() >= certificates.finalView();
+  }
+
+  boolean isTooFarBehind() {
+    return !walk.isEmpty() && walk.getLast().height() - delivered.height() > BACKLOG_CUTS_MAX;
+  }
+
+  /** The first proposal that we saw for a view. */
+  @Nullable Cut proposal(long view) {
+    return proposalsByView.get(view);
+  }
+
+  /** An open cut, or the tip. */
+  @Nullable Cut get(Cut.Link link) {
+    return link.equals(tip.cut().link()) ? tip.cut() : open.get(link);
+  }
+
+  /** Any cut that has not been delivered. */
+  @Nullable Cut find(Cut.Link link) {
+    Cut cut = get(link);
+    return cut != null || link.view() > tip.cut().view()
+        ? cut
+        : decided.stream().filter(each -> each.link().equals(link)).findAny().orElse(null);
+  }
+
+  void addProposal(Cut cut) {
+    if (cut.view() > tip.cut().view()) {
+      proposalsByView.putIfAbsent(cut.view(), cut);
+      add(cut);
+    }
+  }
+
+  /** Keeps a cut that a certificate or another cut names. */
+  void add(Cut cut) {
+    if (cut.view() > tip.cut().view()) {
+      open.putIfAbsent(cut.link(), cut);
+    }
+  }
+
+  /** The open cuts from the tip up to one, oldest first, if we hold them all. */
+  Optional<List<Cut>> pathTo(Cut newest) {
+    Deque<Cut> path = new ArrayDeque<>();
+    Cut cut = newest;
+    while (cut != null && cut.view() > tip.cut().view()) {
+      path.addFirst(cut);
+      cut = get(cut.parent());
+    }
+    return cut == null ? Optional.empty() : Optional.of(List.copyOf(path));
+  }
+
+  /** Each lane's last sequence number at a cut, if we hold the way to it and the way is valid. */
+  Optional<Sequences> sequencesAt(Cut cut) {
+    return pathTo(cut)
+        .map(path -> path.stream().flatMap(each -> each.blocks().stream()).toList())
+        .flatMap(tip.sequences()::after);
+  }
+
+  /** Decides as many cuts as the newest finalization and the cuts that we hold allow. */
+  void decide() {
+    for (Cut.Link next = nextOnWalk(); next != null; next = nextOnWalk()) {
+      if (next.view() <= tip.cut().view()) {
+        Invariant.check(next.equals(tip.cut().link()), "final cuts form one chain");
+        while (!walk.isEmpty()) {
+          append(walk.removeFirst());
+        }
+      } else if (open.containsKey(next)) {
+        walk.addFirst(open.get(next));
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** Decides a cut that follows the tip and is known to be final. */
+  void append(Cut cut) {
+    Invariant.check(cut.parent().equals(tip.cut().link()), "a final cut follows the one before");
+    decided.add(cut);
+    moveTip(tip.then(cut));
+  }
+
+  @Nullable Cut nextToDeliver() {
+    return decided.peekFirst();
+  }
+
+  Anchor markDelivered() {
+    delivered = delivered.then(decided.removeFirst());
+    return delivered;
+  }
+
+  /** Carries on from a snapshot, which is older than the delivered cut after a repair of drift. */
+  void restartFrom(Anchor anchor) {
+    if (anchor.height() < delivered.height() || anchor.height() >= tip.height()) {
+      decided.clear();
+      moveTip(anchor);
+    }
+    decided.removeIf(cut -> cut.height() <= anchor.height());
+    walk.clear();
+    delivered = anchor;
+  }
+
+  /** The cuts that we lack: first on the way to finality, then below what we might vote on. */
+  List<Cut.Link> missingCuts() {
+    Cut.Link next = nextOnWalk();
+    if (next != null) {
+      return isTooFarBehind() ? List.of() : List.of(next);
+    }
+    List<Cut.Link> missing = new ArrayList<>();
+    List<Cut.Link> heads = new ArrayList<>();
+    Optional.ofNullable(certificates.newestNotarized()).ifPresent(heads::add);
+    Optional.ofNullable(proposal(certificates.currentView()))
+        .map(Cut::parent)
+        .filter(certificates::isNotarized)
+        .ifPresent(heads::add);
+    for (Cut.Link link : heads) {
+      for (Cut cut = open.get(link); cut != null; cut = open.get(link)) {
+        link = cut.parent();
+      }
+      if (link.view() > tip.cut().view() && !missing.contains(link)) {
+        missing.add(link);
+      }
+    }
+    return missing;
+  }
+
+  /** The cuts whose blocks are worth fetching now, oldest first. */
+  Stream<Cut> upcoming() {
+    return isLinkedUp() && decided.size() < LOOKAHEAD_CUTS
+        ? undelivered()
+        : decided.stream().limit(LOOKAHEAD_CUTS);
+  }
+
+  /** The cuts whose blocks we keep: the next decided ones, and all that we may have voted for. */
+  Stream<Cut> undelivered() {
+    return Stream.concat(decided.stream().limit(4 * LOOKAHEAD_CUTS), open.values().stream());
+  }
+
+  private Cut.@Nullable Link nextOnWalk() {
+    if (!walk.isEmpty()) {
+      return walk.getFirst().parent();
+    }
+    return isLinkedUp() ? null : certificates.finalized();
+  }
+
+  private void moveTip(Anchor anchor) {
+    tip = anchor;
+    open.remove(anchor.cut().link());
+    proposalsByView.headMap(anchor.cut().view(), true).clear();
+    if (walk.isEmpty()) {
+      open.keySet().removeIf(link -> link.view() <= anchor.cut().view());
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package tollgate.consensus;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Signer;
+import tollgate.host.Disk;
+import tollgate.host.Host;
+
+/** One validator's part in ordering payloads. Every method is called on the host's loop. */
+public final class Consensus {
+  private final Host host;
+  private final Context context;
+  private final Application application;
+  private @Nullable Run run;
+
+  public Consensus(
+      Host host, Committee committee, Signer signer, Tuning tuning, Application application) {
+    int self =
+        committee
+            .indexOf(signer.identity())
+            .orElseThrow(
+                () -> new MalformedException(signer.identity() + " is not in the committee"));
+    Groups groups = new Groups(committee);
+    Peers peers = new Peers(host, self, committee.size(), groups);
+    Terms terms = new Terms(committee, tuning);
+    this.host = host;
+    this.application = application;
+    context =
+        new Context(host.loop(), committee, signer, tuning, terms, groups, peers, new Counters());
+  }
+
+  /**
+   * Prepares a disk for a network that has never run. On any other occasion this would let a
+   * validator forget its votes: an empty disk needs no preparing.
+   */
+  public static void format(Disk disk) {
+    VoteLog.format(disk);
+  }
+
+  /** Reads the disk, and hands the application the final cuts that follow the anchor. */
+  public void start(Anchor anchor) {
+    run = new Run(host, context, application, anchor);
+    run.begin();
+  }
+
+  /** Takes a frame whose first byte is below {@link Message#TAG_END}. */
+  public void onFrame(int peer, byte[] frame) {
+    if (run == null || context.peers().isBlamed(peer)) {
+      return;
+    }
+    Message message;
+    try {
+      message = Message.fromFrame(frame);
+    } catch (MalformedException e) {
+      context.peers().blame(peer, "a malformed frame: " + e.getMessage());
+      return;
+    }
+    context.peers().onHeard(peer);
+    run.onMessage(peer, message);
+  }
+
+  /** Says that {@link Application#nextPayload} may have something. */
+  public void offer() {
+    if (run != null) {
+      run.offer();
+    }
+  }
+
+  /** Votes for the result of a height. It does nothing if that is certified or we may not vote. */
+  public void signCheckpoint(long height, Hash digest) {
+    started().signCheckpoint(height, digest);
+  }
+
+  /**
+   * Carries on from a snapshot: the next final cut that the application gets follows the anchor.
+   */
+  public void jumpTo(Anchor anchor) {
+    started().jumpTo(anchor);
+  }
+
+  /** Frees the cuts below a height. */
+  public void pruneBelow(long height) {
+    started().pruneBelow(height);
+  }
+
+  public boolean isReady() {
+    return run != null && run.standing() == Standing.READY;
+  }
+
+  public Status status() {
+    return started().status();
+  }
+
+  private Run started() {
+    return Objects.requireNonNull(run, "consensus has not started");
+  }
+}

@@ -1,0 +1,37 @@
+package tollgate.consensus;
+
+import tollgate.crypto.Committee;
+import tollgate.crypto.Signer;
+import tollgate.host.Loop;
+
+/** What every part of one validator's consensus shares. */
+record Context(
+    Loop loop,
+    Committee committee,
+    Signer signer,
+    Tuning tuning,
+    Terms terms,
+    Groups groups,
+    Peers peers,
+    Counters counters) {
+  int self() {
+    return peers.self();
+  }
+
+  int ownGroup() {
+    return groups.of(self());
+  }
+
+  long nowMicros() {
+    return loop.nowMicros();
+  }
+
+  long microsSince(long momentMicros) {
+    return loop.nowMicros() - momentMicros;
+  }
+
+  /** In a small committee, sending to everyone is cheaper than a relay's extra hop. */
+  boolean usesRelays() {
+    return committee.size() >= tuning.relayedSizeMin();
+  }
+}

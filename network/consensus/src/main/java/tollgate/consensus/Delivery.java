@@ -1,0 +1,119 @@
+package tollgate.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tollgate.host.Loop.Worker;
+
+/** Hands decided cuts on, in order and no faster than they are run, and archives them. */
+final class Delivery {
+  private static final int AHEAD_CUTS_MAX = 64;
+  private static final long AHEAD_BYTES_MAX = 8 << 20;
+  private static final long SYNC_MICROS = 1_000_000;
+
+  private record Load(long height, long bytes) {}
+
+  private final Context context;
+  private final Application application;
+  private final Chain chain;
+  private final BlockStore blocks;
+  private final Archive archive;
+  private final VoteLog voteLog;
+  private final Deque<Load> recent = new ArrayDeque<>();
+  private long syncedView;
+  private long syncStartMicros = Peers.LONG_AGO;
+  private boolean isSyncing;
+
+  Delivery(
+      Context context, Application application, Chain chain, BlockStore blocks, Stores stores) {
+    this.context = context;
+    this.application = application;
+    this.chain = chain;
+    this.blocks = blocks;
+    this.archive = stores.archive();
+    this.voteLog = stores.voteLog();
+  }
+
+  /** Decides the cuts that our archive holds beyond the tip. */
+  void replayArchive() {
+    for (Optional<Archive.Place> next = archive.atHeight(chain.tip().height() + 1);
+        next.isPresent();
+        next = archive.atHeight(chain.tip().height() + 1)) {
+      chain.append(archive.readCut(next.get()));
+    }
+    recent.clear();
+  }
+
+  void deliver(Consumer<FinalCut> receiver) {
+    for (Cut cut = chain.nextToDeliver(); cut != null && hasRoom(); cut = chain.nextToDeliver()) {
+      Optional<Archive.Place> archived = archive.atHeight(cut.height());
+      archived.ifPresent(place -> archive.readBlocks(place).forEach(blocks::add));
+      Optional<List<Block>> held = blocks.getAll(cut.blocks());
+      if (held.isEmpty()) {
+        return;
+      }
+      FinalCut next = new FinalCut(chain.markDelivered(), held.get());
+      next.blocks().forEach(blocks::release);
+      if (archived.isEmpty()) {
+        archive.append(next);
+      }
+      recent.add(new Load(cut.height(), next.blocks().stream().mapToLong(Block::sizeBytes).sum()));
+      if (recent.size() > 4 * AHEAD_CUTS_MAX) {
+        recent.removeFirst();
+      }
+      receiver.accept(next);
+    }
+  }
+
+  /** The bytes of the recently delivered cuts above a height. */
+  long bytesAbove(long height) {
+    long bytes = 0;
+    for (Load load : recent.reversed()) {
+      if (load.height <= height) {
+        break;
+      }
+      bytes += load.bytes;
+    }
+    return bytes;
+  }
+
+  boolean isArchived(long height) {
+    return archive.atHeight(height).isPresent();
+  }
+
+  /** The view up to which history is durable here, with a finalization that vouches for it. */
+  long syncedView() {
+    return syncedView;
+  }
+
+  /**
+   * Syncs the archive now and then, so that the vote log can forget. No answer waits for this: a
+   * final cut is already in a quorum's vote logs.
+   */
+  void syncIfDue(boolean isUrgent) {
+    long view = chain.delivered().cut().view();
+    if (isSyncing
+        || view <= syncedView
+        || (!isUrgent && context.microsSince(syncStartMicros) < SYNC_MICROS)) {
+      return;
+    }
+    isSyncing = true;
+    syncStartMicros = context.nowMicros();
+    long archivedView = Math.min(view, archive.newestView());
+    Runnable done =
+        () -> {
+          isSyncing = false;
+          syncedView = archivedView;
+          voteLog.dropBelow(archivedView);
+        };
+    voteLog.whenSynced(() -> context.loop().work(Worker.BULK, archive::sync, done));
+  }
+
+  private boolean hasRoom() {
+    long executed = application.executedHeight();
+    return chain.delivered().height() - executed < AHEAD_CUTS_MAX
+        && bytesAbove(executed) < AHEAD_BYTES_MAX;
+  }
+}

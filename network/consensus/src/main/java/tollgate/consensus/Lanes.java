@@ -1,0 +1,117 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import tollgate.consensus.Message.Blocks;
+import tollgate.consensus.Message.Hop;
+
+/** The traffic in blocks: ours going out, everyone's coming in, and those that must be fetched. */
+final class Lanes {
+  private static final long SWEEP_MICROS = 500_000;
+
+  private final Context context;
+  private final Order order;
+  private final Rosters rosters;
+  private final Fetcher fetcher;
+  private final Bundler bundler;
+  private final OwnLane ownLane;
+  private final Picker picker;
+  private long sweptMicros = Peers.LONG_AGO;
+
+  Lanes(Context context, Application application, Order order, Delivery delivery) {
+    this.context = context;
+    this.order = order;
+    rosters = new Rosters(context.groups(), order.chain().tip().cut());
+    fetcher = new Fetcher(context, order.chain(), order.blocks(), delivery);
+    bundler =
+        new Bundler(
+            context,
+            () -> rosters.newest(context.terms().reachOf(order.certificates().currentView())));
+    ownLane = new OwnLane(context, application, order.chain(), order.blocks(), bundler);
+    picker = new Picker(context, application, order, delivery);
+  }
+
+  Rosters rosters() {
+    return rosters;
+  }
+
+  Fetcher fetcher() {
+    return fetcher;
+  }
+
+  Picker picker() {
+    return picker;
+  }
+
+  void offer() {
+    ownLane.offer();
+  }
+
+  /** How long the leader has left a block of ours out without a reason that we can see. */
+  long neglectedMicros() {
+    return picker.mayHoldBack(context.self()) ? 0 : ownLane.waitedMicros();
+  }
+
+  void onBlocks(int sender, Blocks message) {
+    bundler.passOn(message.hop(), take(sender, message.blocks(), message.hop() != Hop.LAST));
+  }
+
+  /** Keeps the blocks that are wanted or have room, and returns those that are fit to pass on. */
+  List<Block> take(int sender, List<Block> blocks, boolean isPassingOn) {
+    List<Block> sound = new ArrayList<>();
+    for (Block block : blocks) {
+      if (context.peers().isBlamed(sender)) {
+        break;
+      }
+      Block held = order.blocks().get(block.id());
+      if (held != null) {
+        if (isPassingOn) {
+          sound.add(held);
+        }
+      } else if (isWelcome(block)) {
+        if (block.isSignedByOwner(context.committee())) {
+          order.blocks().add(block);
+          sound.add(block);
+        } else {
+          context.peers().blame(sender, "a forged block");
+        }
+      }
+    }
+    return sound;
+  }
+
+  void onProposal(Cut cut) {
+    rosters.onCut(cut);
+    ownLane.onProposal(cut);
+  }
+
+  void onFinal(FinalCut cut) {
+    rosters.onFinal(cut.cut());
+    ownLane.onFinal(cut);
+  }
+
+  void onTick(int leader) {
+    ownLane.onTick(leader);
+    fetcher.onTick(order.certificates().currentView());
+    if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
+      sweptMicros = context.nowMicros();
+      order
+          .blocks()
+          .sweep(
+              order.chain().delivered().sequences(),
+              order
+                  .chain()
+                  .undelivered()
+                  .flatMap(cut -> cut.blocks().stream())
+                  .collect(Collectors.toSet()));
+    }
+  }
+
+  private boolean isWelcome(Block block) {
+    return block.lane() < context.committee().size()
+        && (fetcher.wants(block.id())
+            || (block.id().sequence() > order.chain().delivered().sequences().of(block.lane())
+                && order.blocks().hasRoomFor(block)));
+  }
+}

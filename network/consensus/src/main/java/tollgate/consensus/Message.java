@@ -1,0 +1,154 @@
+package tollgate.consensus;
+
+import java.util.BitSet;
+import java.util.List;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.Votes;
+
+/**
+ * What validators say to each other about order. Nothing in a decoded message has been verified.
+ */
+public sealed interface Message {
+  /** Frames that start with this byte or a higher one are not consensus's. */
+  int TAG_END = 0x40;
+
+  int ITEMS_MAX = 8192;
+
+  /** What the receiver of blocks should do with them, beside keeping them. */
+  enum Hop {
+    /** Nothing. */
+    LAST,
+    /** Add them to its group's next bundle. */
+    TO_BUNDLER,
+    /** Pass them on to its group. */
+    TO_FORWARDER
+  }
+
+  record Blocks(Hop hop, List<Block> blocks) implements Message {}
+
+  /**
+   * A cut, signed by its view's leader.
+   *
+   * @param certificates what justifies its parent, at the start of a term
+   * @param blocks those of its blocks that voters would otherwise have to fetch
+   */
+  record Proposal(
+      Cut cut, Bytes signature, List<Votes> certificates, List<Block> blocks, boolean shouldForward)
+      implements Message {
+    public static Hash statement(Cut cut, Domain domain) {
+      return domain.statement("cut", cut.hash());
+    }
+
+    Proposal withForwarding(boolean shouldForward) {
+      return new Proposal(cut, signature, certificates, blocks, shouldForward);
+    }
+  }
+
+  /** The sender's own vote, its group's sum, or a quorum's. The count of voters tells which. */
+  record Vote(Votes votes) implements Message {}
+
+  /** Sent to everyone when stuck: the sender's last certificates, and its uncertified votes. */
+  record Appeal(List<Votes> certificates, List<Votes> votes, long clockMs) implements Message {}
+
+  /** A relay tells the leader whom it has heard from in its group. */
+  record Presence(BitSet heard) implements Message {}
+
+  /** A leader that may not vote yet gives up its term. */
+  record Decline(long term) implements Message {}
+
+  /** Asks for an {@link Answer}. A validator that is joining also asks the leader to hurry. */
+  record Ask(long nonce, boolean isJoining) implements Message {}
+
+  record Answer(long nonce, Standing standing, List<Votes> certificates, long clockMs)
+      implements Message {}
+
+  /** Asks for a cut and its ancestors above a height. */
+  record WantCuts(Cut.Link newest, long aboveHeight) implements Message {}
+
+  /** Cuts, newest first, and the lowest height that the sender still holds. */
+  record Cuts(List<Cut> cuts, long lowestHeight) implements Message {}
+
+  /** Some blocks of the cut at a height. */
+  record Wanted(long height, List<Block.Id> blocks) {}
+
+  record WantBlocks(List<Wanted> wanted) implements Message {}
+
+  default byte[] toFrame() {
+    Encoder out = new Encoder(256);
+    Encoder whole =
+        switch (this) {
+          case Blocks m -> out.u8(1).tag(m.hop).list(m.blocks, Block::encode);
+          case Proposal m ->
+              m.cut
+                  .encode(out.u8(2))
+                  .bytes(m.signature.array())
+                  .list(m.certificates, Votes::encode)
+                  .list(m.blocks, Block::encode)
+                  .bool(m.shouldForward);
+          case Vote m -> m.votes.encode(out.u8(3));
+          case Appeal m ->
+              out.u8(4)
+                  .list(m.certificates, Votes::encode)
+                  .list(m.votes, Votes::encode)
+                  .nat(m.clockMs);
+          case Presence m -> out.u8(5).bytes(m.heard.toByteArray());
+          case Decline m -> out.u8(6).nat(m.term);
+          case Ask m -> out.u8(7).fixed64(m.nonce).bool(m.isJoining);
+          case Answer m ->
+              out.u8(8)
+                  .fixed64(m.nonce)
+                  .tag(m.standing)
+                  .list(m.certificates, Votes::encode)
+                  .nat(m.clockMs);
+          case WantCuts m -> m.newest.encode(out.u8(9)).nat(m.aboveHeight);
+          case Cuts m -> out.u8(10).list(m.cuts, Cut::encode).nat(m.lowestHeight);
+          case WantBlocks m ->
+              out.u8(11)
+                  .list(m.wanted, (w, to) -> to.nat(w.height).list(w.blocks, Block.Id::encode));
+        };
+    return whole.toArray();
+  }
+
+  static Message fromFrame(byte[] frame) {
+    return Decoder.whole(frame, Message::decode);
+  }
+
+  private static Message decode(Decoder in) {
+    int tag = in.u8();
+    return switch (tag) {
+      case 1 -> new Blocks(in.tag(Hop.values()), in.list(ITEMS_MAX, Block::decode));
+      case 2 ->
+          new Proposal(
+              Cut.decode(in),
+              Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)),
+              in.list(ITEMS_MAX, Votes::decode),
+              in.list(Cut.BLOCKS_MAX, Block::decode),
+              in.bool());
+      case 3 -> new Vote(Votes.decode(in));
+      case 4 ->
+          new Appeal(
+              in.list(ITEMS_MAX, Votes::decode), in.list(ITEMS_MAX, Votes::decode), in.nat());
+      case 5 -> new Presence(BitSet.valueOf(in.bytes(Committee.SIZE_MAX / Byte.SIZE)));
+      case 6 -> new Decline(in.nat());
+      case 7 -> new Ask(in.fixed64(), in.bool());
+      case 8 ->
+          new Answer(
+              in.fixed64(), in.tag(Standing.values()), in.list(ITEMS_MAX, Votes::decode), in.nat());
+      case 9 -> new WantCuts(Cut.Link.decode(in), in.nat());
+      case 10 -> new Cuts(in.list(ITEMS_MAX, Cut::decode), in.nat());
+      case 11 ->
+          new WantBlocks(
+              in.list(
+                  Chain.LOOKAHEAD_CUTS * 2,
+                  from -> new Wanted(from.nat(), from.list(Cut.BLOCKS_MAX, Block.Id::decode))));
+      default -> throw new MalformedException("unknown message " + tag);
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package tollgate.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import tollgate.consensus.Message.Blocks;
+import tollgate.consensus.Message.Hop;
+
+/** Makes our blocks, and proposes each payload until a cut that holds it is final. */
+final class OwnLane {
+  private static final long RESEND_MICROS = 600_000;
+  private static final long PACE_MICROS_MIN = 4_000;
+  private static final long PACE_MICROS_MAX = 100_000;
+  private static final long RATE_WINDOW_MICROS = 250_000;
+
+  /** Everyone verifies every block, so lanes slow down as all together pass this many a second. */
+  private static final double EASY_BLOCKS_PER_SECOND = 800;
+
+  private static final class Pending {
+    final Block block;
+    final long madeMicros;
+    long sentMicros;
+
+    Pending(Block block, long madeMicros) {
+      this.block = block;
+      this.madeMicros = madeMicros;
+      this.sentMicros = madeMicros;
+    }
+  }
+
+  private final Context context;
+  private final Application application;
+  private final Chain chain;
+  private final BlockStore blocks;
+  private final Bundler bundler;
+  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+  private final Deque<byte[]> passedOver = new ArrayDeque<>();
+  private long pendingBytes;
+  private long lastSequence;
+  private long madeMicros = Peers.LONG_AGO;
+  private boolean isDue;
+  private long paceMicros = PACE_MICROS_MIN;
+  private long windowStartMicros;
+  private long windowStartArrivals;
+
+  OwnLane(
+      Context context, Application application, Chain chain, BlockStore blocks, Bundler bundler) {
+    this.context = context;
+    this.application = application;
+    this.chain = chain;
+    this.blocks = blocks;
+    this.bundler = bundler;
+    windowStartMicros = context.nowMicros();
+  }
+
+  /** Makes a block as soon as the pace allows, if a payload waits then. */
+  void offer() {
+    if (!isDue) {
+      isDue = true;
+      context.loop().after(Math.max(0, paceMicros - context.microsSince(madeMicros)), this::make);
+    }
+  }
+
+  /** How long our oldest block has waited to be final. */
+  long waitedMicros() {
+    return pending.isEmpty() ? 0 : context.microsSince(pending.firstEntry().getValue().madeMicros);
+  }
+
+  /** A block that a leader has taken needs no resending, unless that cut fails. */
+  void onProposal(Cut cut) {
+    for (Block.Id id : cut.blocks()) {
+      Pending ours = id.lane() == context.self() ? pending.get(id.sequence()) : null;
+      if (ours != null) {
+        context.counters().time("block_to_cut", context.microsSince(ours.madeMicros));
+        ours.sentMicros = context.nowMicros() + RESEND_MICROS;
+      }
+    }
+  }
+
+  void onFinal(FinalCut cut) {
+    var settled = pending.headMap(cut.anchor().sequences().of(context.self()), true);
+    for (Pending ours : settled.values()) {
+      pendingBytes -= ours.block.sizeBytes();
+      if (cut.cut().blocks().contains(ours.block.id())) {
+        context.counters().time("block_to_final", context.microsSince(ours.madeMicros));
+      } else {
+        context.counters().count("blocks_passed_over");
+        passedOver.add(ours.block.payload());
+      }
+    }
+    if (!settled.isEmpty()) {
+      settled.clear();
+      offer();
+    }
+  }
+
+  void onTick(int leader) {
+    adjustPace();
+    if (pending.isEmpty()
+        || context.microsSince(pending.firstEntry().getValue().sentMicros) < RESEND_MICROS
+        || !chain.isLinkedUp()) {
+      return;
+    }
+    context.counters().count("blocks_resent");
+    List<Block> all = pending.values().stream().map(ours -> ours.block).toList();
+    all.forEach(blocks::add);
+    Blocks message = new Blocks(Hop.LAST, all);
+    // The leader can hand them on. If that does not help, the fault may be the leader's.
+    if (waitedMicros() < 2 * RESEND_MICROS || waitedMicros() > 8 * RESEND_MICROS) {
+      context.peers().send(leader, message);
+    } else {
+      context.peers().sendToAll(message);
+    }
+    pending.values().forEach(ours -> ours.sentMicros = context.nowMicros());
+  }
+
+  /** We fill only half our lane's room, since peers learn of finality later than we may. */
+  private void make() {
+    isDue = false;
+    long roomBytes = Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
+    if (roomBytes < Block.PAYLOAD_BYTES_MAX || pending.size() >= BlockStore.LANE_BLOCKS_MAX / 2) {
+      return;
+    }
+    Optional.ofNullable(passedOver.poll())
+        .or(() -> application.nextPayload(Block.PAYLOAD_BYTES_MAX))
+        .ifPresent(this::propose);
+  }
+
+  private void propose(byte[] payload) {
+    lastSequence = Math.max(lastSequence, chain.tip().sequences().of(context.self())) + 1;
+    Block block =
+        Block.sign(
+            context.self(), lastSequence, payload, context.committee().domain(), context.signer());
+    madeMicros = context.nowMicros();
+    pending.put(lastSequence, new Pending(block, madeMicros));
+    pendingBytes += block.sizeBytes();
+    bundler.publish(block);
+    blocks.add(block);
+    offer();
+  }
+
+  private void adjustPace() {
+    long elapsedMicros = context.microsSince(windowStartMicros);
+    if (elapsedMicros >= RATE_WINDOW_MICROS) {
+      double load =
+          (blocks.arrivals() - windowStartArrivals) * 1e6 / elapsedMicros / EASY_BLOCKS_PER_SECOND;
+      long targetMicros =
+          Math.clamp(
+              (long) (PACE_MICROS_MIN * load * load * load), PACE_MICROS_MIN, PACE_MICROS_MAX);
+      paceMicros = (3 * paceMicros + targetMicros) / 4;
+      windowStartMicros = context.nowMicros();
+      windowStartArrivals = blocks.arrivals();
+    }
+  }
+}

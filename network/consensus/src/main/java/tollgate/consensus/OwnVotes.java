@@ -1,0 +1,100 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tollgate.consensus.Message.Appeal;
+import tollgate.consensus.Message.Vote;
+import tollgate.consensus.Roster.Duty;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Votes;
+
+/**
+ * Signs and sends our votes, and sees them through: first to our relays, and to everyone if no
+ * certificate overtakes them in time.
+ */
+final class OwnVotes {
+  private static final long PATIENCE_MICROS = 500_000;
+  private static final int APPEAL_VOTES_MAX = 32;
+
+  private record Sent(Votes vote, long atMicros) {}
+
+  private final Context context;
+  private final Certificates certificates;
+  private final Relay relay;
+  private final Clocks clocks;
+  private final Map<Ballot, Sent> open = new LinkedHashMap<>();
+  private long appealedMicros = Peers.LONG_AGO;
+
+  OwnVotes(Context context, Certificates certificates, Relay relay, Clocks clocks) {
+    this.context = context;
+    this.certificates = certificates;
+    this.relay = relay;
+    this.clocks = clocks;
+  }
+
+  Votes sign(Ballot ballot) {
+    return Votes.single(
+        ballot,
+        context.self(),
+        context.signer().vote(ballot.statement(context.committee().domain())));
+  }
+
+  /** Sends a vote that is on our disk, or that needs not be. */
+  void send(Votes vote) {
+    Ballot ballot = vote.ballot();
+    if (!certificates.isOpen(ballot)) {
+      return;
+    }
+    open.put(ballot, new Sent(vote, context.nowMicros()));
+    Roster roster = relay.rosterOf(ballot);
+    if (ballot.kind() == Ballot.Kind.SKIP) {
+      appeal();
+    } else if (roster != null) {
+      Duty duty = Duty.toRelay(ballot.kind());
+      context.peers().send(roster.onDuty(context.ownGroup(), duty), new Vote(vote));
+    } else if (!context.usesRelays()) {
+      context.peers().sendToAll(new Vote(vote));
+    }
+    relay.onVotes(context.self(), vote);
+  }
+
+  void onCertificate(Ballot certified) {
+    Sent sent = open.get(certified);
+    if (sent != null) {
+      context.counters().time(stageOf(certified), context.microsSince(sent.atMicros));
+    }
+    open.keySet().removeIf(ballot -> !certificates.isOpen(ballot));
+  }
+
+  void onTick() {
+    if (!open.isEmpty()
+        && context.microsSince(open.values().iterator().next().atMicros) > PATIENCE_MICROS
+        && context.microsSince(appealedMicros) > PATIENCE_MICROS) {
+      appeal();
+    }
+  }
+
+  /**
+   * Sends the oldest and the newest, since validators that lag by different amounts share those.
+   */
+  private void appeal() {
+    appealedMicros = context.nowMicros();
+    List<Votes> votes = new ArrayList<>(open.values().stream().map(Sent::vote).toList());
+    if (votes.size() > APPEAL_VOTES_MAX) {
+      votes.subList(APPEAL_VOTES_MAX / 2, votes.size() - APPEAL_VOTES_MAX / 2).clear();
+    }
+    context.counters().count("appeals");
+    context.peers().sendToAll(new Appeal(certificates.frontier(), votes, clocks.ownMs()));
+  }
+
+  private static String stageOf(Ballot ballot) {
+    return switch (ballot.kind()) {
+      case NOTARIZE -> "vote_to_notarization";
+      case FINALIZE -> "vote_to_finalization";
+      case SKIP -> "vote_to_skip";
+      case CHECKPOINT -> "vote_to_checkpoint";
+    };
+  }
+}

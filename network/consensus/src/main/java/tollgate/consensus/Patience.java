@@ -1,0 +1,103 @@
+package tollgate.consensus;
+
+/** Judges the current leader. Its verdicts cost or save time, and never bear on safety. */
+final class Patience {
+  /** How long a term may go without a finalization. */
+  private static final long STALL_MICROS = 1_000_000;
+
+  /** How long a new leader may take to be heard: the widest round trip, and some. */
+  private static final long SILENCE_MICROS = 450_000;
+
+  /** How long a leader whose link is down may be silent. Its cuts may still come through relays. */
+  private static final long UNLINKED_MICROS = 150_000;
+
+  private static final long NEGLECT_MICROS = 3_000_000;
+  private static final long LATE_TIME_MS = 5_000;
+  private static final long SKIP_GAP_MICROS = 250_000;
+  private static final int QUARTERS_MAX = 40;
+
+  private final Context context;
+  private final Order order;
+  private long term = -1;
+  private long termStartMicros;
+  private long progressMicros;
+  private long declinedTerm = -1;
+  private long proposedTerm = -1;
+  private long proposedMicros;
+  private long skippedMicros = Peers.LONG_AGO;
+
+  /** Timeouts stretch while terms fail, in case the network is slower than we think. */
+  private int quarters = 4;
+
+  Patience(Context context, Order order) {
+    this.context = context;
+    this.order = order;
+  }
+
+  /** Starts the clocks again, as when we begin to vote. */
+  void restart() {
+    termStartMicros = context.nowMicros();
+    progressMicros = termStartMicros;
+  }
+
+  void onView(long view) {
+    if (context.terms().termOf(view) != term) {
+      if (progressMicros == termStartMicros) {
+        quarters = Math.min(QUARTERS_MAX, quarters + (proposedTerm >= term ? 2 : 1));
+      }
+      term = context.terms().termOf(view);
+      skippedMicros = Peers.LONG_AGO;
+      restart();
+    }
+  }
+
+  void onFinalization() {
+    progressMicros = context.nowMicros();
+    quarters = 4;
+  }
+
+  void onProposal(long view) {
+    if (context.terms().termOf(view) <= term + 1) {
+      proposedTerm = Math.max(proposedTerm, context.terms().termOf(view));
+      proposedMicros = context.nowMicros();
+    }
+  }
+
+  void onDecline(int sender, long declined) {
+    if (declined == term && sender == leader()) {
+      declinedTerm = declined;
+    }
+  }
+
+  /** Whether to vote to skip now. A validator that is alone in this repeats it only so often. */
+  boolean takeTurnToSkip() {
+    if (!hasRunOut() || context.microsSince(skippedMicros) < SKIP_GAP_MICROS) {
+      return false;
+    }
+    skippedMicros = context.nowMicros();
+    return true;
+  }
+
+  /**
+   * Whether to withhold our votes from a leader that keeps cuts coming but leaves our blocks out,
+   * or holds time back. Once more than a third do, its term stalls and is skipped.
+   */
+  boolean isNeglected(long ownBlockWaitedMicros) {
+    return context.microsSince(termStartMicros) > NEGLECT_MICROS
+        && (ownBlockWaitedMicros > NEGLECT_MICROS
+            || order.clocks().bothHavePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+  }
+
+  private boolean hasRunOut() {
+    boolean hasProposed = proposedTerm >= term || progressMicros > termStartMicros;
+    return declinedTerm == term
+        || context.microsSince(progressMicros) > STALL_MICROS * quarters / 4
+        || (!hasProposed && context.microsSince(termStartMicros) > SILENCE_MICROS * quarters / 4)
+        || (!context.peers().isLinked(leader())
+            && (!hasProposed || context.microsSince(proposedMicros) > UNLINKED_MICROS));
+  }
+
+  private int leader() {
+    return context.terms().leaderOf(context.terms().firstViewOf(term));
+  }
+}

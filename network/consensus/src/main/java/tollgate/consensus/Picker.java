@@ -1,0 +1,114 @@
+package tollgate.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import tollgate.consensus.Message.WantBlocks;
+
+/** Chooses the blocks for a leader's next cut. */
+final class Picker {
+  /** When this much is ordered but not certified, cuts go empty until execution has caught up. */
+  private static final long UNCERTIFIED_BYTES_MAX = 4 << 20;
+
+  /** Bundles can overtake each other, so a lane's missing block gets a little time. */
+  private static final long GAP_MICROS = 150_000;
+
+  private static final long ATTACH_MICROS = 3_000_000;
+
+  private final Context context;
+  private final Application application;
+  private final Order order;
+  private final Delivery delivery;
+  private final long[] fetchedMicros;
+
+  Picker(Context context, Application application, Order order, Delivery delivery) {
+    this.context = context;
+    this.application = application;
+    this.order = order;
+    this.delivery = delivery;
+    fetchedMicros = new long[context.committee().size()];
+    Arrays.fill(fetchedMicros, Peers.LONG_AGO);
+  }
+
+  /** Whether a block may be waiting through no fault of the leader's. */
+  boolean mayHoldBack(int lane) {
+    return application.isHeldBack(lane) || uncertifiedBytes() > UNCERTIFIED_BYTES_MAX / 4;
+  }
+
+  /** Lanes take turns, one block each, so that a full cut is shared fairly. */
+  List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
+    long roomBytes =
+        Math.min(Cut.BYTES_MAX, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - bytesOf(openPath));
+    Deque<Iterator<Block>> turns = new ArrayDeque<>();
+    int lanes = context.committee().size();
+    for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
+      int lane = (int) ((view + i) % lanes);
+      List<Block> ready = readyIn(lane, sequences.of(lane));
+      if (!ready.isEmpty() && !application.isHeldBack(lane)) {
+        turns.add(ready.iterator());
+      }
+    }
+    List<Block> picked = new ArrayList<>();
+    while (!turns.isEmpty() && picked.size() < Cut.BLOCKS_MAX) {
+      Iterator<Block> lane = turns.removeFirst();
+      Block block = lane.next();
+      if (block.sizeBytes() <= roomBytes) {
+        roomBytes -= block.sizeBytes();
+        picked.add(block);
+        if (lane.hasNext()) {
+          turns.add(lane);
+        }
+      }
+    }
+    return picked;
+  }
+
+  /** Notes the lanes whose blocks did not reach a voter. */
+  void onWantBlocks(WantBlocks want) {
+    want.wanted().stream()
+        .flatMap(wanted -> wanted.blocks().stream())
+        .filter(id -> order.blocks().get(id) != null)
+        .forEach(id -> fetchedMicros[id.lane()] = context.nowMicros());
+  }
+
+  /**
+   * The blocks to send with the cut. A lane that keeps its blocks from voters would otherwise add a
+   * fetch to every view.
+   */
+  List<Block> toAttach(List<Block> picked) {
+    return picked.stream()
+        .filter(block -> context.microsSince(fetchedMicros[block.lane()]) < ATTACH_MICROS)
+        .toList();
+  }
+
+  private List<Block> readyIn(int lane, long lastSequence) {
+    List<Block> ready = new ArrayList<>(0);
+    long previous = lastSequence;
+    for (BlockStore.Held held : order.blocks().after(lane, lastSequence)) {
+      long sequence = held.block().id().sequence();
+      if (sequence - 1 != previous && context.microsSince(held.arrivedMicros()) < GAP_MICROS) {
+        break;
+      }
+      ready.add(held.block());
+      previous = sequence;
+    }
+    return ready;
+  }
+
+  private long uncertifiedBytes() {
+    return delivery.bytesAbove(order.certificates().certifiedHeight());
+  }
+
+  private long bytesOf(List<Cut> cuts) {
+    return cuts.stream()
+        .flatMap(cut -> cut.blocks().stream())
+        .map(order.blocks()::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Block::sizeBytes)
+        .sum();
+  }
+}

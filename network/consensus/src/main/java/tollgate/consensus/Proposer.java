@@ -1,0 +1,136 @@
+package tollgate.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tollgate.codec.Bytes;
+import tollgate.consensus.Message.Proposal;
+import tollgate.consensus.Roster.Duty;
+import tollgate.crypto.Votes;
+
+/** Leads: proposes cut after cut, without waiting for the one before to be notarized. */
+final class Proposer {
+  private static final long IDLE_MICROS = 400_000;
+
+  /** Empty cuts keep coming for a while after a full one, for delayed and carried work. */
+  private static final long BRISK_MICROS = 1_000_000;
+
+  private static final long RESEND_MICROS = 400_000;
+
+  private record Sent(Proposal proposal, long atMicros) {}
+
+  private final Context context;
+  private final Order order;
+  private final Voter voter;
+  private final Picker picker;
+  private final Attendance attendance;
+  private final Deque<Sent> relayed = new ArrayDeque<>();
+  private long proposedView;
+  private long proposedMicros = Peers.LONG_AGO;
+  private long hurriedMicros = Peers.LONG_AGO;
+
+  Proposer(Context context, Order order, Voter voter, Picker picker, Attendance attendance) {
+    this.context = context;
+    this.order = order;
+    this.voter = voter;
+    this.picker = picker;
+    this.attendance = attendance;
+  }
+
+  /** Keeps cuts coming even if they are empty. A validator that is joining waits for a dozen. */
+  void hurry() {
+    hurriedMicros = context.nowMicros();
+  }
+
+  /** Our next proposal, if it is our turn and its time has come. */
+  Optional<Proposal> next() {
+    long view = voter.nextView();
+    if (context.terms().leaderOf(view) != context.self()
+        || view <= proposedView
+        || !voter.isOpenToCuts()
+        || context.microsSince(proposedMicros) < context.tuning().cutMicros()) {
+      return Optional.empty();
+    }
+    return voter
+        .choiceIn(view - 1)
+        .filter(_ -> view > order.certificates().currentView())
+        .or(() -> Optional.ofNullable(order.certificates().newestNotarized()))
+        .or(() -> Optional.of(order.chain().tip().cut().link()))
+        .filter(parent -> voter.mayBuildOn(parent, view))
+        .map(order.chain()::get)
+        .flatMap(parent -> build(view, parent));
+  }
+
+  /** Sends a proposal through its relays. A term's first goes to everyone, to be heard at once. */
+  void send(Proposal proposal, Roster roster) {
+    if (!context.usesRelays() || !proposal.certificates().isEmpty()) {
+      context.peers().sendToAll(proposal);
+      return;
+    }
+    int[] relays =
+        IntStream.range(0, context.groups().count())
+            .flatMap(group -> Arrays.stream(roster.onDuty(group, Duty.PROPOSAL)))
+            .toArray();
+    context.peers().send(relays, proposal.withForwarding(true));
+    if (roster.placeOf(context.self(), context.ownGroup(), Duty.PROPOSAL) >= 0) {
+      forward(proposal, roster);
+    }
+    relayed.add(new Sent(proposal, context.nowMicros()));
+  }
+
+  void forward(Proposal proposal, Roster roster) {
+    int place = roster.placeOf(context.self(), context.ownGroup(), Duty.PROPOSAL);
+    if (place >= 0) {
+      context.peers().sendToGroup(proposal.withForwarding(false), place);
+    }
+  }
+
+  /** If relays have failed a proposal, it goes to everyone. */
+  void onTick() {
+    relayed.removeIf(sent -> sent.proposal.cut().view() < order.certificates().currentView());
+    while (!relayed.isEmpty() && context.microsSince(relayed.getFirst().atMicros) > RESEND_MICROS) {
+      context.counters().count("proposals_resent");
+      context.peers().sendToAll(relayed.removeFirst().proposal);
+    }
+  }
+
+  private Optional<Proposal> build(long view, Cut parent) {
+    Optional<Sequences> before = order.chain().sequencesAt(parent);
+    if (before.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Block> blocks =
+        picker.pick(view, order.chain().pathTo(parent).orElseThrow(), before.get());
+    boolean followsSkip = parent.view() + 1 < view;
+    if (!blocks.isEmpty() || context.terms().opensTerm(view)) {
+      hurry();
+    } else if (context.microsSince(proposedMicros) < emptyPaceMicros()) {
+      return Optional.empty();
+    }
+    List<Block.Id> ids = blocks.stream().map(Block::id).toList();
+    Cut cut =
+        new Cut(
+            new Cut.Content(
+                view,
+                parent.link(),
+                parent.height() + 1,
+                Math.max(parent.timeMs() + 1, order.clocks().medianMs()),
+                ids,
+                before.get().after(ids).orElseThrow().digest(),
+                attendance.present()));
+    proposedView = view;
+    proposedMicros = context.nowMicros();
+    Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
+    List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();
+    return Optional.of(new Proposal(cut, signature, justification, picker.toAttach(blocks), false));
+  }
+
+  private long emptyPaceMicros() {
+    return context.microsSince(hurriedMicros) < BRISK_MICROS
+        ? 2 * context.tuning().cutMicros()
+        : IDLE_MICROS;
+  }
+}

@@ -1,0 +1,163 @@
+package tollgate.consensus;
+
+import java.lang.System.Logger.Level;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Message.Answer;
+import tollgate.consensus.Message.Ask;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Votes;
+
+/**
+ * Decides when a validator that has started may vote. It cannot tell that its disk is old, so every
+ * start is treated alike. The rules are in the package's description.
+ */
+final class Recovery {
+  private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
+  private static final long ASK_MICROS = 400_000;
+  private static final long STALL_MICROS = 2_000_000;
+  private static final long NO_FENCE = Long.MAX_VALUE;
+
+  /** What the disk said at the start: the votes that it held above its last final view. */
+  record Memory(boolean isIntact, long finalView, Set<Ballot> votes) {}
+
+  /** How far history has come here. */
+  interface Progress {
+    /** Whether all up to a view is delivered, run and durable, and little is left beyond it. */
+    boolean hasSettled(long view);
+
+    /** Whether we hold every final cut that we know of. */
+    boolean hasCaughtUp();
+  }
+
+  private final Context context;
+  private final Certificates certificates;
+  private final VoteLog voteLog;
+  private final Memory memory;
+  private final long nonce;
+  private final BitSet answeredReady = new BitSet();
+  private final BitSet answeredUnlost = new BitSet();
+  private Standing standing = Standing.INTACT;
+  private long fence = NO_FENCE;
+  private @Nullable Long passingView;
+  private boolean isTrustingDisk;
+  private long firstVotableView;
+  private long askedMicros = Peers.LONG_AGO;
+  private long finalizedMicros;
+
+  Recovery(Context context, Certificates certificates, VoteLog voteLog, Memory memory, long nonce) {
+    this.context = context;
+    this.certificates = certificates;
+    this.voteLog = voteLog;
+    this.memory = memory;
+    this.nonce = nonce;
+    finalizedMicros = context.nowMicros();
+    if (!memory.isIntact) {
+      becomeLost("its disk is empty or damaged");
+    }
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  boolean mayVote() {
+    return standing == Standing.READY || (standing == Standing.INTACT && isTrustingDisk);
+  }
+
+  /** We cast no new vote below this view. */
+  long firstVotableView() {
+    return firstVotableView;
+  }
+
+  /** Whether we are only waiting for our disk and our execution. */
+  boolean hasPassedFence() {
+    return standing != Standing.READY && passingView != null;
+  }
+
+  /** Counts an answer whose certificates we have already taken in. */
+  void onAnswer(int peer, Answer answer) {
+    if (answer.nonce() == nonce && answer.standing() != Standing.LOST) {
+      answeredUnlost.set(peer);
+      if (answer.standing() == Standing.READY) {
+        answeredReady.set(peer);
+      }
+      if (answeredReady.cardinality() >= context.committee().quorum()) {
+        raiseFence();
+      }
+    }
+  }
+
+  void onCertificate(Votes votes) {
+    Ballot ballot = votes.ballot();
+    if (ballot.kind() == Ballot.Kind.FINALIZE) {
+      finalizedMicros = context.nowMicros();
+      if (passingView == null && context.terms().passes(ballot.number(), fence)) {
+        passingView = ballot.number();
+      }
+    }
+    if (standing == Standing.INTACT
+        && !isTrustingDisk
+        && ballot.kind() != Ballot.Kind.CHECKPOINT
+        && votes.voters().get(context.self())
+        && ballot.number() > memory.finalView
+        && !memory.votes.contains(ballot)) {
+      becomeLost("a certificate holds a vote that its disk lacks");
+    }
+  }
+
+  void onTick(Progress progress) {
+    if (standing == Standing.READY) {
+      return;
+    }
+    if (passingView != null && progress.hasSettled(passingView)) {
+      becomeReady();
+    } else if (standing == Standing.INTACT && !isTrustingDisk && isNeeded(progress)) {
+      LOG.log(Level.INFO, "nothing is being finalized, so voting resumes from the log on disk");
+      isTrustingDisk = true;
+      firstVotableView = certificates.currentView();
+      raiseFence();
+    } else if (context.microsSince(askedMicros) > ASK_MICROS && passingView == null) {
+      ask();
+    }
+  }
+
+  /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
+  private boolean isNeeded(Progress progress) {
+    return context.microsSince(finalizedMicros) > STALL_MICROS
+        && answeredUnlost.cardinality() >= context.committee().quorum() - 1
+        && progress.hasCaughtUp();
+  }
+
+  private void ask() {
+    askedMicros = context.nowMicros();
+    int leader = context.terms().leaderOf(certificates.currentView());
+    int[] peers =
+        IntStream.range(0, context.committee().size())
+            .filter(peer -> peer == leader || (fence == NO_FENCE && !answeredReady.get(peer)))
+            .toArray();
+    context.peers().send(peers, new Ask(nonce, true));
+  }
+
+  private void raiseFence() {
+    if (fence == NO_FENCE) {
+      fence = context.terms().fenceAfter(certificates.currentView());
+    }
+  }
+
+  private void becomeReady() {
+    if (standing == Standing.LOST) {
+      voteLog.markIntact();
+    }
+    standing = Standing.READY;
+    LOG.log(Level.INFO, "ready in view {0,number,#}", certificates.currentView());
+  }
+
+  private void becomeLost(String reason) {
+    LOG.log(Level.WARNING, "this validator will catch up before it votes: {0}", reason);
+    voteLog.markLost();
+    standing = Standing.LOST;
+  }
+}

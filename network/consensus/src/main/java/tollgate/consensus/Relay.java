@@ -1,0 +1,163 @@
+package tollgate.consensus;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.consensus.Message.Vote;
+import tollgate.consensus.Roster.Duty;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Votes;
+
+/**
+ * Turns the votes that reach us into certificates.
+ *
+ * <p>When we are on duty for a ballot, we also send our group's sum to the other groups' relays,
+ * and the certificate to our group. That gives the latency of votes to everyone, at a cost to each
+ * validator that does not grow with the committee.
+ */
+final class Relay {
+  /** How long to wait for a group's stragglers before sending what we have. */
+  private static final long LINGER_MICROS = Long.getLong("tollgate.lingerMicros", 5_000);
+
+  private record Slot(Ballot.Kind kind, long number) {}
+
+  private static final class Count {
+    final Tally tally;
+    int sharedVoters;
+    boolean isLingering;
+
+    Count(Tally tally) {
+      this.tally = tally;
+    }
+  }
+
+  private final Context context;
+  private final Certificates certificates;
+  private final Rosters rosters;
+  private final Consumer<Certificate> onFormed;
+  private final Map<Ballot, Count> counts = new LinkedHashMap<>();
+  private final Map<Slot, Map<Integer, Hash>> choices = new HashMap<>();
+
+  Relay(
+      Context context, Certificates certificates, Rosters rosters, Consumer<Certificate> onFormed) {
+    this.context = context;
+    this.certificates = certificates;
+    this.rosters = rosters;
+    this.onFormed = onFormed;
+  }
+
+  /** Takes a single vote or a group's sum, for a ballot that is open and near. */
+  void onVotes(int sender, Votes votes) {
+    Ballot ballot = votes.ballot();
+    BitSet inGroup = context.groups().within(context.groups().of(sender), votes.voters());
+    if (inGroup.isEmpty() || !inGroup.equals(votes.voters())) {
+      context.peers().blame(sender, "votes from outside its group");
+      return;
+    }
+    if (!isWithinShare(sender, votes)) {
+      return;
+    }
+    Count count = counts.computeIfAbsent(ballot, _ -> new Count(new Tally(context, ballot)));
+    count.tally.add(sender, votes);
+    count.tally.certificate().ifPresentOrElse(this::onQuorum, () -> considerSharing(count));
+  }
+
+  /** Votes can arrive before the cut that puts us on duty for them. */
+  void onRoster() {
+    List.copyOf(counts.values()).forEach(this::considerSharing);
+  }
+
+  /** Hands a new certificate to our group, if we are on duty, and forgets the ballots it closes. */
+  void onCertificate(Certificate certificate) {
+    int place = placeFor(certificate.ballot());
+    if (place >= 0) {
+      context.peers().sendToGroup(new Vote(certificate.votes()), place);
+    }
+    counts.keySet().removeIf(ballot -> !certificates.isOpen(ballot));
+    choices
+        .keySet()
+        .removeIf(at -> !certificates.isOpen(new Ballot(at.kind, at.number, Hash.ZERO)));
+  }
+
+  /** Our place among our group's relays for a ballot, or -1. */
+  int placeFor(Ballot ballot) {
+    Roster roster = rosterOf(ballot);
+    return roster == null
+        ? -1
+        : roster.placeOf(context.self(), context.ownGroup(), Duty.toRelay(ballot.kind()));
+  }
+
+  /** The roster for a ballot's votes, or null if they go to everyone. */
+  @Nullable Roster rosterOf(Ballot ballot) {
+    return context.usesRelays() ? rosters.of(ballot) : null;
+  }
+
+  /** A sender may open one tally in a slot, so that a liar cannot fill our memory with them. */
+  private boolean isWithinShare(int sender, Votes votes) {
+    Ballot ballot = votes.ballot();
+    if (counts.containsKey(ballot)) {
+      return true;
+    }
+    Slot slot = new Slot(ballot.kind(), ballot.number());
+    return choices.computeIfAbsent(slot, _ -> new HashMap<>()).putIfAbsent(sender, ballot.digest())
+        == null;
+  }
+
+  private void onQuorum(Certificate certificate) {
+    // Other groups' relays may have needed votes of ours that we had not yet sent them.
+    if (placeFor(certificate.ballot()) >= 0) {
+      sendToOtherRelays(certificate.votes());
+    }
+    onFormed.accept(certificate);
+  }
+
+  private void considerSharing(Count count) {
+    Ballot ballot = count.tally.ballot();
+    Roster roster = rosterOf(ballot);
+    if (roster == null || placeFor(ballot) < 0) {
+      return;
+    }
+    BitSet voters = count.tally.nearbyVoters();
+    if (voters.cardinality() <= count.sharedVoters) {
+      return;
+    }
+    int[] expected = roster.present(context.ownGroup());
+    if (count.sharedVoters < expected.length && Arrays.stream(expected).allMatch(voters::get)) {
+      share(count);
+    } else if (!count.isLingering && 3 * voters.cardinality() > 2 * expected.length) {
+      count.isLingering = true;
+      context.loop().after(LINGER_MICROS, () -> share(count));
+    }
+  }
+
+  private void share(Count count) {
+    count.isLingering = false;
+    if (certificates.isOpen(count.tally.ballot())
+        && count.tally.nearbyVoters().cardinality() > count.sharedVoters) {
+      count.tally.nearbySum().ifPresent(this::sendToOtherRelays);
+      count.sharedVoters = count.tally.nearbyVoters().cardinality();
+      context.counters().count("sums_sent");
+    }
+  }
+
+  private void sendToOtherRelays(Votes votes) {
+    Roster roster = rosterOf(votes.ballot());
+    if (roster != null) {
+      Duty duty = Duty.toRelay(votes.ballot().kind());
+      int[] relays =
+          IntStream.range(0, context.groups().count())
+              .filter(group -> group != context.ownGroup())
+              .flatMap(group -> Arrays.stream(roster.onDuty(group, duty)))
+              .toArray();
+      context.peers().send(relays, new Vote(votes));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package tollgate.consensus;
+
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import tollgate.crypto.Ballot;
+
+/**
+ * Who relays what for one cut. Everyone derives it from the cut, so all agree without asking, and
+ * the work moves on with each view.
+ */
+final class Roster {
+  enum Duty {
+    NOTARIZE,
+    FINALIZE,
+    CHECKPOINT,
+    PROPOSAL,
+    BUNDLE;
+
+    static Duty toRelay(Ballot.Kind kind) {
+      return switch (kind) {
+        case NOTARIZE -> NOTARIZE;
+        case FINALIZE -> FINALIZE;
+        case CHECKPOINT -> CHECKPOINT;
+        case SKIP -> throw new IllegalArgumentException("skip votes go to everyone");
+      };
+    }
+  }
+
+  /** A bundler serves for a few views, since each change of bundler costs an extra bundle. */
+  private static final int BUNDLER_VIEWS = 4;
+
+  private final long view;
+  private final int[][] candidates;
+
+  Roster(Cut cut, Groups groups) {
+    view = cut.view();
+    candidates = new int[groups.count()][];
+    for (int group = 0; group < groups.count(); group++) {
+      BitSet present = groups.within(group, cut.content().present());
+      candidates[group] = (present.isEmpty() ? groups.members(group) : present).stream().toArray();
+    }
+  }
+
+  /** The members of a group who are believed to be up. No one changes the array. */
+  int[] present(int group) {
+    return candidates[group];
+  }
+
+  /** The two members of a group who have a duty, or its only one. */
+  int[] onDuty(int group, Duty duty) {
+    int[] among = candidates[group];
+    if (among.length <= 2) {
+      return among;
+    }
+    long turn = duty == Duty.BUNDLE ? view / BUNDLER_VIEWS : view;
+    long draw = new SplittableRandom(turn * 8 + duty.ordinal()).nextLong() >>> 1;
+    int first = (int) (draw % among.length);
+    int step = 1 + (int) ((draw >>> 32) % (among.length - 1));
+    return new int[] {among[first], among[(first + step) % among.length]};
+  }
+
+  /** A member's place among its group's two on duty, or -1. */
+  int placeOf(int member, int group, Duty duty) {
+    int[] relays = onDuty(group, duty);
+    return relays[0] == member ? 0 : relays[relays.length - 1] == member ? 1 : -1;
+  }
+}

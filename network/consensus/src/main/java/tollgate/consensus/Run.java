@@ -1,0 +1,236 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.consensus.VoteLog.Entry;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Certificate;
+import tollgate.host.Host;
+import tollgate.host.Loop.Worker;
+
+/**
+ * Consensus from one start to the next: builds its parts from the disk, and routes events to them.
+ */
+final class Run implements Recovery.Progress {
+  private static final long TICK_MICROS = 20_000;
+  private static final long HISTORY_GONE_MICROS = 500_000;
+
+  /** A validator is not ready while it has more final cuts than this left to run. */
+  private static final int READY_LAG_CUTS = 20;
+
+  private final Context context;
+  private final Application application;
+  private final Archive archive;
+  private final Certificates certificates;
+  private final Chain chain;
+  private final Order order;
+  private final Delivery delivery;
+  private final Lanes lanes;
+  private final Librarian librarian;
+  private final Recovery recovery;
+  private final Agreement agreement;
+  private long historyGoneMicros = Peers.LONG_AGO;
+  private boolean isDelivering;
+
+  Run(Host host, Context context, Application application, Anchor anchor) {
+    this.context = context;
+    this.application = application;
+    List<Entry> entries = new ArrayList<>();
+    VoteLog voteLog = new VoteLog(context, host.disk(), entries);
+    archive = new Archive(host.disk());
+    certificates = new Certificates(context.terms());
+    chain = new Chain(certificates, anchor);
+    order =
+        new Order(certificates, chain, new BlockStore(context, application), new Clocks(context));
+    delivery =
+        new Delivery(context, application, chain, order.blocks(), new Stores(voteLog, archive));
+    delivery.replayArchive();
+    List<Ballot> votes = restore(entries);
+    // If the archive no longer joins the snapshot, cuts that the vote log let go of are lost.
+    boolean isIntact =
+        voteLog.wasIntact()
+            && !archive.wasDamaged()
+            && chain.tip().cut().view() >= archive.newestView();
+    Recovery.Memory memory =
+        new Recovery.Memory(isIntact, chain.tip().cut().view(), Set.copyOf(votes));
+    recovery =
+        new Recovery(
+            context, certificates, voteLog, memory, host.random().nextLong(1, Long.MAX_VALUE));
+    lanes = new Lanes(context, application, order, delivery);
+    librarian = new Librarian(context, chain, order.blocks(), archive);
+    agreement = new Agreement(context, order, lanes, voteLog, recovery, this::onCertified);
+    agreement.restore(votes);
+  }
+
+  void begin() {
+    context.loop().after(0, this::onTick);
+  }
+
+  void onMessage(int peer, Message message) {
+    switch (message) {
+      case Message.Vote vote -> agreement.onVotes(peer, vote.votes());
+      case Message.Proposal proposal -> agreement.onProposal(peer, proposal);
+      case Message.Appeal appeal -> agreement.onAppeal(peer, appeal);
+      case Message.Presence presence -> agreement.onPresence(peer, presence);
+      case Message.Decline decline -> agreement.onDecline(peer, decline);
+      case Message.Ask ask -> onAsk(peer, ask);
+      case Message.Answer answer -> onAnswer(peer, answer);
+      case Message.WantCuts want -> librarian.onWantCuts(peer, want);
+      case Message.WantBlocks want -> {
+        lanes.picker().onWantBlocks(want);
+        librarian.onWantBlocks(peer, want);
+      }
+      case Message.Blocks blocks -> {
+        lanes.onBlocks(peer, blocks);
+        advance();
+      }
+      case Message.Cuts cuts -> {
+        lanes.fetcher().onCuts(peer, cuts);
+        advance();
+      }
+    }
+  }
+
+  void offer() {
+    if (recovery.mayVote()) {
+      lanes.offer();
+    }
+  }
+
+  void signCheckpoint(long height, Hash digest) {
+    agreement.signCheckpoint(height, digest);
+  }
+
+  void jumpTo(Anchor anchor) {
+    chain.restartFrom(anchor);
+    delivery.replayArchive();
+  }
+
+  void pruneBelow(long height) {
+    long limit = Math.min(height, chain.delivered().height());
+    context.loop().work(Worker.BULK, archive.forgetBelow(limit), () -> {});
+  }
+
+  Standing standing() {
+    return recovery.standing();
+  }
+
+  Status status() {
+    return new Status(
+        recovery.standing(),
+        certificates.currentView(),
+        agreement.leader(),
+        chain.delivered().height(),
+        certificates.certifiedHeight(),
+        context.counters().snapshot());
+  }
+
+  @Override
+  public boolean hasSettled(long view) {
+    return delivery.syncedView() >= view
+        && !application.isRestoring()
+        && chain.isLinkedUp()
+        && archive
+            .atHeight(application.executedHeight())
+            .filter(at -> at.view() >= view)
+            .isPresent()
+        && chain.tip().height() - application.executedHeight() <= READY_LAG_CUTS;
+  }
+
+  @Override
+  public boolean hasCaughtUp() {
+    return chain.isLinkedUp() && chain.backlogCuts() == 0;
+  }
+
+  /** Takes back what the vote log holds, and returns our votes. */
+  private List<Ballot> restore(List<Entry> entries) {
+    List<Ballot> votes = new ArrayList<>();
+    // Newest first, so that few certificates are news and need verifying.
+    for (Entry entry : entries.reversed()) {
+      switch (entry) {
+        case Entry.Formatted _ -> {}
+        case Entry.Cast(Ballot ballot) -> votes.add(ballot);
+        case Entry.Certified(var certified) -> {
+          if (certificates.isNews(certified.ballot())) {
+            certificates.add(context.committee().certify(certified).orElseThrow());
+          }
+        }
+        case Entry.Held(Cut cut, List<Block> blocks) -> {
+          if (cut.view() > chain.tip().cut().view()) {
+            chain.addProposal(cut);
+            blocks.forEach(order.blocks()::add);
+          }
+        }
+      }
+    }
+    return votes.reversed();
+  }
+
+  private void onTick() {
+    context.loop().after(TICK_MICROS, this::onTick);
+    deliver();
+    Standing before = recovery.standing();
+    recovery.onTick(this);
+    if (recovery.standing() != before) {
+      offer();
+    }
+    delivery.syncIfDue(recovery.hasPassedFence());
+    agreement.onTick();
+    lanes.onTick(agreement.leader());
+    if (lanes.fetcher().isHistoryGone()
+        && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
+      historyGoneMicros = context.nowMicros();
+      application.onHistoryGone();
+    }
+  }
+
+  private void onAsk(int peer, Message.Ask ask) {
+    if (ask.isJoining()) {
+      agreement.hurry();
+    }
+    context
+        .peers()
+        .send(
+            peer,
+            new Message.Answer(
+                ask.nonce(), recovery.standing(), certificates.frontier(), order.clocks().ownMs()));
+  }
+
+  private void onAnswer(int peer, Message.Answer answer) {
+    order.clocks().onReport(peer, answer.clockMs());
+    if (agreement.takeCertificates(peer, answer.certificates())) {
+      recovery.onAnswer(peer, answer);
+    }
+  }
+
+  private void onCertified(Certificate certificate) {
+    if (certificate.ballot().kind() == Ballot.Kind.CHECKPOINT) {
+      application.onCheckpoint(certificate);
+    } else {
+      deliver();
+    }
+  }
+
+  private void advance() {
+    deliver();
+    agreement.act();
+  }
+
+  /** The application may call back from {@code onFinal}, but is not handed a cut while it does. */
+  private void deliver() {
+    if (isDelivering) {
+      return;
+    }
+    isDelivering = true;
+    chain.decide();
+    delivery.deliver(
+        cut -> {
+          lanes.onFinal(cut);
+          agreement.onFinalCut();
+          application.onFinal(cut);
+        });
+    isDelivering = false;
+  }
+}

@@ -1,0 +1,149 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tollgate.codec.Bytes;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Votes;
+
+/**
+ * The votes for one ballot: single ones, and the sums that relays have made of their groups'.
+ *
+ * <p>Sums that overlap cannot be added, so a certificate takes each group's largest and tops it up
+ * with single votes. Only the total is verified; if that fails, halving finds who lied.
+ */
+final class Tally {
+  private record Part(int sender, Votes votes) {}
+
+  private final Context context;
+  private final Ballot ballot;
+  private final Map<Integer, Part> singles = new TreeMap<>();
+  private final Map<Integer, Part> sumsBySender = new TreeMap<>();
+  private final BitSet singleVoters = new BitSet();
+  private final BitSet covered = new BitSet();
+
+  Tally(Context context, Ballot ballot) {
+    this.context = context;
+    this.ballot = ballot;
+  }
+
+  Ballot ballot() {
+    return ballot;
+  }
+
+  /** Takes the sender's own vote, or its sum of votes from its own group. */
+  void add(int sender, Votes votes) {
+    Part part = new Part(sender, votes);
+    if (votes.count() == 1 && votes.voters().get(sender)) {
+      singles.putIfAbsent(sender, part);
+      singleVoters.set(sender);
+      covered.set(sender);
+    } else {
+      sumsBySender.merge(sender, part, Tally::larger);
+      recount();
+    }
+  }
+
+  /** The members of our group whose single votes we hold. */
+  BitSet nearbyVoters() {
+    return context.groups().within(context.ownGroup(), singleVoters);
+  }
+
+  /** The verified sum of {@link #nearbyVoters}. */
+  Optional<Votes> nearbySum() {
+    while (true) {
+      List<Part> parts = nearbyVoters().stream().mapToObj(singles::get).toList();
+      Optional<Votes> sum = sumOf(parts).filter(context.committee()::verifies);
+      if (sum.isPresent() || parts.isEmpty()) {
+        return sum;
+      }
+      dropLies(parts);
+    }
+  }
+
+  Optional<Certificate> certificate() {
+    Committee committee = context.committee();
+    while (covered.cardinality() >= committee.quorum()) {
+      List<Part> parts = disjointParts();
+      Optional<Certificate> certificate = sumOf(parts).flatMap(committee::certify);
+      if (certificate.isPresent()) {
+        return certificate;
+      }
+      dropLies(parts);
+    }
+    return Optional.empty();
+  }
+
+  private List<Part> disjointParts() {
+    List<Part> parts = largestSums();
+    BitSet summed = votersOf(parts);
+    singles.values().stream().filter(single -> !summed.get(single.sender)).forEach(parts::add);
+    return parts;
+  }
+
+  private List<Part> largestSums() {
+    Map<Integer, Part> byGroup = new TreeMap<>();
+    for (Part sum : sumsBySender.values()) {
+      byGroup.merge(context.groups().of(sum.sender), sum, Tally::larger);
+    }
+    return new ArrayList<>(byGroup.values());
+  }
+
+  /** Removes at least one of these parts, whose sum does not verify. */
+  private void dropLies(List<Part> parts) {
+    if (parts.size() == 1) {
+      Part lie = parts.getFirst();
+      context.peers().blame(lie.sender, "a vote that does not verify");
+      sumsBySender.remove(lie.sender, lie);
+      if (singles.remove(lie.sender, lie)) {
+        singleVoters.clear(lie.sender);
+      }
+      recount();
+      return;
+    }
+    List<Part> front = parts.subList(0, parts.size() / 2);
+    List<Part> back = parts.subList(front.size(), parts.size());
+    boolean isFrontSound = verifies(front);
+    if (!isFrontSound) {
+      dropLies(front);
+    }
+    if (isFrontSound || !verifies(back)) {
+      dropLies(back);
+    }
+  }
+
+  private boolean verifies(List<Part> parts) {
+    return sumOf(parts).filter(context.committee()::verifies).isPresent();
+  }
+
+  private Optional<Votes> sumOf(List<Part> parts) {
+    List<Bytes> signatures = parts.stream().map(part -> part.votes.signature()).toList();
+    return context
+        .committee()
+        .scheme()
+        .add(signatures)
+        .map(sum -> new Votes(ballot, votersOf(parts), sum));
+  }
+
+  private void recount() {
+    covered.clear();
+    covered.or(singleVoters);
+    covered.or(votersOf(largestSums()));
+  }
+
+  private static BitSet votersOf(List<Part> parts) {
+    BitSet voters = new BitSet();
+    parts.forEach(part -> voters.or(part.votes.voters()));
+    return voters;
+  }
+
+  private static Part larger(Part first, Part second) {
+    return second.votes.count() > first.votes.count() ? second : first;
+  }
+}

@@ -1,0 +1,74 @@
+package tollgate.consensus;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Committee;
+
+/** The arithmetic of views: a term is a run of views with one leader. */
+public final class Terms {
+  /** How far past our own view we keep what peers say. */
+  private static final int NEAR_VIEWS = 64;
+
+  private final int termViews;
+  private final int aheadViews;
+  private final int[] leaders;
+
+  public Terms(Committee committee, Tuning tuning) {
+    termViews = tuning.termViews();
+    aheadViews = tuning.aheadViews();
+    // Regions take turns, so the loss of one never costs two terms in a row.
+    List<List<Integer>> regions = Groups.byRegion(committee);
+    leaders =
+        IntStream.range(0, committee.size())
+            .flatMap(i -> regions.stream().filter(r -> i < r.size()).mapToInt(r -> r.get(i)))
+            .toArray();
+  }
+
+  public long termOf(long view) {
+    return view / termViews;
+  }
+
+  public int leaderOf(long view) {
+    return leaders[(int) (termOf(view) % leaders.length)];
+  }
+
+  long firstViewOf(long term) {
+    return term * termViews;
+  }
+
+  boolean opensTerm(long view) {
+    return view % termViews == 0;
+  }
+
+  /** The view that a certificate for this ballot leads to. A skip covers the rest of its term. */
+  long viewAfter(Ballot ballot) {
+    return ballot.kind() == Ballot.Kind.SKIP
+        ? firstViewOf(termOf(ballot.number()) + 1)
+        : ballot.number() + 1;
+  }
+
+  /** The last view in which a validator in the current view may vote. */
+  long reachOf(long currentView) {
+    return currentView + aheadViews;
+  }
+
+  /** Whether a view is behind the current one, a little ahead, or early in the next term. */
+  boolean isNear(long view, long currentView) {
+    return view <= currentView + NEAR_VIEWS
+        || (termOf(view) == termOf(currentView) + 1 && view % termViews <= NEAR_VIEWS);
+  }
+
+  /** The fence, given the highest current view that a quorum has reported. */
+  long fenceAfter(long currentView) {
+    return currentView + 2L * aheadViews + 1;
+  }
+
+  /**
+   * Whether a finalization passes a fence. Votes can run ahead from the start of a term that a skip
+   * has opened, so the first views of a term do not count.
+   */
+  boolean passes(long finalView, long fence) {
+    return finalView >= fence && finalView % termViews >= aheadViews;
+  }
+}

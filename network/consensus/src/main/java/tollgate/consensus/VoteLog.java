@@ -1,0 +1,178 @@
+package tollgate.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Votes;
+import tollgate.host.Disk;
+import tollgate.host.Log;
+import tollgate.host.Loop.Worker;
+
+/**
+ * What a validator must not forget about views that are not yet final on its disk: its votes, the
+ * cuts and blocks that it voted for, and the certificates that justified them.
+ *
+ * <p>A file marks the log as intact. So an empty disk is lost without anyone having to say so, and
+ * stays lost through any number of restarts.
+ */
+final class VoteLog {
+  sealed interface Entry {
+    record Formatted() implements Entry {}
+
+    record Cast(Ballot ballot) implements Entry {}
+
+    record Certified(Votes votes) implements Entry {}
+
+    record Held(Cut cut, List<Block> blocks) implements Entry {}
+  }
+
+  private static final String NAME = "votes";
+  private static final String INTACT_MARK = "votes-intact";
+  private static final long SEGMENT_BYTES = 4 << 20;
+  private static final int VERSION = 1;
+
+  /** No entry before the position concerns a view above this one. */
+  private record Mark(long view, long position) {}
+
+  private final Context context;
+  private final Disk disk;
+  private final Log log;
+  private final Deque<Mark> marks = new ArrayDeque<>();
+  private final boolean wasIntact;
+  private List<Runnable> waiting = new ArrayList<>();
+  private boolean isSyncing;
+  private long highestView;
+
+  /** Opens the log, and adds what it holds to {@code entries}. */
+  VoteLog(Context context, Disk disk, List<Entry> entries) {
+    this.context = context;
+    this.disk = disk;
+    log =
+        Log.open(
+            disk,
+            NAME,
+            SEGMENT_BYTES,
+            (position, record) -> {
+              entries.add(Decoder.whole(record, VoteLog::decode));
+              mark(entries.getLast(), position);
+            });
+    wasIntact = disk.names().contains(INTACT_MARK) && !entries.isEmpty() && !log.wasDamaged();
+  }
+
+  static void format(Disk disk) {
+    Log log = Log.open(disk, NAME, SEGMENT_BYTES, (_, _) -> {});
+    if (log.end() > 0) {
+      throw new IllegalStateException("this disk already holds votes, and must not be formatted");
+    }
+    log.append(encode(new Entry.Formatted()));
+    log.close();
+    writeMark(disk);
+  }
+
+  boolean wasIntact() {
+    return wasIntact;
+  }
+
+  void markLost() {
+    if (disk.names().contains(INTACT_MARK)) {
+      disk.delete(INTACT_MARK);
+      disk.syncNames();
+    }
+  }
+
+  void markIntact() {
+    writeMark(disk);
+  }
+
+  void append(Entry entry) {
+    mark(entry, log.append(encode(entry)));
+  }
+
+  /** Runs a task once all that has been appended is durable. One sync serves all who wait. */
+  void whenSynced(Runnable task) {
+    waiting.add(task);
+    if (!isSyncing) {
+      isSyncing = true;
+      // Not at once: whatever else this turn of the loop appends can share the sync.
+      context.loop().after(0, this::sync);
+    }
+  }
+
+  /** Forgets views below one whose finalization and cut are both durable. */
+  void dropBelow(long view) {
+    long position = 0;
+    while (!marks.isEmpty() && marks.getFirst().view < view) {
+      position = marks.removeFirst().position;
+    }
+    long end = position;
+    context.loop().work(Worker.BULK, () -> log.dropBefore(end), () -> {});
+  }
+
+  private void sync() {
+    List<Runnable> served = waiting;
+    waiting = new ArrayList<>();
+    long startMicros = context.nowMicros();
+    context
+        .loop()
+        .work(
+            Worker.SYNC,
+            log::sync,
+            () -> {
+              context.counters().time("sync", context.microsSince(startMicros));
+              served.forEach(Runnable::run);
+              isSyncing = !waiting.isEmpty();
+              if (isSyncing) {
+                sync();
+              }
+            });
+  }
+
+  private void mark(Entry entry, long position) {
+    long view =
+        switch (entry) {
+          case Entry.Formatted _ -> 0;
+          case Entry.Cast cast -> cast.ballot.number();
+          case Entry.Certified certified -> certified.votes.ballot().number();
+          case Entry.Held held -> held.cut.view();
+        };
+    if (view > highestView) {
+      marks.add(new Mark(highestView, position));
+      highestView = view;
+    }
+  }
+
+  private static void writeMark(Disk disk) {
+    try (Disk.File mark = disk.open(INTACT_MARK)) {
+      mark.sync();
+    }
+    disk.syncNames();
+  }
+
+  private static byte[] encode(Entry entry) {
+    Encoder out = new Encoder(256).u8(VERSION);
+    Encoder whole =
+        switch (entry) {
+          case Entry.Formatted _ -> out.u8(0);
+          case Entry.Cast cast -> cast.ballot.encode(out.u8(1));
+          case Entry.Certified certified -> certified.votes.encode(out.u8(2));
+          case Entry.Held held -> held.cut.encode(out.u8(3)).list(held.blocks, Block::encode);
+        };
+    return whole.toArray();
+  }
+
+  private static Entry decode(Decoder in) {
+    in.version(VERSION, "the vote log");
+    return switch (in.u8()) {
+      case 0 -> new Entry.Formatted();
+      case 1 -> new Entry.Cast(Ballot.decode(in));
+      case 2 -> new Entry.Certified(Votes.decode(in));
+      case 3 -> new Entry.Held(Cut.decode(in), in.list(Cut.BLOCKS_MAX, Block::decode));
+      default -> throw new MalformedException("the vote log holds an unknown entry");
+    };
+  }
+}

@@ -1,0 +1,250 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Votes;
+import tollgate.host.Host;
+import tollgate.host.fake.FakeLinks;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.host.fake.World;
+
+/** Validators that order text over four regions. It fails the test on a fork or a double vote. */
+final class Cluster {
+  static final long SECOND = 1_000_000;
+
+  private static final int[][] ROUND_TRIP_MS = {
+    {2, 78, 86, 237}, {78, 2, 147, 166}, {86, 147, 2, 171}, {237, 166, 171, 2}
+  };
+
+  private record Slot(int voter, Ballot.Kind kind, long number) {}
+
+  final World world;
+  final FakeLinks links;
+  final List<Member> members;
+  final List<Long> waitsMicros = new ArrayList<>();
+  BiPredicate<Integer, Integer> isCut = (_, _) -> false;
+
+  private final Committee committee;
+  private final Tuning tuning;
+  private final Map<Long, Anchor> history = new HashMap<>();
+  private final Map<Slot, Hash> votesSeen = new HashMap<>();
+  private int submitted;
+
+  Cluster(long seed, int size, Tuning tuning) {
+    this.tuning = tuning;
+    world = new World(seed);
+    links = new FakeLinks(world, size);
+    links.setWeather(this::carry);
+    committee =
+        FakeSignatures.committee(new Domain(Hash.ZERO, 0), size, List.of("e", "w", "eu", "a"));
+    members = IntStream.range(0, size).mapToObj(Member::new).toList();
+    for (Member member : members) {
+      Consensus.format(member.disk);
+      member.start();
+    }
+  }
+
+  Member get(int index) {
+    return members.get(index);
+  }
+
+  Member leader() {
+    return get(live().getFirst().consensus.status().leader());
+  }
+
+  List<Member> live() {
+    return members.stream().filter(member -> member.loop.isAlive()).toList();
+  }
+
+  long height() {
+    return history.size();
+  }
+
+  void awaitReady() {
+    for (int i = 0; i < 600 && !live().stream().allMatch(m -> m.consensus.isReady()); i++) {
+      world.runFor(SECOND / 10);
+    }
+    assertThat(live()).allMatch(member -> member.consensus.isReady());
+  }
+
+  /** Submits to live members at random, at a steady rate. */
+  void load(int perSecond, double seconds) {
+    for (int i = 0; i < perSecond * seconds; i++) {
+      List<Member> live = live();
+      if (!live.isEmpty()) {
+        live.get(world.random().nextInt(live.size())).submit();
+      }
+      world.runFor(SECOND / perSecond);
+    }
+  }
+
+  /** Every payload given to a live member since it started gets a certified checkpoint. */
+  void assertAllServed() {
+    for (int i = 0; i < 600 && live().stream().anyMatch(m -> !m.waiting.isEmpty()); i++) {
+      world.runFor(SECOND / 10);
+    }
+    assertThat(live()).allSatisfy(member -> assertThat(member.waiting).isEmpty());
+  }
+
+  long waitMs(double quantile) {
+    List<Long> sorted = waitsMicros.stream().sorted().toList();
+    return sorted.get((int) (quantile * (sorted.size() - 1))) / 1000;
+  }
+
+  private long carry(int from, int to, byte[] frame) {
+    if (to == (from + 1) % members.size() || members.size() < 50) {
+      switch (Message.fromFrame(frame)) {
+        case Message.Vote vote -> note(from, vote.votes());
+        case Message.Appeal appeal -> appeal.votes().forEach(vote -> note(from, vote));
+        default -> {}
+      }
+    }
+    return isCut.test(from, to)
+        ? FakeLinks.Weather.LOST
+        : ROUND_TRIP_MS[from % 4][to % 4] * 500L + world.random().nextLong(2_000);
+  }
+
+  private void note(int sender, Votes votes) {
+    if (votes.count() == 1 && votes.voters().get(sender)) {
+      Ballot ballot = votes.ballot();
+      Slot slot = new Slot(sender, ballot.kind(), ballot.number());
+      assertThat(votesSeen.computeIfAbsent(slot, _ -> ballot.digest())).isEqualTo(ballot.digest());
+      if (ballot.kind() == Ballot.Kind.SKIP || ballot.kind() == Ballot.Kind.FINALIZE) {
+        Ballot.Kind other =
+            ballot.kind() == Ballot.Kind.SKIP ? Ballot.Kind.FINALIZE : Ballot.Kind.SKIP;
+        assertThat(votesSeen).doesNotContainKey(new Slot(sender, other, ballot.number()));
+      }
+    }
+  }
+
+  final class Member implements Application {
+    final int index;
+    MemoryDisk disk = new MemoryDisk();
+    FakeLoop loop;
+    Consensus consensus;
+    long executedHeight;
+    long skewMicros;
+    Anchor snapshot = Anchor.genesis(committee);
+
+    private final Deque<Bytes> queue = new ArrayDeque<>();
+    private final Map<Bytes, Long> waiting = new HashMap<>();
+    private final Map<Bytes, Long> heights = new HashMap<>();
+
+    Member(int index) {
+      this.index = index;
+    }
+
+    void start() {
+      loop = new FakeLoop(world);
+      loop.setClockSkewMicros(skewMicros);
+      Host host = new Host(loop, links.networkOf(index), disk, world.random().split());
+      consensus = new Consensus(host, committee, FakeSignatures.signer(index), tuning, this);
+      executedHeight = snapshot.height();
+      queue.clear();
+      waiting.clear();
+      heights.clear();
+      links.attach(index, loop, consensus::onFrame);
+      consensus.start(snapshot);
+    }
+
+    void losePower() {
+      loop.kill();
+      disk.losePower(world.random());
+    }
+
+    void wipe() {
+      loop.kill();
+      disk = new MemoryDisk();
+      snapshot = Anchor.genesis(committee);
+    }
+
+    void takeSnapshotAndPrune() {
+      snapshot = history.get(executedHeight);
+      consensus.pruneBelow(executedHeight);
+    }
+
+    void submit() {
+      Bytes payload = Bytes.ofText("payload " + submitted++);
+      queue.add(payload);
+      waiting.put(payload, world.nowMicros());
+      loop.run(consensus::offer);
+    }
+
+    @Override
+    public Optional<byte[]> nextPayload(int bytesMax) {
+      return Optional.ofNullable(queue.poll()).map(Bytes::array);
+    }
+
+    @Override
+    public void onBlock(Block block) {}
+
+    @Override
+    public void onBlockDropped(Block block) {}
+
+    @Override
+    public void onFinal(FinalCut cut) {
+      long height = cut.cut().height();
+      assertThat(height).isEqualTo(executedHeight + 1);
+      assertThat(history.computeIfAbsent(height, _ -> cut.anchor()).cut().hash())
+          .isEqualTo(cut.cut().hash());
+      executedHeight = height;
+      for (Block block : cut.blocks()) {
+        if (block.lane() == index) {
+          assertThat(heights.put(Bytes.wrap(block.payload()), height)).isNull();
+        }
+      }
+      loop.after(1_000, () -> consensus.signCheckpoint(height, cut.cut().hash()));
+    }
+
+    @Override
+    public void onCheckpoint(Certificate certificate) {
+      for (Bytes payload : List.copyOf(waiting.keySet())) {
+        if (heights.getOrDefault(payload, Long.MAX_VALUE) <= certificate.ballot().number()) {
+          waitsMicros.add(world.nowMicros() - waiting.remove(payload));
+        }
+      }
+    }
+
+    @Override
+    public void onHistoryGone() {
+      Anchor newest = history.get(height());
+      if (newest.height() > executedHeight) {
+        snapshot = newest;
+        executedHeight = newest.height();
+        consensus.jumpTo(newest);
+      }
+    }
+
+    @Override
+    public long executedHeight() {
+      return executedHeight;
+    }
+
+    @Override
+    public boolean isRestoring() {
+      return false;
+    }
+
+    @Override
+    public boolean isHeldBack(int lane) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tollgate.consensus.Cluster.SECOND;
+
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.consensus.Cluster.Member;
+import tollgate.host.fake.MemoryDisk;
+
+final class RecoveryTest {
+  private static Cluster busy(int size) {
+    Cluster cluster = new Cluster(size, size, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(100, 2);
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 16})
+  void aPowerCutEverywhereLosesNothingAndNeedsNoOperator(int size) {
+    Cluster cluster = busy(size);
+    long height = cluster.height();
+    cluster.members.forEach(Member::losePower);
+    cluster.members.forEach(Member::start);
+    cluster.awaitReady();
+    assertThat(cluster.members).allMatch(member -> member.executedHeight > height);
+  }
+
+  @Test
+  void aWipedValidatorStaysLostThroughASecondRestart() {
+    Cluster cluster = busy(4);
+    cluster.get(2).loop.kill();
+    Member wiped = cluster.get(3);
+    wiped.wipe();
+    wiped.start();
+    cluster.world.runFor(3 * SECOND);
+    wiped.losePower();
+    wiped.start();
+    long height = cluster.height();
+    cluster.world.runFor(10 * SECOND);
+    assertThat(wiped.consensus.status().standing()).isEqualTo(Standing.LOST);
+    assertThat(cluster.height()).isEqualTo(height);
+
+    cluster.get(2).start();
+    cluster.awaitReady();
+  }
+
+  @Test
+  void rollingWipesEraseNoFinalCut() {
+    Cluster cluster = busy(4);
+    for (Member member : cluster.members) {
+      member.wipe();
+      member.start();
+      cluster.load(50, 1);
+      cluster.awaitReady();
+    }
+    cluster.assertAllServed();
+  }
+
+  @Test
+  void anOldDiskCatchesUpBeforeItIsReady() {
+    Cluster cluster = busy(16);
+    Member member = cluster.get(5);
+    MemoryDisk old = member.disk.copy();
+    cluster.load(100, 5);
+    member.loop.kill();
+    member.disk = old;
+    long height = cluster.height();
+    member.start();
+    cluster.world.runUntil(member.consensus::isReady, 10 * SECOND);
+    assertThat(member.consensus.isReady()).isTrue();
+    assertThat(member.executedHeight).isGreaterThan(height);
+  }
+
+  @Test
+  void damageToSyncedVotesMakesAValidatorLost() {
+    Cluster cluster = busy(4);
+    Member member = cluster.get(1);
+    member.loop.kill();
+    member.disk.corrupt("votes-v1-0000000000000000000", 300);
+    member.start();
+    assertThat(member.consensus.status().standing()).isEqualTo(Standing.LOST);
+    cluster.awaitReady();
+  }
+
+  @Test
+  void aValidatorBehindThePrunedHistoryAsksForASnapshot() {
+    Cluster cluster = busy(7);
+    Member member = cluster.get(3);
+    member.wipe();
+    cluster.load(100, 2);
+    cluster.live().forEach(Member::takeSnapshotAndPrune);
+    member.start();
+    cluster.awaitReady();
+    assertThat(member.snapshot.height()).isPositive();
+  }
+
+  @Test
+  void aUsedDiskCannotBeFormatted() {
+    MemoryDisk disk = busy(1).get(0).disk;
+    assertThatThrownBy(() -> Consensus.format(disk)).hasMessageContaining("already holds votes");
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void randomFaultsNeverForkAndProgressResumes(int seed) {
+    int size = new int[] {4, 7, 13}[seed % 3];
+    Tuning tuning = new Tuning(seed % 2 == 0 ? 8 : 1024, 3, 50_000, 20_000, 7);
+    Cluster cluster = new Cluster(seed, size, tuning);
+    cluster.awaitReady();
+    RandomGenerator random = cluster.world.random().split();
+    for (int step = 0; step < 25; step++) {
+      strike(cluster, cluster.get(random.nextInt(size)), random);
+      cluster.load(40, random.nextDouble(0.05, 1.5));
+    }
+    cluster.isCut = (_, _) -> false;
+    cluster.members.forEach(member -> member.loop.resume());
+    cluster.members.stream().filter(member -> !member.loop.isAlive()).forEach(Member::start);
+    cluster.awaitReady();
+    cluster.load(40, 1);
+    cluster.assertAllServed();
+  }
+
+  private static void strike(Cluster cluster, Member member, RandomGenerator random) {
+    long sides = random.nextLong();
+    switch (member.loop.isAlive() ? random.nextInt(8) : -1) {
+      case -1 -> member.start();
+      case 0 -> member.losePower();
+      case 1 -> cluster.leader().losePower();
+      case 2 -> member.loop.pause();
+      case 3 -> cluster.isCut = (from, to) -> (sides >> from & 1) != (sides >> to & 1);
+      case 4 -> {
+        if (cluster.members.stream().allMatch(each -> each.consensus.isReady())) {
+          member.wipe();
+          member.start();
+        }
+      }
+      default -> {
+        cluster.isCut = (_, _) -> false;
+        cluster.members.forEach(each -> each.loop.resume());
+        cluster.members.stream().filter(each -> !each.loop.isAlive()).forEach(Member::start);
+      }
+    }
+  }
+}
