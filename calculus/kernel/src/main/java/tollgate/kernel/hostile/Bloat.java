@@ -1,0 +1,229 @@
+package tollgate.kernel.hostile;
+
+import static java.util.Collections.nCopies;
+import static tollgate.kernel.Position.NONE;
+import static tollgate.kernel.Terms.apply;
+import static tollgate.kernel.Terms.bind;
+import static tollgate.kernel.Terms.binder;
+import static tollgate.kernel.Terms.contract;
+import static tollgate.kernel.Terms.fresh;
+import static tollgate.kernel.Terms.let;
+import static tollgate.kernel.Terms.number;
+import static tollgate.kernel.Terms.par;
+import static tollgate.kernel.Terms.quote;
+import static tollgate.kernel.Terms.slot;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import tollgate.kernel.Body;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+
+/**
+ * The bodies of the hostile families. Each repeats its cheapest encoding of some work {@code n}
+ * times, in groups as large as the limits allow.
+ */
+final class Bloat {
+  private static final int DEPTH = Limits.NESTING_MAX - 8;
+  private static final Expr NIL = new Expr.Const(Data.NIL);
+  private static final Proc.Case ANY_CASE = new Proc.Case(Pattern.WILDCARD, Proc.NIL);
+
+  private Bloat() {}
+
+  static Proc widePar(int n) {
+    return new Proc.Par(nCopies(n, Proc.NIL));
+  }
+
+  static Proc deepPar(int n) {
+    return groups(n, DEPTH, depth -> nest(depth, Proc.NIL, inner -> par(inner)));
+  }
+
+  static Proc deepBranches(int n) {
+    return groups(n, DEPTH, depth -> nest(depth, Proc.NIL, p -> new Proc.Try(NONE, p, Proc.NIL)));
+  }
+
+  static Proc deepExpressions(int n) {
+    return groups(n, DEPTH, depth -> drop(nest(depth, NIL, inner -> apply(Op.TO_LIST, inner))));
+  }
+
+  static Proc wideExpressions(int n) {
+    return groups(
+        n, Limits.OPERANDS_MAX, width -> drop(new Expr.Apply(NONE, Op.LIST, nCopies(width, NIL))));
+  }
+
+  static Proc deepPatterns(int n) {
+    return groups(
+        n, DEPTH, depth -> let(NIL, nest(depth, Pattern.WILDCARD, Pattern.Not::new), Proc.NIL));
+  }
+
+  static Proc widePatterns(int n) {
+    Pattern item = new Pattern.And(Pattern.WILDCARD, Pattern.WILDCARD);
+    return groups(
+        n,
+        Limits.OPERANDS_MAX,
+        width ->
+            let(NIL, new Pattern.Compound(Pattern.Form.SET, nCopies(width, item), null), Proc.NIL));
+  }
+
+  static Proc deepData(int n) {
+    return groups(
+        n,
+        Limits.VALUE_DEPTH_MAX - 1,
+        depth -> drop(nest(depth, Data.NIL, inner -> new Data.SetOf(List.of(inner)))));
+  }
+
+  static Proc wideData(int n) {
+    return lists(n, new Data.MapOf(List.of()));
+  }
+
+  static Proc smallTexts(int n) {
+    return lists(n, new Data.Text("a"));
+  }
+
+  /** Sets of sets that differ only in their last leaf, so that ordering them reads everything. */
+  static Proc similarSets(int n) {
+    return groups(n, 2048, leaves -> drop(similar(leaves, 0)));
+  }
+
+  static Proc deepQuotes(int n) {
+    return groups(
+        n,
+        DEPTH / 2,
+        depth ->
+            nest(depth, Proc.NIL, inner -> new Proc.Eval(NONE, quote(2, List.of(), inner), 0)));
+  }
+
+  static Proc manyNames(int n) {
+    return groups(
+        n,
+        Limits.SLOTS_MAX - 1,
+        count -> new Proc.New(1, nCopies(count, ChannelType.PLAIN), Proc.NIL));
+  }
+
+  static Proc manyCaptures(int n) {
+    return groups(n, Limits.SLOTS_MAX, count -> drop(quote(0, nCopies(count, 0), Proc.NIL)));
+  }
+
+  static Proc stacksUnderBranches(int n) {
+    Proc body = new Proc.Match(NONE, NIL, nCopies(n, ANY_CASE));
+    for (int slot = Limits.STACKS_MAX; slot > 0; slot--) {
+      body = let(apply(Op.STACK_EMPTY), binder(slot), body);
+    }
+    return body;
+  }
+
+  /** A full hand of measures, and cases that each teach the checker something of the last. */
+  static Proc sizesUnderBranches(int n) {
+    Shape shape = measured(2);
+    List<Proc.Bind> binds = new ArrayList<>();
+    for (int first = 0; first < Limits.MEASURES_MAX; first += shape.arity()) {
+      List<Pattern> fields =
+          IntStream.range(first, first + shape.arity()).mapToObj(i -> binder(i)).toList();
+      binds.add(new Proc.Bind(number(first), shape, fields, false));
+    }
+    Pattern hasItem = new Pattern.Compound(Pattern.Form.LIST, List.of(Pattern.WILDCARD), null);
+    Proc body =
+        new Proc.Match(
+            NONE, slot(Limits.MEASURES_MAX - 1), nCopies(n, new Proc.Case(hasItem, Proc.NIL)));
+    return new Proc.Receive(NONE, binds, true, Linear.ZERO, new Body(List.of(), body), null);
+  }
+
+  static Proc wideJoins(int n) {
+    int arity = Limits.ARITY_MAX;
+    Proc.Bind bind =
+        new Proc.Bind(NIL, Shape.plain(arity), nCopies(arity, Pattern.WILDCARD), false);
+    Body body = new Body(List.of(), Proc.NIL);
+    return groups(
+        n,
+        Limits.JOIN_MAX,
+        width -> new Proc.Receive(NONE, nCopies(width, bind), false, Linear.of(1), body, null));
+  }
+
+  /** A sort whose fields all repeat one subterm, compared with its channel's at every use. */
+  static Proc sharedSorts(int n) {
+    Shape shape = new Shape(nCopies(4, new Sort.Chan(Shape.plain(Limits.ARITY_MAX))), Linear.of(1));
+    Pattern any = Pattern.WILDCARD;
+    Proc use = contract(bind(slot(1), shape, any, any, any, any), List.of(), Proc.NIL);
+    return fresh(1, shape, new Proc.Par(nCopies(n, use)));
+  }
+
+  static Proc longTolls(int n) {
+    Shape shape = measured(1);
+    Proc use = new Proc.Send(NONE, slot(1), shape, nCopies(shape.arity(), NIL));
+    return fresh(1, shape, new Proc.Par(nCopies(n, use)));
+  }
+
+  static Proc underfunded(int n) {
+    return par(deepBranches(n), new Proc.Eval(NONE, NIL, Integer.MAX_VALUE));
+  }
+
+  static Proc copiedStack(int n) {
+    Proc deposit = new Proc.Deposit(NONE, slot(1), slot(0));
+    return par(
+        stacksUnderBranches(n), let(apply(Op.STACK_EMPTY), binder(1), par(deposit, deposit)));
+  }
+
+  static Proc overflow(int n) {
+    return par(deepExpressions(n), new Proc.Eval(NONE, NIL, Long.MAX_VALUE));
+  }
+
+  static Proc tooDeep(int n) {
+    Pattern deep = nest(Limits.NESTING_MAX, Pattern.WILDCARD, Pattern.Not::new);
+    return par(deepPar(n), let(NIL, deep, Proc.NIL));
+  }
+
+  private static Shape measured(long constant) {
+    List<Linear.Term> terms =
+        IntStream.range(0, Limits.TERMS_MAX)
+            .mapToObj(i -> new Linear.Term(1, Measure.of(i)))
+            .toList();
+    return new Shape(nCopies(terms.size(), Sort.Basic.ANY), new Linear(constant, terms));
+  }
+
+  private static Data similar(int leaves, int last) {
+    if (leaves == 1) {
+      return new Data.Int(last);
+    }
+    return new Data.SetOf(List.of(similar(leaves / 2, 0), similar(leaves - leaves / 2, last + 1)));
+  }
+
+  private static Proc lists(int n, Data item) {
+    return groups(n, Limits.ITEMS_MAX / 2, width -> drop(new Data.ListOf(nCopies(width, item))));
+  }
+
+  private static Proc drop(Data value) {
+    return drop(new Expr.Const(value));
+  }
+
+  private static Proc drop(Expr value) {
+    return new Proc.Match(NONE, value, List.of());
+  }
+
+  private static Proc groups(int n, int groupMax, IntFunction<Proc> group) {
+    List<Proc> parts = new ArrayList<>(nCopies(n / groupMax, group.apply(groupMax)));
+    if (n % groupMax > 0) {
+      parts.add(group.apply(n % groupMax));
+    }
+    return new Proc.Par(parts);
+  }
+
+  private static <T> T nest(int depth, T leaf, UnaryOperator<T> wrap) {
+    T term = leaf;
+    for (int i = 0; i < depth; i++) {
+      term = wrap.apply(term);
+    }
+    return term;
+  }
+}

@@ -1,0 +1,95 @@
+package tollgate.kernel.hostile;
+
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.function.IntFunction;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+
+/** The hostile families. Each program takes one purse and no arguments. */
+public enum Family {
+  WIDE_PAR(true, Bloat::widePar),
+  DEEP_PAR(true, Bloat::deepPar),
+  DEEP_BRANCHES(true, Bloat::deepBranches),
+  DEEP_EXPRESSIONS(true, Bloat::deepExpressions),
+  WIDE_EXPRESSIONS(true, Bloat::wideExpressions),
+  DEEP_PATTERNS(true, Bloat::deepPatterns),
+  WIDE_PATTERNS(true, Bloat::widePatterns),
+  DEEP_DATA(true, Bloat::deepData),
+  WIDE_DATA(true, Bloat::wideData),
+  SMALL_TEXTS(true, Bloat::smallTexts),
+  SIMILAR_SETS(true, Bloat::similarSets),
+  DEEP_QUOTES(true, Bloat::deepQuotes),
+  MANY_NAMES(true, Bloat::manyNames),
+  MANY_CAPTURES(true, Bloat::manyCaptures),
+  STACKS_UNDER_BRANCHES(true, Bloat::stacksUnderBranches),
+  SIZES_UNDER_BRANCHES(true, Bloat::sizesUnderBranches),
+  WIDE_JOINS(true, Bloat::wideJoins),
+  SHARED_SORTS(true, Bloat::sharedSorts),
+  LONG_TOLLS(true, Bloat::longTolls),
+  /** This and the next two are refused only at their very end. */
+  UNDERFUNDED(false, Bloat::underfunded),
+  COPIED_STACK(false, Bloat::copiedStack),
+  OVERFLOW(false, Bloat::overflow),
+  TOO_DEEP(false, Bloat::tooDeep);
+
+  /** The smallest size that every family can be built in. */
+  public static final int BYTES_MIN = 1000;
+
+  private static final int SEED_CHARACTERS = 16;
+
+  /** More than any family needs for each of its bytes. */
+  private static final int FUEL_PER_BYTE = 4;
+
+  private final boolean isValid;
+
+  @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.
+  private final IntFunction<Proc> withUnits;
+
+  Family(boolean isValid, IntFunction<Proc> withUnits) {
+    this.isValid = isValid;
+    this.withUnits = withUnits;
+  }
+
+  /** Whether the checker accepts this family's programs. */
+  public boolean isValid() {
+    return isValid;
+  }
+
+  /**
+   * The family's largest program within a size. Building it takes milliseconds, so a flood builds
+   * one and calls {@link #reseed}.
+   */
+  public byte[] program(int sizeBytes, long seed) {
+    if (sizeBytes < BYTES_MIN) {
+      throw new IllegalArgumentException("a hostile program needs " + BYTES_MIN + " bytes or more");
+    }
+    int fits = 0;
+    for (int tooMany = sizeBytes; tooMany - fits > 1; ) {
+      int units = (fits + tooMany) / 2;
+      if (encode(units, sizeBytes).length <= sizeBytes) {
+        fits = units;
+      } else {
+        tooMany = units;
+      }
+    }
+    return reseed(encode(fits, sizeBytes), seed);
+  }
+
+  /** A copy of a family's program that has a hash of its own for each seed. */
+  public static byte[] reseed(byte[] program, long seed) {
+    byte[] copy = program.clone();
+    byte[] source = HexFormat.of().toHexDigits(seed).getBytes(StandardCharsets.US_ASCII);
+    System.arraycopy(source, 0, copy, copy.length - SEED_CHARACTERS, SEED_CHARACTERS);
+    return copy;
+  }
+
+  private byte[] encode(int units, int sizeBytes) {
+    Linear fuel = Linear.of((long) FUEL_PER_BYTE * sizeBytes);
+    String source = "0".repeat(SEED_CHARACTERS);
+    return ProgramCodec.encode(new Program(Header.PLAIN, fuel, withUnits.apply(units), source));
+  }
+}

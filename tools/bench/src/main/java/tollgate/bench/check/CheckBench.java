@@ -1,0 +1,65 @@
+package tollgate.bench.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import tollgate.codec.Invariant;
+import tollgate.kernel.Limits;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.hostile.Family;
+
+/**
+ * Times decoding, checking and hashing each hostile family on one thread. The families take turns,
+ * so the compiler sees them all, as it would in a flood. A family's figure is its median round.
+ */
+public final class CheckBench {
+  private static final int WARM_UP_ROUNDS = 12;
+  private static final int ROUNDS = 15;
+  private static final int ROUND_BYTES = 256 * 1024;
+
+  public record Row(String family, boolean valid, int bytes, double nsPerByte) {}
+
+  public record Report(int bytes, double worstNsPerByte, List<Row> families) {}
+
+  private CheckBench() {}
+
+  /** Runs on programs of up to a size, from {@link Family#BYTES_MIN} to the limit on programs. */
+  public static Report run(int bytes) {
+    if (bytes < Family.BYTES_MIN || bytes > Limits.PROGRAM_BYTES_MAX) {
+      throw new IllegalArgumentException(
+          "the size must be from "
+              + Family.BYTES_MIN
+              + " to "
+              + Limits.PROGRAM_BYTES_MAX
+              + " bytes");
+    }
+    Family[] families = Family.values();
+    List<byte[]> programs = Arrays.stream(families).map(each -> each.program(bytes, 0)).toList();
+    double[][] nsPerByte = new double[families.length][ROUNDS];
+    for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
+      for (int i = 0; i < families.length; i++) {
+        nsPerByte[i][Math.max(round, 0)] = time(families[i], programs.get(i));
+      }
+    }
+    List<Row> rows = new ArrayList<>();
+    for (int i = 0; i < families.length; i++) {
+      Arrays.sort(nsPerByte[i]);
+      String name = families[i].name().toLowerCase(Locale.ROOT);
+      double median = Math.round(10 * nsPerByte[i][ROUNDS / 2]) / 10.0;
+      rows.add(new Row(name, families[i].isValid(), programs.get(i).length, median));
+    }
+    return new Report(bytes, rows.stream().mapToDouble(Row::nsPerByte).max().orElseThrow(), rows);
+  }
+
+  private static double time(Family family, byte[] program) {
+    int repeats = ROUND_BYTES / program.length;
+    long startNs = System.nanoTime();
+    for (int i = 0; i < repeats; i++) {
+      boolean accepted = Checker.check(program) instanceof VerifiedProgram;
+      Invariant.check(accepted == family.isValid(), "a hostile family gets its verdict");
+    }
+    return (double) (System.nanoTime() - startNs) / ((long) repeats * program.length);
+  }
+}

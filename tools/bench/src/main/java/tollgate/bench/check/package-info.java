@@ -1,0 +1,2 @@
+/** The benchmark of decoding and checking proofs. */
+package tollgate.bench.check;
