@@ -27,7 +27,7 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   }
 
   /** A hash code that users cannot predict. */
-  public static int spread(Hash key) {
+  private static int spread(Hash key) {
     long mixed =
         fold(key.w0() ^ SALT_0, key.w1() ^ SALT_1) + fold(key.w2() ^ SALT_2, key.w3() ^ SALT_3);
     return (int) (mixed ^ (mixed >>> 32));
@@ -36,16 +36,16 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   /** The key's number, which is the former {@link #size} if the key is new. */
   public int number(Hash key) {
     int spread = spread(key);
-    int mask = cells.length - 1;
-    int at = spread & mask;
-    for (long cell = cells[at]; cell != 0; cell = cells[at]) {
-      if ((int) (cell >>> 32) == spread && holds((int) cell - 1, key)) {
-        return (int) cell - 1;
-      }
-      at = (at + 1) & mask;
+    int at = cellFor(key, spread);
+    if (cells[at] != 0) {
+      return (int) cells[at] - 1;
     }
     cells[at] = (long) spread << 32 | (size + 1);
     return append(key);
+  }
+
+  public boolean has(Hash key) {
+    return cells[cellFor(key, spread(key))] != 0;
   }
 
   /** Numbers the key, and says whether it is new. */
@@ -63,6 +63,19 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   @Override
   public int size() {
     return size;
+  }
+
+  /** The cell that holds the key, or else the empty one that would. */
+  private int cellFor(Hash key, int spread) {
+    int mask = cells.length - 1;
+    int at = spread & mask;
+    for (long cell = cells[at]; cell != 0; cell = cells[at]) {
+      if ((int) (cell >>> 32) == spread && holds((int) cell - 1, key)) {
+        break;
+      }
+      at = (at + 1) & mask;
+    }
+    return at;
   }
 
   private boolean holds(int number, Hash key) {

@@ -1,0 +1,18 @@
+package tollgate.state;
+
+import java.util.List;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptTree;
+
+/**
+ * What one cut came to. An entry with neither a receipt nor a drop is delayed, and gets its receipt
+ * in a later cut.
+ *
+ * @param receipts those of work that ran, in the machine's order, then the refusals in merge order
+ */
+public record Applied(
+    Checkpoint checkpoint,
+    List<Receipt> receipts,
+    ReceiptTree receiptTree,
+    List<Dropped> dropped) {}

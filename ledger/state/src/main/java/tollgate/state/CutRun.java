@@ -1,0 +1,219 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Outcome;
+import tollgate.machine.Progress;
+import tollgate.merge.Merge;
+import tollgate.merge.MergeOrder;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Admitted;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptTree;
+import tollgate.protocol.Supply;
+import tollgate.protocol.Verdict;
+import tollgate.protocol.Window;
+import tollgate.state.store.RecordKind;
+
+/** One cut on its way through the ledger. */
+final class CutRun {
+  private final Books books;
+  private final Cut cut;
+  private final Receipts writer;
+  private final List<Dropped> dropped = new ArrayList<>();
+  private final List<Accepted> accepted = new ArrayList<>();
+  private final Map<Hash, Call> awaitingProgress = new HashMap<>();
+  private final List<Receipt> refusals = new ArrayList<>();
+
+  CutRun(Books books, Cut cut) {
+    this.books = books;
+    this.cut = cut;
+    this.writer = new Receipts(cut.height(), cut.timeMs());
+  }
+
+  static Accepted toAccepted(Call call) {
+    return new Accepted(
+        call.id(),
+        call.instance(),
+        call.intent().imports().stream()
+            .map(
+                wanted ->
+                    new Accepted.Import(
+                        wanted.name().publisher(), wanted.name().label(), wanted.pin()))
+            .toList(),
+        call.parties().signers());
+  }
+
+  Applied after(Checkpoint previous) {
+    List<Candidate> order =
+        MergeOrder.of(books.delayed().candidatesAt(cut.height()), takeInLanes(), cut.height());
+    List<Ruling> rulings = Merge.judge(order, cut.timeMs(), new CutStanding(books, cut.timeMs()));
+    for (int position = 0; position < order.size(); position++) {
+      enact(rulings.get(position), order.get(position), position);
+    }
+    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted);
+    List<Receipt> receipts = receipts(outcome.progress());
+    writeDown(receipts, outcome.changes());
+    ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts);
+    Checkpoint checkpoint =
+        new Checkpoint(
+            cut.height(),
+            previous.hash(),
+            cut.hash(),
+            cut.timeMs(),
+            books.store().commit(),
+            tree.root(),
+            previous.receiptCount() + receipts.size(),
+            outcome.pairings(),
+            checkedSupply(previous.supply(), outcome.totals(), receipts));
+    return new Applied(checkpoint, receipts, tree, dropped);
+  }
+
+  private List<List<Candidate>> takeInLanes() {
+    List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
+    int lastIndex = -1;
+    for (Cut.Lane lane : cut.lanes()) {
+      Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
+      lastIndex = lane.index();
+      List<Candidate> candidates = new ArrayList<>(lane.entries().size());
+      for (Cut.Entry entry : lane.entries()) {
+        Dropped.Reason reason = takeIn(lane.index(), entry, candidates);
+        if (reason != null) {
+          dropped.add(new Dropped(lane.index(), entry.authorized(), reason));
+        }
+      }
+      if (!candidates.isEmpty()) {
+        lanes.add(candidates);
+      }
+    }
+    return lanes;
+  }
+
+  /** Adds the entry to the candidates, or says why not. */
+  private Dropped.@Nullable Reason takeIn(int lane, Cut.Entry entry, List<Candidate> candidates) {
+    Authorized authorized = entry.authorized();
+    Window window = authorized.deployment().window();
+    if (cut.timeMs() < window.fromMs()) {
+      return Dropped.Reason.EARLY;
+    }
+    if (cut.timeMs() > window.judgedUntilMs()) {
+      return Dropped.Reason.STALE;
+    }
+    VerifiedProgram kept = books.programs().find(authorized.deployment().programHash());
+    VerifiedProgram program = kept != null ? kept : entry.attached();
+    if (program == null) {
+      Hash id = authorized.id();
+      boolean isKnown =
+          books.judged().contains(id, window.untilMs()) || books.delayed().contains(id);
+      return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
+    }
+    if (!(Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(var admitted))) {
+      return Dropped.Reason.INVALID;
+    }
+    candidates.add(
+        new Candidate(admitted.call(), cut.timeMs(), new Candidate.Origin(lane, authorized)));
+    return null;
+  }
+
+  private void enact(Ruling ruling, Candidate candidate, int position) {
+    Candidate.Origin origin = candidate.origin();
+    switch (ruling) {
+      case Ruling.Plain.ACCEPT -> {
+        markJudged(candidate);
+        books.programs().noteUse(candidate.call().program(), cut.timeMs());
+        accepted.add(toAccepted(candidate.call()));
+        awaitingProgress.put(candidate.id(), candidate.call());
+      }
+      case Ruling.Refuse refuse -> {
+        markJudged(candidate);
+        refusals.add(writer.refused(candidate.call(), refuse.refusal()));
+      }
+      case Ruling.Plain.DELAY -> {
+        if (origin != null) {
+          books.delayed().add(candidate, cut.height(), position);
+        }
+      }
+      case Ruling.Plain.DUPLICATE -> {
+        Objects.requireNonNull(origin, "a delayed id is not judged, and comes first");
+        dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.DUPLICATE));
+      }
+    }
+  }
+
+  private void markJudged(Candidate candidate) {
+    books.judged().add(candidate.id(), candidate.untilMs());
+    if (candidate.origin() == null) {
+      books.delayed().remove(candidate.id());
+    }
+  }
+
+  private List<Receipt> receipts(List<Progress> reported) {
+    List<Receipt> receipts = new ArrayList<>(reported.size() + refusals.size());
+    for (Progress progress : reported) {
+      receipts.add(receipt(progress));
+    }
+    Invariant.check(awaitingProgress.isEmpty(), "every accepted deployment is reported");
+    receipts.addAll(refusals);
+    return receipts;
+  }
+
+  private Receipt receipt(Progress progress) {
+    if (progress.phase() == Progress.Phase.LATER) {
+      return writer.followUp(progress);
+    }
+    Call call = awaitingProgress.remove(progress.deployment());
+    Receipt receipt =
+        call != null
+            ? writer.started(call, progress)
+            : writer.continued(books.carried().soFar(progress.deployment()), progress);
+    if (progress.phase() == Progress.Phase.RUNNING) {
+      return books.carried().carry(receipt);
+    }
+    if (call == null) {
+      books.carried().end(receipt.id());
+    }
+    return receipt;
+  }
+
+  /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
+  private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
+    PurseChanges purses = new PurseChanges(2 * receipts.size());
+    for (Receipt receipt : receipts) {
+      purses.add(receipt.movements());
+    }
+    purses.writeTo(books.store());
+    for (Outcome.Change change : changes) {
+      byte[] value = change.value();
+      if (value == null) {
+        books.store().remove(RecordKind.MACHINE, change.key());
+      } else {
+        books.store().put(RecordKind.MACHINE, change.key(), value);
+      }
+    }
+    books.judged().endCut(cut.height(), cut.timeMs());
+    books.programs().prune(cut.timeMs());
+  }
+
+  private Supply checkedSupply(Supply before, Outcome.Totals totals, List<Receipt> receipts) {
+    Supply supply =
+        new Supply(before.genesis(), books.store().purseTotal(), totals.held(), totals.spent());
+    Invariant.check(supply.isConserved(), "genesis supply = purses + held + spent");
+    Invariant.check(totals.spent() == totals.reductions(), "tokens spent = reductions");
+    long burnt = 0;
+    for (Receipt receipt : receipts) {
+      burnt += receipt.movements().burnt();
+    }
+    Invariant.check(burnt == supply.spent() - before.spent(), "receipts show all that was spent");
+    return supply;
+  }
+}

@@ -1,0 +1,21 @@
+package tollgate.state;
+
+import tollgate.protocol.Authorized;
+
+/** An entry of a cut that was not judged and changed nothing. */
+public record Dropped(int lane, Authorized entry, Reason reason) {
+  public enum Reason {
+    /** Its id has been judged, is delayed, or comes earlier in this cut. */
+    DUPLICATE,
+    /**
+     * It names its program by a hash that is not in the table. It may come again with the bytes.
+     */
+    UNKNOWN_PROGRAM,
+    /** Its arguments, purses or imports do not fit its program. */
+    INVALID,
+    /** Its window has yet to open. It may come again. */
+    EARLY,
+    /** Its window closed so long ago that it may have been judged and forgotten. */
+    STALE
+  }
+}

@@ -1,0 +1,135 @@
+package tollgate.state;
+
+import java.util.Optional;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Budget;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Amount;
+import tollgate.protocol.BalanceProof;
+import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.protocol.Supply;
+import tollgate.state.store.Store;
+
+/** The state after some height. One thread at a time may use it, unless a method says otherwise. */
+public final class Ledger {
+  private final Books books;
+  private Checkpoint checkpoint;
+
+  /** How many of each thing the ledger keeps, beside balances and the machine's terms. */
+  public record Sizes(int judgedIds, int delayed, int running, int programs, long treeBytes) {}
+
+  Ledger(Books books, Checkpoint checkpoint) {
+    this.books = books;
+    this.checkpoint = checkpoint;
+  }
+
+  public static Ledger create(Genesis genesis) {
+    return create(genesis, Budget.DEFAULT);
+  }
+
+  static Ledger create(Genesis genesis, Budget budget) {
+    Store store = new Store();
+    DevelopmentPurses development = genesis.development();
+    if (development != null) {
+      store.creditAll(development.balances());
+    }
+    store.creditAll(genesis.balances());
+    Supply supply = new Supply(store.purseTotal(), store.purseTotal(), 0, 0);
+    Checkpoint first =
+        new Checkpoint(0, Hash.ZERO, Hash.ZERO, 0, store.commit(), Hash.ZERO, 0, Hash.ZERO, supply);
+    return new Ledger(new Books(store, new Machine(budget)), first);
+  }
+
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  public Applied apply(Cut cut) {
+    Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
+    Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
+    Applied applied = new CutRun(books, cut).after(checkpoint);
+    checkpoint = applied.checkpoint();
+    return applied;
+  }
+
+  /** This height, kept readable until it is closed. Taking it costs next to nothing. */
+  public LedgerView view() {
+    return new LedgerView(checkpoint, books.store().view());
+  }
+
+  public long balance(Hash address) {
+    return books.store().balance(address);
+  }
+
+  public BalanceProof prove(Hash address) {
+    try (LedgerView view = view()) {
+      return view.prove(address);
+    }
+  }
+
+  /** Whether the id was accepted or refused. It is forgotten soon after its window closes. */
+  public boolean isJudged(Hash id) {
+    return books.judged().contains(id);
+  }
+
+  public boolean isDelayed(Hash id) {
+    return books.delayed().contains(id);
+  }
+
+  /** A program that a deployment may name by its hash alone. Any thread may ask. */
+  public Optional<VerifiedProgram> program(Hash hash) {
+    return Optional.ofNullable(books.programs().find(hash));
+  }
+
+  public Optional<PublishedName> published(Name name) {
+    return books
+        .machine()
+        .published(name.publisher(), name.label())
+        .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+  }
+
+  /** The tokens in terms whose home is this purse. */
+  public long held(Hash address) {
+    return books.machine().held(address);
+  }
+
+  public Sizes sizes() {
+    return new Sizes(
+        books.judged().size(),
+        books.delayed().size(),
+        books.carried().size(),
+        books.programs().size(),
+        books.store().treeBytes());
+  }
+
+  /**
+   * The receipt that the call would get if it were alone in a next cut at this one's time and could
+   * not wait. Its window is not looked at, and nothing changes.
+   */
+  public Receipt dryRun(Call call) {
+    Receipts writer = new Receipts(checkpoint.height() + 1, checkpoint.timeMs());
+    Candidate impatient =
+        new Candidate(call, writer.timeMs() - CutStanding.IMPORT_WAIT_MS_MAX, null);
+    if (new CutStanding(books, writer.timeMs()).examine(impatient) instanceof Ruling.Refuse no) {
+      return writer.refused(call, no.refusal());
+    }
+    for (Amount part : call.demand()) {
+      long balance = balance(part.purse());
+      if (part.tokens() > balance) {
+        long outstanding = books.machine().heldByRunning(part.purse());
+        return writer.refused(
+            call, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
+      }
+    }
+    return writer.started(
+        call, books.machine().dryRun(writer.height(), writer.timeMs(), CutRun.toAccepted(call)));
+  }
+}

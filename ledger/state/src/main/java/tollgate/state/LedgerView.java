@@ -1,0 +1,51 @@
+package tollgate.state;
+
+import tollgate.codec.Hash;
+import tollgate.protocol.BalanceProof;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.store.StoreView;
+
+/**
+ * The ledger at one height, for proofs and as a snapshot. Any threads may read it while later cuts
+ * are applied. Until it is closed, it keeps the old version of whatever those cuts change.
+ */
+public final class LedgerView implements AutoCloseable {
+  private final Checkpoint checkpoint;
+  private final StoreView store;
+
+  LedgerView(Checkpoint checkpoint, StoreView store) {
+    this.checkpoint = checkpoint;
+    this.store = store;
+  }
+
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  public long balance(Hash address) {
+    return store.balance(address);
+  }
+
+  public BalanceProof prove(Hash address) {
+    return store.prove(address);
+  }
+
+  /** What a {@link Restorer} starts from. It and the chunks are the same bytes everywhere. */
+  public byte[] manifest() {
+    return store.manifest();
+  }
+
+  public int chunkCount() {
+    return store.chunkCount();
+  }
+
+  /** At most 512 KiB and a byte. */
+  public byte[] chunk(int index) {
+    return store.chunk(index);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}
