@@ -5,7 +5,7 @@ import tollgate.cli.Entry;
 
 /** The commands that time the parts of a validator. */
 public final class Commands {
-  public static final List<Entry> ALL = List.of();
+  public static final List<Entry> ALL = List.of(new Entry("bench", BenchCommand.class));
 
   private Commands() {}
 }
