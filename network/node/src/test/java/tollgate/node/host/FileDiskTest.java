@@ -1,0 +1,53 @@
+package tollgate.node.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.host.Disk;
+
+class FileDiskTest {
+  @TempDir Path folder;
+
+  @Test
+  void readsBackWhatWasAppendedAcrossAReopenAndATruncation() {
+    byte[] bytes = new byte[2 * FileDisk.TRANSFER_BYTES_MAX + 1];
+    new SplittableRandom(1).nextBytes(bytes);
+    try (Disk.File file = new FileDisk(folder).open("a")) {
+      file.append(bytes);
+      file.append(bytes);
+      file.truncate(bytes.length);
+      file.append(new byte[] {9});
+      file.sync();
+    }
+    try (Disk.File file = new FileDisk(folder).open("a")) {
+      assertThat(file.size()).isEqualTo(bytes.length + 1);
+      assertThat(Arrays.equals(file.read(0, bytes.length), bytes)).isTrue();
+      assertThat(file.read(bytes.length, 1)).containsExactly(9);
+      assertThatThrownBy(() -> file.read(bytes.length, 2))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining(folder.resolve("a").toString());
+    }
+  }
+
+  @Test
+  void aRenameReplacesItsTargetAndKeepsTheOpenFile() {
+    Disk disk = new FileDisk(folder);
+    disk.open("c").close();
+    disk.open("a").close();
+    try (Disk.File draft = disk.open("b")) {
+      disk.rename("b", "a");
+      draft.append(new byte[3]);
+    }
+    disk.syncNames();
+    assertThat(disk.names()).containsExactly("a", "c");
+    assertThat(folder.resolve("a")).hasSize(3);
+    disk.delete("a");
+    assertThat(disk.names()).containsExactly("c");
+  }
+}

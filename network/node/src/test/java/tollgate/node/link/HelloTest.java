@@ -1,0 +1,57 @@
+package tollgate.node.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tollgate.node.link.Station.key;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+
+class HelloTest {
+  private static final byte[] CERTIFICATE = {1, 2, 3};
+  private static final Roster ROSTER =
+      new Roster(Station.committee(Station.NETWORK, IntStream.range(0, 3)), Hash.ZERO, List.of());
+  private static final Hello HELLO = Hello.sign(ROSTER, key(2), CERTIFICATE);
+
+  @Test
+  void itsBytesArePinned() {
+    assertThat(Bytes.wrap(HELLO.toBytes())).hasToString("PIN");
+  }
+
+  @Test
+  void namesTheMemberWhoSignedTheCertificate() {
+    Hello read = Decoder.whole(HELLO.toBytes(), Hello::decode);
+    assertThat(read.authenticate(ROSTER, CERTIFICATE)).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyIsUselessWithAnotherCertificate() {
+    assertThatThrownBy(() -> HELLO.authenticate(ROSTER, new byte[] {1, 2, 4}))
+        .hasMessageContaining("not signed by validator 2");
+  }
+
+  @Test
+  void aMemberCannotTakeAnothersName() {
+    Hello forged = new Hello(Station.NETWORK, Hash.ZERO, key(1).identity(), HELLO.signature());
+    assertThatThrownBy(() -> forged.authenticate(ROSTER, CERTIFICATE))
+        .hasMessageContaining("not signed by validator 1");
+  }
+
+  @Test
+  void anEditedNetworkFileIsNoticed() {
+    Roster edited = new Roster(ROSTER.committee(), Hash.ofText("edited"), List.of());
+    assertThatThrownBy(() -> HELLO.authenticate(edited, CERTIFICATE))
+        .hasMessageContaining("other validators or balances");
+  }
+
+  @Test
+  void anotherVersionIsNamed() {
+    byte[] bytes = HELLO.toBytes();
+    bytes[0]++;
+    assertThatThrownBy(() -> Decoder.whole(bytes, Hello::decode)).hasMessageContaining("version 2");
+  }
+}

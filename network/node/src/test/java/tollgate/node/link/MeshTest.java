@@ -1,0 +1,256 @@
+package tollgate.node.link;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tollgate.node.link.Station.PATIENCE_SECONDS;
+import static tollgate.node.link.Station.key;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.logging.Logger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.host.Network;
+import tollgate.node.host.SetupException;
+import tollgate.node.link.Station.Arrival;
+
+class MeshTest {
+  private static final Logger LINKS = Logger.getLogger("tollgate.links");
+
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private final Queue<String> log = new ConcurrentLinkedQueue<>();
+
+  @BeforeEach
+  void captureLog() {
+    LINKS.setFilter(event -> !log.add(event.getMessage()));
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    LINKS.setFilter(null);
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  @Test
+  void validatorsThatStartTogetherAllReachEachOther() throws Exception {
+    Roster roster = Station.roster(7);
+    List<Station> all = IntStream.range(0, 7).mapToObj(i -> station(roster, i)).toList();
+    all.forEach(Station::start);
+    for (int from = 0; from < all.size(); from++) {
+      for (int to = 0; to < all.size(); to++) {
+        if (from != to) {
+          Station sender = all.get(from);
+          Station receiver = all.get(to);
+          Arrival expected = new Arrival(from, Bytes.ofText(from + " to " + to));
+          int peer = to;
+          Station.await(
+              () -> {
+                sender.send(peer, expected.frame().array());
+                return receiver.arrivals.contains(expected);
+              });
+        }
+      }
+    }
+    assertThat(all).noneMatch(station -> station.halt.isDone());
+  }
+
+  @Test
+  void framesOfEverySizeArriveWholeAndInOrder() throws Exception {
+    List<Station> pair = linkedPair(Station.roster(2));
+    SplittableRandom random = new SplittableRandom(1);
+    List<Arrival> sent = new ArrayList<>();
+    for (int size : List.of(0, 1, 16_378, 3, 16_384, Network.FRAME_BYTES_MAX, 200, 70_000, 0)) {
+      byte[] frame = new byte[size];
+      random.nextBytes(frame);
+      sent.add(new Arrival(0, Bytes.wrap(frame)));
+      pair.get(0).send(1, frame);
+    }
+    Station.await(() -> pair.get(1).arrivals.size() == sent.size());
+    assertThat(List.copyOf(pair.get(1).arrivals).equals(sent)).isTrue();
+  }
+
+  @Test
+  void aRestartedValidatorLinksAgainWhicheverSideItIs() throws Exception {
+    Roster roster = Station.roster(2);
+    List<Station> pair = new ArrayList<>(linkedPair(roster));
+    for (int restarted : List.of(0, 1)) {
+      pair.get(restarted).close();
+      pair.get(1 - restarted).awaitLinked(restarted, false);
+      pair.set(restarted, station(roster, restarted).start());
+      pair.get(1 - restarted).reach(restarted, pair.get(restarted));
+    }
+  }
+
+  @Test
+  void aNewLinkReplacesOneWhoseOtherEndWentSilent() throws Exception {
+    Roster roster = Station.roster(2);
+    List<Station> pair = linkedPair(roster);
+    freeze(pair.get(1));
+    Station reborn = keep(new Station(roster, key(1), elsewhere())).start();
+    pair.get(0).reach(1, reborn);
+    assertThat(pair.get(1).arrivals).isEmpty();
+  }
+
+  @Test
+  void aPeerThatStopsReadingFillsOneQueueAndThenLosesItsLink() throws Exception {
+    List<Station> pair = linkedPair(Station.roster(2));
+    freeze(pair.get(1));
+    byte[] frame = new byte[1 << 20];
+    for (int i = 0; i < 100; i++) {
+      pair.get(0).send(1, frame);
+    }
+    awaitLog("whose queue is full");
+    pair.get(0).awaitLinked(1, false);
+  }
+
+  @Test
+  void aStrangerCannotJoin() throws Exception {
+    Roster roster = Station.roster(2);
+    Roster forged =
+        new Roster(
+            Station.committee(Station.NETWORK, IntStream.of(0, 9)), Hash.ZERO, roster.addresses());
+    expectRefusal(roster, forged, 9, key(9).identity() + " is not in the committee");
+  }
+
+  @Test
+  void aMemberCannotJoinFromAnotherNetwork() throws Exception {
+    Roster roster = Station.roster(2);
+    Hash other = Hash.ofText("other");
+    Roster foreign =
+        new Roster(Station.committee(other, IntStream.of(0, 1)), Hash.ZERO, roster.addresses());
+    expectRefusal(roster, foreign, 1, "it belongs to network ");
+  }
+
+  @Test
+  void connectionsThatSayNothingAreLimitedAndCannotCutAValidatorOff() throws Exception {
+    Roster roster = Station.roster(2);
+    Station besieged = station(roster, 0).start();
+    for (int i = 0; i < Mesh.ACCEPTED_HANDSHAKES_MAX; i++) {
+      connect(roster.addresses().get(0));
+    }
+    assertThat(isClosedByPeer(connect(roster.addresses().get(0)))).isTrue();
+    besieged.reach(1, station(roster, 1).start());
+  }
+
+  @Test
+  void junkInPlaceOfTlsIsShutOut() throws Exception {
+    Roster roster = Station.roster(2);
+    Station station = station(roster, 0).start();
+    Socket socket = connect(roster.addresses().get(0));
+    socket.getOutputStream().write(Bytes.ofText("GET / HTTP/1.1\r\n\r\n").array());
+    assertThat(isClosedByPeer(socket)).isTrue();
+    assertThat(station.halt).isNotDone();
+  }
+
+  @Test
+  void anExceptionFromTheReceiverHalts() throws Exception {
+    Roster roster = Station.roster(2);
+    RuntimeException bug = new IllegalStateException("bug");
+    Station broken =
+        station(roster, 0)
+            .start(
+                (_, _) -> {
+                  throw bug;
+                });
+    Station sender = station(roster, 1).start();
+    Station.await(
+        () -> {
+          sender.send(0, new byte[1]);
+          return broken.halt.isDone();
+        });
+    assertThat(broken.halt.get(PATIENCE_SECONDS, SECONDS)).isSameAs(bug);
+  }
+
+  @Test
+  void aTakenPortIsNamed() throws Exception {
+    Roster roster = Station.roster(2);
+    InetSocketAddress taken = roster.addresses().get(0);
+    Station first = station(roster, 0);
+    assertThatThrownBy(() -> new Mesh(first.loop, roster, key(0)).bind(taken))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining(":" + taken.getPort());
+  }
+
+  /** The honest member does not dial the other, so the refusal logged is of the other's dial. */
+  private void expectRefusal(Roster roster, Roster others, int key, String reason)
+      throws Exception {
+    Station honest = station(roster, 0).start();
+    Station outsider = keep(new Station(others, key(key), elsewhere())).start();
+    Station.await(
+        () -> {
+          outsider.send(0, new byte[1]);
+          return log.stream().anyMatch(line -> line.contains(reason));
+        });
+    assertThat(honest.onLoop(() -> honest.mesh.isLinked(1))).isFalse();
+    assertThat(honest.arrivals).isEmpty();
+  }
+
+  /** Only one side can dial, so no links cross and no frame is lost. */
+  private List<Station> linkedPair(Roster roster) throws Exception {
+    Station first = station(roster, 0).start();
+    Station second = keep(new Station(roster, key(1), elsewhere())).start();
+    first.awaitLinked(1, true);
+    second.awaitLinked(0, true);
+    return List.of(first, second);
+  }
+
+  private void freeze(Station station) throws InterruptedException {
+    CountDownLatch frozen = new CountDownLatch(1);
+    CountDownLatch thaw = new CountDownLatch(1);
+    opened.addFirst(thaw::countDown);
+    station
+        .loop
+        .eventLoop()
+        .submit(
+            () -> {
+              frozen.countDown();
+              return thaw.await(2 * PATIENCE_SECONDS, SECONDS);
+            });
+    frozen.await();
+  }
+
+  private void awaitLog(String words) throws Exception {
+    Station.await(() -> log.stream().anyMatch(line -> line.contains(words)));
+  }
+
+  private Station station(Roster roster, int member) {
+    return keep(new Station(roster, key(member), roster.addresses().get(member)));
+  }
+
+  private Socket connect(InetSocketAddress address) throws IOException {
+    return keep(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  private static InetSocketAddress elsewhere() {
+    return new InetSocketAddress("127.0.0.1", 0);
+  }
+
+  private static boolean isClosedByPeer(Socket socket) throws IOException {
+    socket.setSoTimeout(10_000);
+    try {
+      return socket.getInputStream().readAllBytes().length < 100;
+    } catch (SocketException reset) {
+      return true;
+    }
+  }
+
+  private <T extends AutoCloseable> T keep(T resource) {
+    opened.add(resource);
+    return resource;
+  }
+}
