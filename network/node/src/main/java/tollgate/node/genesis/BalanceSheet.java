@@ -30,6 +30,7 @@ public final class BalanceSheet {
               + "(?:(?!\\k<group>)[.,]0+)?");
 
   private static final Pattern AMBIGUOUS = Pattern.compile("\\+?[1-9]\\d{0,2}([.,])\\d{3}");
+  private static final Pattern EXPONENT = Pattern.compile("\\d[eE]\\+?\\d");
   private static final int NUMBER_CHARS_MAX = 64;
 
   private BalanceSheet() {}
@@ -71,9 +72,11 @@ public final class BalanceSheet {
     }
     Matcher whole = WHOLE.matcher(number);
     if (number.length() > NUMBER_CHARS_MAX || !whole.matches()) {
-      throw new MalformedException(
-          "the balance %s is not a whole number of tokens. Format the column to show every digit"
-              .formatted(text));
+      String advice =
+          EXPONENT.matcher(text).find()
+              ? ". A spreadsheet rounds such numbers: format the column to show every digit"
+              : "";
+      throw new MalformedException("the balance " + text + " is not a whole number" + advice);
     }
     BigInteger tokens = new BigInteger(whole.group("digits").replaceAll("\\D", ""));
     if (tokens.compareTo(BigInteger.valueOf(Genesis.SUPPLY_MAX)) > 0) {

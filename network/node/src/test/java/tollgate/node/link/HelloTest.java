@@ -19,7 +19,15 @@ class HelloTest {
 
   @Test
   void itsBytesArePinned() {
-    assertThat(Bytes.wrap(HELLO.toBytes())).hasToString("PIN");
+    assertThat(Bytes.wrap(HELLO.toBytes()))
+        .hasToString(
+            "01"
+                + "3009be769fb8f956e8413ee9f3e0836e34968bc40457d0a10c549d2edcf00cc1"
+                + "00".repeat(32)
+                + "e90752e3d0e88b2a60d5ebab0c1dff2c3a6f96207fc64d01c76c491ce226cdf5"
+                + "40"
+                + "5be7c454be0142579575aa4a04b7e142feb74abe193ec37279a3a3626fbe307b"
+                + "53b9c32bc87ee058de3a65ff56ffcc480a01b5881d1b2a782aa727e181b0dc03");
   }
 
   @Test
