@@ -7,6 +7,7 @@ import tollgate.node.host.SetupException;
 
 /** Holds the place of the wiring until the validator and the HTTP server exist. */
 final class Node {
+  @SuppressWarnings("DoNotCallSuggester")
   static Node start(NodeConfig config, Consumer<Throwable> halt) throws IOException {
     throw new SetupException("unfinished", "the validator is not wired in yet");
   }
