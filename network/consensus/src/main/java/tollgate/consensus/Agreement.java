@@ -89,16 +89,16 @@ final class Agreement {
       return;
     }
     Cut known = order.chain().proposal(cut.view());
-    if (known == null && !isSignedByLeader(proposal)) {
+    if (known != null && !proposal.shouldForward()) {
+      return;
+    }
+    if (!isSignedByLeader(proposal)) {
       context.peers().blame(sender, "a forged proposal");
       return;
     }
-    if (known == null || known.hash().equals(cut.hash())) {
-      if (proposal.shouldForward() && sender == context.terms().leaderOf(cut.view())) {
-        proposer.forward(proposal, lanes.rosters().onCut(cut));
-      }
-      // Whoever forwarded these has not verified them, so the leader takes the blame.
-      lanes.take(context.terms().leaderOf(cut.view()), proposal.blocks(), false);
+    lanes.take(sender, proposal.blocks());
+    if (proposal.shouldForward() && sender == context.terms().leaderOf(cut.view())) {
+      proposer.forward(proposal, lanes.rosters().onCut(cut));
     }
     if (known == null) {
       hold(cut);

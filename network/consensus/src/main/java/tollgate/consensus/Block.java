@@ -13,14 +13,23 @@ import tollgate.crypto.Signer;
 public final class Block {
   public static final int PAYLOAD_BYTES_MAX = 256 << 10;
 
-  /** A block's name in a cut. A lane's sequence numbers rise, and may leave gaps. */
-  public record Id(int lane, long sequence, Hash hash) {
+  /**
+   * A block's name in a cut. A lane's sequence numbers rise, and may leave gaps. The size is here
+   * so that a cut can be held to its limit before any block is fetched.
+   */
+  public record Id(int lane, long sequence, int payloadBytes, Hash hash) {
+    /** What the block counts for in every budget. */
+    int sizeBytes() {
+      return OVERHEAD_BYTES + payloadBytes;
+    }
+
     static Id decode(Decoder in) {
-      return new Id(in.natUpTo(Committee.SIZE_MAX - 1), in.nat(), in.hash());
+      return new Id(
+          in.natUpTo(Committee.SIZE_MAX - 1), in.nat(), in.natUpTo(PAYLOAD_BYTES_MAX), in.hash());
     }
 
     Encoder encode(Encoder out) {
-      return out.nat(lane).nat(sequence).hash(hash);
+      return out.nat(lane).nat(sequence).nat(payloadBytes).hash(hash);
     }
   }
 
@@ -37,7 +46,7 @@ public final class Block {
   }
 
   public static Block sign(int lane, long sequence, byte[] payload, Domain domain, Signer signer) {
-    Id id = new Id(lane, sequence, Hash.of(payload));
+    Id id = new Id(lane, sequence, payload.length, Hash.of(payload));
     return new Block(id, payload, signer.sign(statement(id, domain)));
   }
 
@@ -46,7 +55,7 @@ public final class Block {
     long sequence = in.nat();
     byte[] payload = in.bytes(PAYLOAD_BYTES_MAX);
     Bytes signature = Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES));
-    return new Block(new Id(lane, sequence, Hash.of(payload)), payload, signature);
+    return new Block(new Id(lane, sequence, payload.length, Hash.of(payload)), payload, signature);
   }
 
   void encode(Encoder out) {
@@ -66,9 +75,8 @@ public final class Block {
     return payload;
   }
 
-  /** What the block counts for in every budget. */
   int sizeBytes() {
-    return OVERHEAD_BYTES + payload.length;
+    return id.sizeBytes();
   }
 
   boolean isSignedByOwner(Committee committee) {

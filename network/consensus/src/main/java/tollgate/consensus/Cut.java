@@ -63,7 +63,11 @@ public final class Cut {
     if (content.view > 0 && content.parent.view >= content.view) {
       throw new MalformedException("a cut's view must exceed its parent's");
     }
-    return new Cut(content);
+    Cut cut = new Cut(content);
+    if (cut.sizeBytes() > BYTES_MAX) {
+      throw new MalformedException("a cut's blocks may take at most " + BYTES_MAX + " bytes");
+    }
+    return cut;
   }
 
   Encoder encode(Encoder out) {
@@ -105,5 +109,9 @@ public final class Cut {
 
   public List<Block.Id> blocks() {
     return content.blocks;
+  }
+
+  long sizeBytes() {
+    return content.blocks.stream().mapToLong(Block.Id::sizeBytes).sum();
   }
 }

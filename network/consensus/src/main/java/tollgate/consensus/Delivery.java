@@ -59,7 +59,7 @@ final class Delivery {
       if (archived.isEmpty()) {
         archive.append(next);
       }
-      recent.add(new Load(cut.height(), next.blocks().stream().mapToLong(Block::sizeBytes).sum()));
+      recent.add(new Load(cut.height(), cut.sizeBytes()));
       if (recent.size() > 4 * AHEAD_CUTS_MAX) {
         recent.removeFirst();
       }

@@ -104,7 +104,8 @@ final class Fetcher {
     int any = context.peers().pickAny();
     for (Cut cut : chain.upcoming().limit(2 * Chain.LOOKAHEAD_CUTS).toList()) {
       List<Block.Id> missing = cut.blocks().stream().filter(id -> blocks.get(id) == null).toList();
-      if (missing.isEmpty() || delivery.isArchived(cut.height())) {
+      boolean isOutOfReach = cut.view() > context.terms().reachOf(currentView);
+      if (missing.isEmpty() || isOutOfReach || delivery.isArchived(cut.height())) {
         continue;
       }
       wantedBlocks.addAll(missing);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import tollgate.consensus.Message.Blocks;
-import tollgate.consensus.Message.Hop;
 
 /** The traffic in blocks: ours going out, everyone's coming in, and those that must be fetched. */
 final class Lanes {
@@ -54,31 +53,23 @@ final class Lanes {
   }
 
   void onBlocks(int sender, Blocks message) {
-    bundler.passOn(message.hop(), take(sender, message.blocks(), message.hop() != Hop.LAST));
+    bundler.passOn(message.hop(), take(sender, message.blocks()));
   }
 
-  /** Keeps the blocks that are wanted or have room, and returns those that are fit to pass on. */
-  List<Block> take(int sender, List<Block> blocks, boolean isPassingOn) {
-    List<Block> sound = new ArrayList<>();
+  /** Keeps the new blocks that are wanted or have room, and returns them, verified. */
+  List<Block> take(int sender, List<Block> blocks) {
+    List<Block> taken = new ArrayList<>();
     for (Block block : blocks) {
-      if (context.peers().isBlamed(sender)) {
-        break;
-      }
-      Block held = order.blocks().get(block.id());
-      if (held != null) {
-        if (isPassingOn) {
-          sound.add(held);
-        }
-      } else if (isWelcome(block)) {
-        if (block.isSignedByOwner(context.committee())) {
-          order.blocks().add(block);
-          sound.add(block);
-        } else {
+      if (order.blocks().get(block.id()) == null && isWelcome(block)) {
+        if (!block.isSignedByOwner(context.committee())) {
           context.peers().blame(sender, "a forged block");
+          break;
         }
+        order.blocks().add(block);
+        taken.add(block);
       }
     }
-    return sound;
+    return taken;
   }
 
   void onProposal(Cut cut) {

@@ -46,8 +46,8 @@ public sealed interface Message {
       return domain.statement("cut", cut.hash());
     }
 
-    Proposal withForwarding(boolean shouldForward) {
-      return new Proposal(cut, signature, certificates, blocks, shouldForward);
+    Proposal toForward() {
+      return new Proposal(cut, signature, certificates, blocks, true);
     }
   }
 

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import tollgate.consensus.Message.WantBlocks;
 
 /** Chooses the blocks for a leader's next cut. */
@@ -41,8 +40,9 @@ final class Picker {
 
   /** Lanes take turns, one block each, so that a full cut is shared fairly. */
   List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
+    long openBytes = openPath.stream().mapToLong(Cut::sizeBytes).sum();
     long roomBytes =
-        Math.min(Cut.BYTES_MAX, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - bytesOf(openPath));
+        Math.min(Cut.BYTES_MAX, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - openBytes);
     Deque<Iterator<Block>> turns = new ArrayDeque<>();
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
@@ -101,14 +101,5 @@ final class Picker {
 
   private long uncertifiedBytes() {
     return delivery.bytesAbove(order.certificates().certifiedHeight());
-  }
-
-  private long bytesOf(List<Cut> cuts) {
-    return cuts.stream()
-        .flatMap(cut -> cut.blocks().stream())
-        .map(order.blocks()::get)
-        .filter(Objects::nonNull)
-        .mapToLong(Block::sizeBytes)
-        .sum();
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
@@ -29,6 +30,7 @@ final class Proposer {
   private final Attendance attendance;
   private final Deque<Sent> relayed = new ArrayDeque<>();
   private long proposedView;
+  private long forwardedView;
   private long proposedMicros = Peers.LONG_AGO;
   private long hurriedMicros = Peers.LONG_AGO;
 
@@ -74,17 +76,27 @@ final class Proposer {
         IntStream.range(0, context.groups().count())
             .flatMap(group -> Arrays.stream(roster.onDuty(group, Duty.PROPOSAL)))
             .toArray();
-    context.peers().send(relays, proposal.withForwarding(true));
-    if (roster.placeOf(context.self(), context.ownGroup(), Duty.PROPOSAL) >= 0) {
-      forward(proposal, roster);
-    }
+    context.peers().send(relays, proposal.toForward());
+    forward(proposal, roster);
     relayed.add(new Sent(proposal, context.nowMicros()));
   }
 
+  /** Passes on only what we have verified, once, since we take the blame for it. */
   void forward(Proposal proposal, Roster roster) {
     int place = roster.placeOf(context.self(), context.ownGroup(), Duty.PROPOSAL);
-    if (place >= 0) {
-      context.peers().sendToGroup(proposal.withForwarding(false), place);
+    if (place >= 0 && proposal.cut().view() != forwardedView) {
+      forwardedView = proposal.cut().view();
+      List<Block> held =
+          proposal.blocks().stream()
+              .map(Block::id)
+              .map(order.blocks()::get)
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList();
+      context
+          .peers()
+          .sendToGroup(
+              new Proposal(proposal.cut(), proposal.signature(), List.of(), held, false), place);
     }
   }
 

@@ -133,11 +133,7 @@ final class Voter {
         || !order.clocks().eitherHasReached(cut.timeMs() - EARLY_MS)) {
       return Optional.empty();
     }
-    return order
-        .blocks()
-        .getAll(cut.blocks())
-        .filter(blocks -> blocks.stream().mapToLong(Block::sizeBytes).sum() <= Cut.BYTES_MAX)
-        .filter(_ -> hasRisingSequences(cut));
+    return order.blocks().getAll(cut.blocks()).filter(_ -> hasRisingSequences(cut));
   }
 
   private boolean hasRisingSequences(Cut cut) {

@@ -1,0 +1,78 @@
+package tollgate.crypto;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+
+final class CommitteeTest {
+  private static final Domain DOMAIN = new Domain(Hash.ofText("network"), 0);
+  private static final Ballot BALLOT = Ballot.checkpoint(7, Hash.ofText("result"));
+  private static final List<ValidatorKey> KEYS =
+      IntStream.range(0, 5)
+          .mapToObj(i -> new ValidatorKey(new SigningKey(Hash.ofText("key " + i).toBytes())))
+          .toList();
+  private static final List<Member> MEMBERS =
+      KEYS.subList(0, 4).stream().map(key -> key.toMember("here")).toList();
+  private static final Committee COMMITTEE = Committee.of(DOMAIN, MEMBERS);
+
+  private static Votes votes(int claimed, int... signers) {
+    List<Bytes> signatures =
+        IntStream.of(signers).mapToObj(i -> KEYS.get(i).vote(BALLOT.statement(DOMAIN))).toList();
+    return new Votes(
+        BALLOT,
+        BitSet.valueOf(new long[] {claimed}),
+        COMMITTEE.scheme().add(signatures).orElseThrow());
+  }
+
+  @Test
+  void onlyAQuorumOfMembersCertifies() {
+    assertThat(COMMITTEE.certify(votes(0b1011, 0, 1, 3))).isPresent();
+    assertThat(COMMITTEE.certify(votes(0b0011, 0, 1))).isEmpty();
+    assertThat(COMMITTEE.certify(votes(0b0111, 0, 1, 1))).isEmpty();
+    assertThat(COMMITTEE.certify(votes(0b0111, 0, 1, 4))).isEmpty();
+    assertThat(COMMITTEE.certify(votes(0b10011, 0, 1, 4))).isEmpty();
+  }
+
+  @Test
+  void aCertificateHoldsForOneBallotNetworkAndEpoch() {
+    Votes votes = votes(0b0111, 0, 1, 2);
+    Ballot other = new Ballot(Ballot.Kind.FINALIZE, BALLOT.number(), BALLOT.digest());
+    assertThat(COMMITTEE.certify(new Votes(other, votes.voters(), votes.signature()))).isEmpty();
+    assertThat(Committee.of(new Domain(Hash.ZERO, 0), MEMBERS).certify(votes)).isEmpty();
+    assertThat(Committee.of(new Domain(DOMAIN.networkId(), 1), MEMBERS).certify(votes)).isEmpty();
+  }
+
+  @Test
+  void bytesThatAreNoPointAreRefused() {
+    for (Bytes junk :
+        List.of(Bytes.EMPTY, Bytes.wrap(new byte[96]), Bytes.ofText("x".repeat(96)))) {
+      assertThat(COMMITTEE.certify(new Votes(BALLOT, BitSet.valueOf(new long[] {7}), junk)))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void aVoteKeyNeedsItsOwnProofOfPossession() {
+    Committee.checkKeys(MEMBERS);
+    Member first = MEMBERS.getFirst();
+    Member rogue =
+        new Member(first.identity(), first.voteKey(), MEMBERS.get(1).possession(), "here");
+    assertThatThrownBy(() -> Committee.checkKeys(List.of(rogue)))
+        .hasMessageContaining("no valid proof");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "4, 3, 1", "16, 11, 5", "300, 201, 99", "1000, 667, 333"})
+  void aQuorumIsMoreThanTwoThirds(int size, int quorum, int faults) {
+    Committee committee = FakeSignatures.committee(DOMAIN, size, List.of("here"));
+    assertThat(List.of(committee.quorum(), committee.faultsMax())).containsExactly(quorum, faults);
+  }
+}

@@ -1,0 +1,98 @@
+package tollgate.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.MalformedException;
+import tollgate.host.fake.MemoryDisk;
+
+final class LogTest {
+  private final MemoryDisk disk = new MemoryDisk();
+  private final List<String> read = new ArrayList<>();
+
+  private Log open() {
+    read.clear();
+    return Log.open(disk, "log", 100, (_, record) -> read.add(new String(record, UTF_8)));
+  }
+
+  private List<Long> fill(Log log) {
+    List<Long> positions = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      positions.add(log.append(("record " + i).getBytes(UTF_8)));
+      log.sync();
+    }
+    return positions;
+  }
+
+  @Test
+  void aPowerCutLeavesAPrefixThatHoldsAllThatWasSynced() {
+    SplittableRandom random = new SplittableRandom(1);
+    Log log = open();
+    List<String> written = new ArrayList<>();
+    int synced = 0;
+    for (int step = 0; step < 3000; step++) {
+      written.add("record " + step);
+      log.append(written.getLast().getBytes(UTF_8));
+      switch (random.nextInt(12)) {
+        case 0 -> {
+          log.sync();
+          synced = written.size();
+        }
+        case 1 -> {
+          disk.losePower(random);
+          log = open();
+          assertThat(log.wasDamaged()).isFalse();
+          assertThat(read)
+              .hasSizeGreaterThanOrEqualTo(synced)
+              .isEqualTo(written.subList(0, read.size()));
+          written = new ArrayList<>(read);
+          synced = written.size();
+        }
+        default -> log.flush();
+      }
+    }
+  }
+
+  @Test
+  void aFlippedBitInSyncedDataIsDamageWhereverItLies() {
+    for (int offset = 0; offset < 100; offset++) {
+      disk.names().forEach(disk::delete);
+      fill(open());
+      disk.corrupt(disk.names().getFirst(), offset);
+      assertThat(open().wasDamaged()).as("offset " + offset).isTrue();
+    }
+  }
+
+  @Test
+  void positionsOutliveTheDroppingOfEarlierSegments() {
+    Log log = open();
+    List<Long> positions = fill(log);
+    log.dropBefore(positions.get(9));
+    Log reopened = open();
+    assertThat(read).containsExactly("record 8", "record 9", "record 10", "record 11");
+    assertThat(reopened.read(positions.get(9))).asString(UTF_8).isEqualTo("record 9");
+    assertThatThrownBy(() -> reopened.read(0)).isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void aLaterReleasesLogIsRefusedAndLeftAlone() {
+    disk.open("log-v2-0").append(new byte[] {1});
+    assertThatThrownBy(this::open).hasMessageContaining("later release");
+    assertThat(disk.sizeBytes()).isEqualTo(1);
+  }
+
+  @Test
+  void theFormatIsPinned() {
+    Log log = open();
+    log.append("hi".getBytes(UTF_8));
+    log.sync();
+    assertThat(HexFormat.of().formatHex(disk.open("log-v1-0000000000000000000").read(0, 22)))
+        .isEqualTo("000000020000000000000000f59dd9c22dae80ed6869");
+  }
+}

@@ -1,0 +1,59 @@
+/**
+ * Orders payloads: every validator proposes blocks in its own lane, and all agree on a sequence of
+ * cuts, each naming the blocks that come next.
+ *
+ * <h2>Assumptions</h2>
+ *
+ * A quorum is more than two-thirds. Fewer than a third may crash, pause, lose their disks or lie;
+ * one with an old or empty disk counts among them until it is ready. Safety needs no clock.
+ * Progress needs messages to arrive within the timeouts, which stretch to ten times their length.
+ *
+ * <h2>Agreement ({@link tollgate.consensus.Voter})</h2>
+ *
+ * The protocol is Simplex (Chan and Pass). The <i>current view</i> follows the highest certificate.
+ *
+ * <ol>
+ *   <li><b>Notarize.</b> Vote for the first cut that a view's leader signs, once its blocks are on
+ *       our disk, if its parent is notarized and skip certificates cover the views in between.
+ *   <li><b>Finalize.</b> When the view before the current one is notarized, vote to finalize it,
+ *       unless a skip vote of ours covers it. A finalized cut is final with all its ancestors.
+ *   <li><b>Skip.</b> When the leader fails, vote to skip the current view.
+ * </ol>
+ *
+ * <p>No view can be both finalized and skipped, so every later notarized cut descends from a
+ * finalized one. We depart from the paper in three ways.
+ *
+ * <ul>
+ *   <li>A leader has a <i>term</i> of many views. A skip covers the rest of its term. Its voter
+ *       casts no further vote in that term, until a finalization at or above the skipped view shows
+ *       that the skip can never be certified.
+ *   <li>Votes run up to k views <i>ahead</i> of the current one: our own vote for the parent, in
+ *       the view just before, stands in for its notarization.
+ *   <li>Votes are for availability. The application checks payloads, and drops what is invalid.
+ * </ul>
+ *
+ * <h2>Coming back ({@link tollgate.consensus.Recovery})</h2>
+ *
+ * <ol>
+ *   <li>A vote is synced before it leaves, after the cut, blocks and certificates that justify it.
+ *   <li>A disk that is empty or damaged, or that lacks a vote which a certificate holds, is
+ *       <i>lost</i>.
+ *   <li>On every start, ask all peers for their certificates, with a fresh nonce.
+ *   <li>Once a quorum of ready peers has answered, and our current view is c, the <i>fence</i> is c
+ *       + 2k + 1. Any certificate that existed was voted for by one of those peers, so it is at
+ *       most c + k, and an earlier run of ours voted at most k + 1 further, or in the first k + 1
+ *       views of a term opened by a skip.
+ *   <li>Become <i>ready</i>, and vote, after a finalization at or past the fence and past those
+ *       first views, once all up to it is synced and run.
+ *   <li>If nothing has been finalized for 2 s, we hold every final cut that we know of, we are not
+ *       lost, and a quorum less one have answered that they are not lost: vote from the current
+ *       view on, bound by the log. This is how a network restarts after a power cut everywhere.
+ * </ol>
+ *
+ * <h2>Speed only</h2>
+ *
+ * Regions, relays ({@link tollgate.consensus.Relay}), bundles ({@link tollgate.consensus.Bundler})
+ * and attendance decide how fast things arrive. When they fail, votes, cuts and blocks go to
+ * everyone.
+ */
+package tollgate.consensus;
