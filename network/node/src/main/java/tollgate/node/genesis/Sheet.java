@@ -24,7 +24,7 @@ import tollgate.codec.MalformedException;
  * so also tells the separator. Titles above it, empty rows and other columns are passed over.
  */
 public final class Sheet {
-  private static final String SEPARATORS = ",;\t";
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final int TITLE_ROWS_MAX = 50;
 
   /** One row below the header. */
@@ -56,7 +56,7 @@ public final class Sheet {
   public static void read(
       Path file, Predicate<List<String>> isHeader, String columns, Consumer<Row> each)
       throws IOException {
-    for (char separator : SEPARATORS.toCharArray()) {
+    for (char separator : SEPARATORS) {
       try (CSVParser parser = open(file, separator)) {
         Optional<List<String>> header = findHeader(parser.iterator(), isHeader);
         if (header.isPresent()) {

@@ -128,6 +128,19 @@ public final class Devnet {
     heal();
   }
 
+  /** For a network that should not outlive its maker, even on Ctrl-C. */
+  public Lease lease() {
+    return new Lease(this);
+  }
+
+  /** Kills these validators at the same moment, and waits until they are gone. */
+  public void kill(Set<Integer> indexes) throws InterruptedException {
+    indexes.forEach(index -> validator(index).process().ifPresent(ProcessHandle::destroyForcibly));
+    for (int index : indexes) {
+      validator(index).kill();
+    }
+  }
+
   /** Cuts these validators off from the rest, within a tenth of a second. */
   public void partition(Set<Integer> side) throws IOException {
     PartitionedNetwork.write(folder.resolve(PARTITION_FILE), side);

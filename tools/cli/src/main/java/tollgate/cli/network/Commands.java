@@ -8,6 +8,7 @@ public final class Commands {
   public static final List<Entry> ALL =
       List.of(
           new Entry("devnet", DevnetCommand.class),
+          new Entry("chaos", ChaosCommand.class),
           new Entry("validator-key", ValidatorKeyCommand.class),
           new Entry("genesis", GenesisCommand.class),
           new Entry("format", FormatCommand.class),
