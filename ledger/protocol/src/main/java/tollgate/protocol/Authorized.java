@@ -2,6 +2,7 @@ package tollgate.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
@@ -47,6 +48,10 @@ public final class Authorized {
   /** The signatures do not cover the program's bytes, so they hold without them too. */
   public Authorized withoutProgram() {
     return new Authorized(deployment.withoutProgram(), parties);
+  }
+
+  public Authorized withProgram(Bytes program) {
+    return new Authorized(deployment.withProgram(program), parties);
   }
 
   private static Optional<Invalid> policyFault(Intent intent) {

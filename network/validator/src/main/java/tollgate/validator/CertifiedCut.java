@@ -1,0 +1,38 @@
+package tollgate.validator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.ReceiptTree;
+import tollgate.validator.execution.CheckedBlock;
+import tollgate.validator.execution.Entry;
+import tollgate.validator.history.CutRecord;
+
+/** A height that has just been certified, as subscribers see it. */
+public record CertifiedCut(
+    CutRecord record, List<LaneUse> lanes, ReceiptTree receiptTree, CertifiedCheckpoint certified) {
+
+  /** What one lane put into the cut. Invalid entries are not counted. */
+  public record LaneUse(int lane, int blocks, int entries, long bytes) {
+    private LaneUse plus(LaneUse more) {
+      return new LaneUse(lane, blocks + more.blocks, entries + more.entries, bytes + more.bytes);
+    }
+  }
+
+  /** The cut's receipt at an index, with its proof. */
+  public CertifiedReceipt receipt(int index) {
+    return new CertifiedReceipt(record.receipts().get(index), receiptTree.path(index), certified);
+  }
+
+  static List<LaneUse> lanesOf(List<CheckedBlock> blocks) {
+    Map<Integer, LaneUse> byLane = new TreeMap<>();
+    for (CheckedBlock block : blocks) {
+      long bytes = block.entries().stream().mapToLong(Entry::bytes).sum();
+      byLane.merge(
+          block.lane(), new LaneUse(block.lane(), 1, block.entries().size(), bytes), LaneUse::plus);
+    }
+    return List.copyOf(byLane.values());
+  }
+}

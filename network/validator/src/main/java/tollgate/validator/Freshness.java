@@ -1,0 +1,70 @@
+package tollgate.validator;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.host.Loop;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Window;
+
+/** Judges whether our last certified checkpoint is the network's present. */
+final class Freshness {
+  /** An idle network certifies about twice a second. */
+  static final long SILENCE_MICROS_MAX = 5_000_000;
+
+  static final long LAG_HEIGHTS_MAX = 100;
+
+  private final Loop loop;
+  private @Nullable CertifiedCheckpoint latest;
+  private long latestMicros;
+
+  /** The first height that was certified after consensus became ready. Below it lies the past. */
+  private long presentHeight = Long.MAX_VALUE;
+
+  private long networkHeight;
+
+  Freshness(Loop loop) {
+    this.loop = loop;
+  }
+
+  Optional<CertifiedCheckpoint> latest() {
+    return Optional.ofNullable(latest);
+  }
+
+  void onNetworkCertified(long height, boolean isConsensusReady) {
+    networkHeight = Math.max(networkHeight, height);
+    if (isConsensusReady) {
+      presentHeight = Math.min(presentHeight, height);
+    }
+  }
+
+  void onCertified(CertifiedCheckpoint checkpoint) {
+    latest = checkpoint;
+    latestMicros = loop.nowMicros();
+  }
+
+  void forget() {
+    latest = null;
+    presentHeight = Long.MAX_VALUE;
+  }
+
+  Phase phase() {
+    if (latest == null
+        || latest.checkpoint().height()
+            < Math.max(presentHeight, networkHeight - LAG_HEIGHTS_MAX)) {
+      return Phase.CATCHING_UP;
+    }
+    return loop.nowMicros() - latestMicros > SILENCE_MICROS_MAX ? Phase.STALE : Phase.READY;
+  }
+
+  long ageMs() {
+    return latest == null ? 0 : loop.wallMicros() / 1000 - latest.checkpoint().timeMs();
+  }
+
+  /**
+   * A process that wakes from a pause hears old news as if it were new, and only the clock can
+   * tell. This stops balances alone: a wrong clock, ours or a leader's, must not close the door.
+   */
+  boolean isOldByClock() {
+    return ageMs() > Window.CLOCK_SLACK_MS;
+  }
+}

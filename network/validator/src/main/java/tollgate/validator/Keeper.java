@@ -1,0 +1,93 @@
+package tollgate.validator;
+
+import static java.lang.System.Logger.Level.DEBUG;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tollgate.codec.Decoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Certificate;
+import tollgate.host.Host;
+import tollgate.protocol.Checkpoint;
+import tollgate.validator.execution.Certified;
+import tollgate.validator.execution.Executed;
+import tollgate.validator.history.Backfill;
+import tollgate.validator.history.CutRecord;
+import tollgate.validator.history.History;
+import tollgate.validator.history.HistoryServer;
+import tollgate.validator.history.OldCertificates;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+import tollgate.validator.snapshot.Recovery;
+import tollgate.validator.snapshot.SnapshotWriter;
+import tollgate.validator.snapshot.Snapshots;
+
+/** The past: puts certified results on the disk, and trades them with peers. */
+final class Keeper {
+  private static final System.Logger LOG = System.getLogger(Keeper.class.getName());
+
+  final History history;
+  final Backfill backfill;
+  final Snapshots snapshots;
+  final SnapshotWriter writer;
+  final OldCertificates oldCertificates;
+  private final HistoryServer server;
+
+  Keeper(
+      Host host,
+      Peers peers,
+      Settings settings,
+      Metrics metrics,
+      Consumer<Certificate> onOldCertificate) {
+    history = new History(host, settings.retention());
+    backfill = new Backfill(host.loop(), history, peers, metrics);
+    server = new HistoryServer(history, peers);
+    oldCertificates = new OldCertificates(host.loop(), history, peers, onOldCertificate);
+    snapshots = new Snapshots(host, peers);
+    writer =
+        new SnapshotWriter(
+            host,
+            snapshots,
+            settings.snapshotIntervalMs(),
+            history::sync,
+            _ -> metrics.count(Count.SNAPSHOTS_WRITTEN));
+  }
+
+  void keep(Certified certified) {
+    List<CutRecord> records = new ArrayList<>();
+    Checkpoint below = certified.cuts().getFirst().previous();
+    if (below.height() == 0) {
+      records.add(new CutRecord(below, below, List.of(), null));
+    }
+    for (int i = 0; i < certified.cuts().size(); i++) {
+      records.add(certified.recordOf(i));
+      Executed cut = certified.cuts().get(i);
+      if (cut.pinned() != null) {
+        writer.write(cut.pinned(), cut.anchor(), certified.proofOf(i));
+      }
+    }
+    history.add(records, () -> {});
+  }
+
+  void onFrame(int peer, byte[] frame, Recovery recovery) {
+    Message message;
+    try {
+      message = Decoder.whole(frame, Message::decode);
+    } catch (MalformedException e) {
+      LOG.log(DEBUG, () -> "validator " + peer + " sent a malformed frame: " + e.getMessage());
+      return;
+    }
+    switch (message) {
+      case Message.Offers offers -> snapshots.onOffers(peer, offers);
+      case Message.PieceRequest request -> snapshots.onRequest(peer, request);
+      case Message.Piece piece -> recovery.onPiece(peer, piece);
+      case Message.HistoryRequest request -> server.onRequest(peer, request);
+      case Message.HistorySlice slice -> backfill.onSlice(peer, slice);
+      case Message.CertificateRequest request -> server.onRequest(peer, request);
+      case Message.CertificateReply reply -> oldCertificates.onReply(peer, reply);
+    }
+  }
+}

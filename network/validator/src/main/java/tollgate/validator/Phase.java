@@ -1,0 +1,31 @@
+package tollgate.validator;
+
+import java.util.Optional;
+import tollgate.validator.answer.Unavailable;
+
+/** Whether a validator can speak for the present. Only a ready one admits, or shows balances. */
+public enum Phase {
+  STARTING("this validator is loading its state"),
+  RESTORING("this validator is fetching a snapshot from its peers"),
+  CATCHING_UP("this validator is catching up with the network"),
+  READY("this validator is ready"),
+  STALE("this validator has seen no certified cut for some seconds, and may be cut off"),
+  DRIFTED("this validator's result differed from the network's, and it is rebuilding its state");
+
+  private final String meaning;
+
+  Phase(String meaning) {
+    this.meaning = meaning;
+  }
+
+  public String meaning() {
+    return meaning;
+  }
+
+  /** What to tell a client in this phase, unless it is {@link #READY}. */
+  public Optional<Unavailable> whyClosed() {
+    Unavailable.Reason reason =
+        this == STALE ? Unavailable.Reason.STALE : Unavailable.Reason.BEHIND;
+    return this == READY ? Optional.empty() : Optional.of(new Unavailable(reason, meaning));
+  }
+}

@@ -1,0 +1,112 @@
+package tollgate.validator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import tollgate.codec.Hash;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Receipt;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Subscription;
+import tollgate.validator.answer.Unavailable;
+import tollgate.validator.history.Cursor;
+import tollgate.validator.history.CutRecord;
+import tollgate.validator.history.History;
+import tollgate.validator.history.Lookups;
+import tollgate.validator.history.Order;
+import tollgate.validator.history.Page;
+
+/** Certified receipts and checkpoints. They stay true, so a stale validator still serves them. */
+public final class Receipts {
+  private final History history;
+  private final Supplier<Phase> phase;
+  private final Predicate<Hash> isInMempool;
+  private final Predicate<Hash> isUncertified;
+  private final Map<Hash, List<Consumer<CertifiedReceipt>>> waiters = new HashMap<>();
+
+  Receipts(
+      History history,
+      Supplier<Phase> phase,
+      Predicate<Hash> isInMempool,
+      Predicate<Hash> isUncertified) {
+    this.history = history;
+    this.phase = phase;
+    this.isInMempool = isInMempool;
+    this.isUncertified = isUncertified;
+  }
+
+  /** Calls back with an id's final receipt, past or future. The caller cancels when it gives up. */
+  public Subscription await(Hash id, Consumer<CertifiedReceipt> waiter) {
+    waiters.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(waiter);
+    if (!isInMempool.test(id)) {
+      searchHistoryFor(id);
+    }
+    return () ->
+        waiters.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
+  }
+
+  public void find(Hash id, Consumer<Answer<Trail>> answer) {
+    boolean isPending = isInMempool.test(id) || isUncertified.test(id);
+    ask(lookups -> new Trail(lookups.receiptsOf(id), isPending, lookups.span().fromMs()), answer);
+  }
+
+  /** The answer is empty if the height is pruned, or not yet certified. */
+  public void checkpoint(long height, Consumer<Answer<Optional<CertifiedCheckpoint>>> answer) {
+    ask(lookups -> lookups.checkpoint(height), answer);
+  }
+
+  /** Consecutive heights from one, or from the lowest kept. There may be fewer than the limit. */
+  public void cuts(long fromHeight, int limit, Consumer<Answer<List<CutRecord>>> answer) {
+    ask(lookups -> lookups.cuts(fromHeight, limit), answer);
+  }
+
+  /** The receipts past a cursor that concern an address or a published name. */
+  public void about(
+      Hash topic, Cursor cursor, Order order, int limit, Consumer<Answer<Page>> answer) {
+    ask(lookups -> lookups.about(topic, cursor, order, limit), answer);
+  }
+
+  void onCertified(CertifiedCut cut) {
+    List<Receipt> receipts = cut.record().receipts();
+    for (int i = 0; i < receipts.size() && !waiters.isEmpty(); i++) {
+      if (waiters.containsKey(receipts.get(i).id())) {
+        deliverIfFinal(cut.receipt(i));
+      }
+    }
+  }
+
+  void searchHistoryFor(Hash id) {
+    if (waiters.containsKey(id)) {
+      history.ask(
+          lookups -> lookups.receiptsOf(id),
+          found -> {
+            if (found instanceof Answer.Given<List<CertifiedReceipt>>(var receipts)) {
+              receipts.forEach(this::deliverIfFinal);
+            }
+          });
+    }
+  }
+
+  private void deliverIfFinal(CertifiedReceipt proof) {
+    List<Consumer<CertifiedReceipt>> all =
+        proof.receipt().status().isFinal() ? waiters.remove(proof.receipt().id()) : null;
+    if (all != null) {
+      all.forEach(waiter -> waiter.accept(proof));
+    }
+  }
+
+  /** One that is not ready could only mislead, by not finding what it has yet to fetch. */
+  private <T> void ask(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
+    Phase now = phase.get();
+    Optional<Unavailable> closed = now == Phase.STALE ? Optional.empty() : now.whyClosed();
+    closed.ifPresentOrElse(
+        why -> answer.accept(new Answer.Withheld<>(why)), () -> history.ask(question, answer));
+  }
+}

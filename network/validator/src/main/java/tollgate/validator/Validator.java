@@ -1,0 +1,336 @@
+package tollgate.validator;
+
+import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.INFO;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tollgate.codec.Hash;
+import tollgate.consensus.Anchor;
+import tollgate.consensus.Application;
+import tollgate.consensus.Block;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.FinalCut;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Signer;
+import tollgate.host.Disk;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.host.Network;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Genesis;
+import tollgate.state.Ledger;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Reading;
+import tollgate.validator.answer.Subscription;
+import tollgate.validator.door.Admission;
+import tollgate.validator.door.Door;
+import tollgate.validator.door.Lane;
+import tollgate.validator.execution.BlockChecks;
+import tollgate.validator.execution.Certified;
+import tollgate.validator.execution.Certifier;
+import tollgate.validator.execution.CheckedBlock;
+import tollgate.validator.execution.Drift;
+import tollgate.validator.execution.Executed;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.execution.Verdicts;
+import tollgate.validator.history.Backfill;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+import tollgate.validator.snapshot.Recovery;
+import tollgate.validator.snapshot.Schedule;
+
+/** One validator. It joins the parts, and holds no rule of its own. */
+public final class Validator implements Network.Receiver {
+  private static final System.Logger LOG = System.getLogger(Validator.class.getName());
+  private static final long TICK_MICROS = 100_000;
+
+  private final Host host;
+  private final Settings settings;
+  private final int self;
+  private final Metrics metrics = new Metrics();
+  private final Consensus consensus;
+  private final BlockChecks checks;
+  private final Executor executor;
+  private final Certifier certifier = new Certifier(this::onCertified, this::onDrift);
+  private final Keeper keeper;
+  private final Recovery recovery;
+  private final Lane lane;
+  private final Door door;
+  private final Freshness freshness;
+  private final Publisher publisher;
+  private final Receipts receipts;
+  private final StateReads reads;
+  private boolean isConsensusStarted;
+  private boolean hasDrifted;
+  private long prunedHeight;
+  private Phase loggedPhase = Phase.STARTING;
+
+  /** Touches neither disk nor network until {@link #start}. */
+  public Validator(
+      Host host, Committee committee, Signer signer, Genesis genesis, Settings settings) {
+    Loop loop = host.loop();
+    this.host = host;
+    this.settings = settings;
+    consensus = new Consensus(host, committee, signer, settings.tuning(), new Ordered());
+    self = committee.indexOf(signer.identity()).orElseThrow();
+    Verdicts verdicts = new Verdicts(committee.domain());
+    checks = new BlockChecks(loop, verdicts, metrics, this::onChecked);
+    executor = new Executor(loop, checks, this::onExecuted);
+    Peers peers = new Peers(host, committee, self);
+    keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
+    recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
+    lane = new Lane(host, committee.size(), self, executor, metrics, new Proposing());
+    door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
+    freshness = new Freshness(loop);
+    receipts =
+        new Receipts(keeper.history, this::phase, lane::isPending, certifier::hasUncertified);
+    reads = new StateReads(loop, executor, freshness, this::phase);
+    publisher = new Publisher(loop, metrics);
+    publisher.subscribe(receipts::onCertified);
+    publisher.subscribe(cut -> reads.onCertified(cut.certified()));
+  }
+
+  /** Prepares a disk for a network that has never run, and on no other occasion. */
+  public static void format(Disk disk) {
+    Consensus.format(disk);
+  }
+
+  public void start() {
+    recovery.start();
+    keeper.history.open();
+    host.loop().after(TICK_MICROS, this::tick);
+  }
+
+  /** Makes history durable. Stopping without this is safe too, and only costs a longer replay. */
+  public void stop(Runnable done) {
+    keeper.history.sync(done);
+  }
+
+  @Override
+  public void onFrame(int peer, byte[] frame) {
+    if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
+      consensus.onFrame(peer, frame);
+    } else {
+      keeper.onFrame(peer, frame, recovery);
+    }
+  }
+
+  /** {@code source} names the sender, among whom the door's queues are fair. */
+  public void submit(long source, byte[] deployment, Consumer<Admission> answer) {
+    door.submit(source, deployment, phase().whyClosed(), answer);
+  }
+
+  public Receipts receipts() {
+    return receipts;
+  }
+
+  /**
+   * Runs a query between two cuts, at or above a height, and answers once that very height is
+   * certified. The query must be brief, change nothing and throw nothing.
+   */
+  public <T> void read(
+      long minHeight, Function<Ledger, T> query, Consumer<Answer<Reading<T>>> answer) {
+    reads.read(minHeight, query, answer);
+  }
+
+  /** Shows each height as it is certified. Heights rise, and skip those that a snapshot covers. */
+  public Subscription subscribe(Consumer<CertifiedCut> subscriber) {
+    return publisher.subscribe(subscriber);
+  }
+
+  public boolean isReady() {
+    return phase() == Phase.READY;
+  }
+
+  public Phase phase() {
+    if (executor.ledger().isEmpty()) {
+      return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
+    }
+    return consensus.isReady() && keeper.backfill.hasRecentReceipts()
+        ? freshness.phase()
+        : Phase.CATCHING_UP;
+  }
+
+  public ValidatorStatus status() {
+    return new ValidatorStatus(
+        self,
+        phase(),
+        freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
+        executor.executedHeight(),
+        freshness.ageMs(),
+        isConsensusStarted ? consensus.status() : null,
+        keeper.history.span(),
+        keeper.backfill.isDone(),
+        keeper.snapshots.newestHeight(),
+        lane.pendingCount(),
+        lane.conduct().heldBack());
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  private void tick() {
+    host.loop().after(TICK_MICROS, this::tick);
+    recovery.tick();
+    reads.tick();
+    if (freshness.latest().isPresent()) {
+      keeper.backfill.tick();
+    }
+    if (isConsensusStarted && keeper.snapshots.prunableHeight() > prunedHeight) {
+      prunedHeight = keeper.snapshots.prunableHeight();
+      consensus.pruneBelow(prunedHeight);
+    }
+    if (phase() != loggedPhase) {
+      loggedPhase = phase();
+      LOG.log(INFO, loggedPhase.meaning() + ", at height " + executor.executedHeight());
+    }
+  }
+
+  private void onChecked(CheckedBlock block) {
+    executor.runChecked();
+    lane.onChecked(block);
+  }
+
+  private void onExecuted(Executed cut) {
+    long height = cut.height();
+    consensus.signCheckpoint(height, cut.checkpoint().hash());
+    lane.onExecuted(cut);
+    if (height % Backfill.HEIGHTS_PER_CERTIFICATE == 0
+        && (keeper.history.span().holds(height)
+            || certifier.distanceToCertificate(height) > Backfill.HEIGHTS_PER_CERTIFICATE)) {
+      keeper.oldCertificates.seek(height);
+    }
+    certifier.onExecuted(cut);
+  }
+
+  private void onCertified(Certified certified) {
+    freshness.onCertified(certified.proofOf(certified.cuts().size() - 1));
+    // This only queues a write. It comes first so that whoever hears of a receipt can find it.
+    keeper.keep(certified);
+    publisher.publish(certified);
+    lane.onCertified(certified.votes().ballot().number());
+  }
+
+  private void onDrift(Drift drift) {
+    LOG.log(ERROR, drift.summary() + "; see " + drift.fileName() + ". Rebuilding from peers.");
+    metrics.count(Count.DRIFTS);
+    hasDrifted = true;
+    host.loop().work(Loop.Worker.BULK, () -> drift.keepEvidence(host.disk()), () -> {});
+    recovery.onDrift(drift.height());
+  }
+
+  /** What consensus sees. */
+  private final class Ordered implements Application {
+    @Override
+    public Optional<byte[]> nextPayload(int bytesMax) {
+      return lane.nextPayload(bytesMax, checks::vouchFor);
+    }
+
+    @Override
+    public void onBlock(Block block) {
+      // A lane that is held back is checked only if some other leader makes its block final.
+      if (!isHeldBack(block.lane()) && !isRestoring()) {
+        checks.onBlock(block);
+      }
+    }
+
+    @Override
+    public void onBlockDropped(Block block) {
+      checks.onDropped(block);
+    }
+
+    @Override
+    public void onFinal(FinalCut cut) {
+      executor.onFinal(cut);
+    }
+
+    @Override
+    public void onCheckpoint(Certificate certificate) {
+      freshness.onNetworkCertified(certificate.ballot().number(), consensus.isReady());
+      certifier.onCertificate(certificate);
+    }
+
+    @Override
+    public void onHistoryGone() {
+      recovery.onHistoryGone();
+    }
+
+    @Override
+    public long executedHeight() {
+      return executor.executedHeight();
+    }
+
+    @Override
+    public boolean isRestoring() {
+      return executor.ledger().isEmpty();
+    }
+
+    @Override
+    public boolean isHeldBack(int other) {
+      return lane.conduct().isHeldBack(other);
+    }
+  }
+
+  /** What recovery sees. */
+  private final class Recovering implements Recovery.Patient {
+    @Override
+    public void restartAt(Anchor anchor) {
+      executor.restartAt(anchor);
+      certifier.restartFrom(anchor.height());
+      if (isConsensusStarted) {
+        consensus.jumpTo(anchor);
+      } else {
+        isConsensusStarted = true;
+        consensus.start(anchor);
+      }
+    }
+
+    @Override
+    public void install(Ledger ledger) {
+      hasDrifted = false;
+      executor.install(ledger, new Schedule(settings.snapshotIntervalMs(), ledger.checkpoint()));
+    }
+
+    @Override
+    public void dropLedger() {
+      executor.uninstall();
+      certifier.restartFrom(executor.executedHeight());
+      freshness.forget();
+      lane.clear();
+    }
+
+    @Override
+    public long finalHeight() {
+      return executor.finalHeight();
+    }
+
+    @Override
+    public long networkHeight() {
+      return certifier.highestKnown();
+    }
+
+    @Override
+    public boolean isWritingSnapshot() {
+      return keeper.writer.isWriting();
+    }
+  }
+
+  /** What our lane sees. */
+  private final class Proposing implements Lane.Listener {
+    @Override
+    public void onPayloadWaiting() {
+      consensus.offer();
+    }
+
+    @Override
+    public void onJudgedEarlier(Hash id) {
+      receipts.searchHistoryFor(id);
+    }
+  }
+}

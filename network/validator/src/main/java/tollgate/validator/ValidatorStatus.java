@@ -1,0 +1,36 @@
+package tollgate.validator;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Status;
+import tollgate.protocol.Checkpoint;
+import tollgate.validator.history.Span;
+
+/**
+ * Where a validator stands.
+ *
+ * @param checkpoint the last that it has both computed and seen certified, if any since it started
+ * @param ageMs how old that checkpoint's cut is, by this machine's clock
+ * @param consensus absent while the validator loads its snapshot
+ * @param history the receipts that it can answer for
+ * @param isHistoryComplete false while older receipts are still being fetched
+ * @param mempool how many admitted deployments await a receipt
+ */
+public record ValidatorStatus(
+    int index,
+    Phase phase,
+    @Nullable Checkpoint checkpoint,
+    long executedHeight,
+    long ageMs,
+    @Nullable Status consensus,
+    Span history,
+    boolean isHistoryComplete,
+    long snapshotHeight,
+    int mempool,
+    List<Integer> heldBackLanes) {
+
+  /** The certified height, or 0. */
+  public long height() {
+    return checkpoint == null ? 0 : checkpoint.height();
+  }
+}

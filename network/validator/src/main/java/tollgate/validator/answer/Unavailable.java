@@ -1,0 +1,31 @@
+package tollgate.validator.answer;
+
+import java.util.Locale;
+
+/** One validator's "not now". It says nothing of a deployment's fate: try later, or elsewhere. */
+public record Unavailable(Reason reason, String message) {
+  public static final Unavailable BUSY =
+      new Unavailable(Reason.BUSY, "this validator is busy; try again, or try another");
+
+  public enum Reason {
+    /** A queue is full. */
+    BUSY,
+    /** The source or the payer has had its share. */
+    THROTTLED,
+    /** The validator is starting, catching up or rebuilding, or is below the height asked for. */
+    BEHIND,
+    /** The validator has seen no recent certified cut, and may be cut off. */
+    STALE,
+    /** The payer cannot cover the fuel at this validator's height. */
+    SHORT_OF_FUNDS,
+    /** The program came by its hash alone, and this validator does not have it. */
+    PROGRAM_NEEDED,
+    /** The validity window has yet to open. */
+    TOO_EARLY
+  }
+
+  /** A name that stays the same across releases. */
+  public String code() {
+    return reason.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

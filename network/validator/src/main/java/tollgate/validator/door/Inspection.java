@@ -1,0 +1,80 @@
+package tollgate.validator.door;
+
+import java.util.Optional;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Admitted;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Verdict;
+import tollgate.state.Ledger;
+import tollgate.validator.answer.Unavailable;
+import tollgate.validator.execution.Entry;
+import tollgate.validator.execution.Verdicts;
+
+/** How far a submission has got through the two checks that are made off the loop. */
+sealed interface Inspection {
+  Unavailable PROGRAM_NEEDED =
+      new Unavailable(
+          Unavailable.Reason.PROGRAM_NEEDED, "send the deployment again with its program's bytes");
+
+  record Answered(Submission submission, Admission admission) implements Inspection {}
+
+  /** The payer holds something, so the signatures are worth checking. */
+  record Funded(Submission submission, long balance, Optional<VerifiedProgram> known)
+      implements Inspection {}
+
+  record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
+
+  /** The first check, on the worker that owns the ledger. */
+  static Inspection against(Ledger ledger, Submission submission) {
+    Deployment deployment = submission.deployment();
+    Hash id = deployment.id();
+    if (ledger.isJudged(id) || ledger.isDelayed(id)) {
+      return new Answered(submission, new Admission.Admitted(id, false));
+    }
+    return new Funded(
+        submission, ledger.balance(submission.payer()), ledger.program(deployment.programHash()));
+  }
+
+  /** The second check, on the door's worker. */
+  default Inspection withProofs(Verdicts verdicts) {
+    if (!(this instanceof Funded(Submission submission, long balance, var known))) {
+      return this;
+    }
+    if (balance == 0) {
+      return shortOfFunds(submission, 0);
+    }
+    if (known.isEmpty() && submission.deployment().programBytes().isEmpty()) {
+      return new Answered(submission, new Admission.NotAdmitted(PROGRAM_NEEDED));
+    }
+    Verdict<Pending> verdict =
+        verdicts.check(submission.bytes().array()).then(entry -> price(submission, entry, known));
+    return switch (verdict) {
+      case Verdict.Rejected<Pending>(var reason) ->
+          new Answered(submission, new Admission.Rejected(reason));
+      case Verdict.Valid<Pending>(Pending pending) ->
+          pending.fuel > balance
+              ? shortOfFunds(submission, balance)
+              : new Passed(submission, balance, pending);
+    };
+  }
+
+  private static Verdict<Pending> price(
+      Submission submission, Entry entry, Optional<VerifiedProgram> known) {
+    VerifiedProgram program = entry.attached() != null ? entry.attached() : known.orElseThrow();
+    return Admitted.check(entry.authorized(), program)
+        .then(
+            admitted ->
+                new Verdict.Valid<>(
+                    new Pending(
+                        submission.source(), admitted, program, submission.submittedMicros())));
+  }
+
+  private static Inspection shortOfFunds(Submission submission, long balance) {
+    String message =
+        "purse " + submission.payer() + " holds " + balance + " here, too little for the fuel";
+    return new Answered(
+        submission,
+        new Admission.NotAdmitted(new Unavailable(Unavailable.Reason.SHORT_OF_FUNDS, message)));
+  }
+}

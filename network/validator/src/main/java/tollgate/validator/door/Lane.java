@@ -1,0 +1,203 @@
+package tollgate.validator.door;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tollgate.codec.Hash;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.protocol.Receipt;
+import tollgate.state.Dropped;
+import tollgate.validator.execution.CheckedBlock;
+import tollgate.validator.execution.Entry;
+import tollgate.validator.execution.Executed;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.execution.Payload;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.metrics.Stage;
+import tollgate.validator.pace.Recent;
+
+/** Our own lane: proposes what the door admits, and follows each deployment until it is judged. */
+public final class Lane {
+  static final int PROPOSALS_MAX = 3;
+
+  /**
+   * How long another lane's copy gets. It is counted in cuts, so that clients who fail over while
+   * the network stalls do not fill every lane with copies.
+   */
+  static final int DEFERRED_CUTS = 12;
+
+  private static final int SEEN_MAX = 16_384;
+  private static final int SWEEP_HEIGHTS = 64;
+
+  /** Who hears from the lane. */
+  public interface Listener {
+    void onPayloadWaiting();
+
+    /** The deployment was judged before it got here, so its receipt may be in history already. */
+    void onJudgedEarlier(Hash id);
+  }
+
+  private record Awaited(long height, long submittedMicros) {}
+
+  private final Loop loop;
+  private final int self;
+  private final Executor executor;
+  private final Metrics metrics;
+  private final Listener listener;
+  private final Mempool mempool;
+  private final LaneConduct conduct;
+  private final Throttle throttle;
+
+  /** Ids in other lanes' blocks that have not run yet. */
+  private final Recent<Hash, Boolean> seenElsewhere = new Recent<>(SEEN_MAX);
+
+  private final Queue<Awaited> awaitingCertificate = new ArrayDeque<>();
+
+  public Lane(
+      Host host, int lanes, int self, Executor executor, Metrics metrics, Listener listener) {
+    this.loop = host.loop();
+    this.self = self;
+    this.executor = executor;
+    this.metrics = metrics;
+    this.listener = listener;
+    this.mempool = new Mempool(loop, metrics);
+    this.conduct = new LaneConduct(loop, lanes, metrics);
+    this.throttle = new Throttle(host, lanes, conduct);
+  }
+
+  public LaneConduct conduct() {
+    return conduct;
+  }
+
+  public int pendingCount() {
+    return mempool.size();
+  }
+
+  public boolean isPending(Hash id) {
+    return mempool.get(id) != null;
+  }
+
+  /** The next payload, whose entries {@code vouch} is told of. */
+  public Optional<byte[]> nextPayload(int bytesMax, BiConsumer<byte[], List<Entry>> vouch) {
+    Mempool.Proposal proposal = mempool.propose(bytesMax, this::ledgerHasProgram);
+    if (proposal.entries().isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] payload = Payload.of(proposal.encoded());
+    vouch.accept(payload, proposal.entries());
+    return Optional.of(payload);
+  }
+
+  public void onChecked(CheckedBlock block) {
+    conduct.onChecked(block);
+    if (block.lane() != self) {
+      block.entries().forEach(entry -> seenElsewhere.put(entry.id(), true));
+    }
+  }
+
+  public void onExecuted(Executed cut) {
+    throttle.learnFrom(cut, this::sourceOf);
+    cut.blocks().forEach(block -> block.entries().forEach(each -> seenElsewhere.remove(each.id())));
+    for (Receipt receipt : cut.applied().receipts()) {
+      ifPending(receipt.id(), pending -> onJudged(pending, cut));
+    }
+    for (Dropped dropped : cut.applied().dropped()) {
+      if (dropped.lane() == self) {
+        ifPending(dropped.entry().id(), pending -> onDropped(pending, dropped.reason()));
+      }
+    }
+    if (cut.height() % SWEEP_HEIGHTS == 0) {
+      long timeMs = cut.checkpoint().timeMs();
+      mempool.removeIf(pending -> pending.byHash.deployment().window().judgedUntilMs() < timeMs);
+    }
+    mempool.queueDeferred(cut.height());
+    offer();
+  }
+
+  public void onCertified(long height) {
+    while (!awaitingCertificate.isEmpty() && awaitingCertificate.element().height() <= height) {
+      metrics.time(
+          Stage.RECEIPT, loop.nowMicros() - awaitingCertificate.remove().submittedMicros());
+    }
+  }
+
+  /** Forgets what is pending, whose fate may lie in cuts that we will never run. */
+  public void clear() {
+    mempool.removeIf(_ -> true);
+    awaitingCertificate.clear();
+  }
+
+  Mempool mempool() {
+    return mempool;
+  }
+
+  Throttle throttle() {
+    return throttle;
+  }
+
+  boolean ledgerHasProgram(Hash program) {
+    return executor.ledger().flatMap(ledger -> ledger.program(program)).isPresent();
+  }
+
+  /** Takes in what the door has admitted. The door then calls {@link #offer}. */
+  void enter(Pending pending, long delayMicros) {
+    mempool.add(pending);
+    if (seenElsewhere.get(pending.id()) != null) {
+      mempool.defer(pending, executor.executedHeight() + DEFERRED_CUTS);
+    } else if (delayMicros == 0) {
+      mempool.queue(pending);
+    } else {
+      loop.after(
+          delayMicros,
+          () -> {
+            mempool.queue(pending);
+            offer();
+          });
+    }
+  }
+
+  void offer() {
+    if (mempool.hasWaiting()) {
+      listener.onPayloadWaiting();
+    }
+  }
+
+  private void onJudged(Pending pending, Executed cut) {
+    mempool.remove(pending);
+    awaitingCertificate.add(new Awaited(cut.height(), pending.submittedMicros));
+    if (pending.proposals > 0) {
+      metrics.time(Stage.ORDER, cut.times().finalMicros() - pending.proposedMicros);
+    }
+  }
+
+  private void onDropped(Pending pending, Dropped.Reason reason) {
+    if (reason == Dropped.Reason.UNKNOWN_PROGRAM && pending.proposals < PROPOSALS_MAX) {
+      metrics.count(Count.PROPOSED_AGAIN);
+      throttle.onAttachedAgain(pending.program.bytes().length);
+      mempool.queue(pending);
+      return;
+    }
+    mempool.remove(pending);
+    if (reason == Dropped.Reason.DUPLICATE) {
+      listener.onJudgedEarlier(pending.id());
+    }
+  }
+
+  private void ifPending(Hash id, Consumer<Pending> action) {
+    Pending pending = mempool.get(id);
+    if (pending != null) {
+      action.accept(pending);
+    }
+  }
+
+  private OptionalLong sourceOf(Hash id) {
+    Pending pending = mempool.get(id);
+    return pending == null ? OptionalLong.empty() : OptionalLong.of(pending.source);
+  }
+}

@@ -1,0 +1,57 @@
+package tollgate.validator.door;
+
+import java.util.Optional;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Admitted;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Deployment;
+import tollgate.validator.execution.Entry;
+
+/** An admitted deployment that has no receipt yet. */
+final class Pending {
+  final long source;
+  final Authorized byHash;
+  final VerifiedProgram program;
+  final long fuel;
+  final long submittedMicros;
+  long admittedMicros;
+  long proposedMicros;
+  int proposals;
+
+  private final byte[] bytesByHash;
+
+  Pending(long source, Admitted admitted, VerifiedProgram program, long submittedMicros) {
+    this.source = source;
+    this.byHash = admitted.authorized().withoutProgram();
+    this.program = program;
+    this.fuel = admitted.bound();
+    this.submittedMicros = submittedMicros;
+    this.bytesByHash = byHash.deployment().toBytes();
+  }
+
+  /** An entry, and its encoding. */
+  record Form(Entry entry, Bytes bytes) {}
+
+  Hash id() {
+    return byHash.id();
+  }
+
+  int sizeBytes() {
+    return bytesByHash.length;
+  }
+
+  Form withoutProgram() {
+    return new Form(new Entry(byHash, null, bytesByHash.length), Bytes.wrap(bytesByHash));
+  }
+
+  /** Empty if the two are too large together, which can be when it was submitted by hash. */
+  Optional<Form> withProgram() {
+    Authorized whole = byHash.withProgram(Bytes.wrap(program.bytes()));
+    byte[] bytes = whole.deployment().toBytes();
+    return bytes.length > Deployment.BYTES_MAX
+        ? Optional.empty()
+        : Optional.of(new Form(new Entry(whole, program, bytes.length), Bytes.wrap(bytes)));
+  }
+}

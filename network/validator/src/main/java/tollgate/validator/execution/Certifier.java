@@ -1,0 +1,95 @@
+package tollgate.validator.execution;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tollgate.codec.Hash;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Votes;
+
+/** Pairs our results with the quorum's certificates, whichever comes first. */
+public final class Certifier {
+  /**
+   * Certificates ahead of execution. Past this the newest is replaced, as any later one will do.
+   */
+  static final int AHEAD_MAX = 1024;
+
+  private final Consumer<Certified> onCertified;
+  private final Consumer<Drift> onDrift;
+  private final Queue<Executed> uncertified = new ArrayDeque<>();
+  private final NavigableMap<Long, Votes> ahead = new TreeMap<>();
+  private long certifiedHeight;
+  private long highestKnown;
+
+  public Certifier(Consumer<Certified> onCertified, Consumer<Drift> onDrift) {
+    this.onCertified = onCertified;
+    this.onDrift = onDrift;
+  }
+
+  /** Forgets our results, to go on from a height that is known to be right. */
+  public void restartFrom(long height) {
+    uncertified.forEach(Executed::release);
+    uncertified.clear();
+    ahead.headMap(height, true).clear();
+    certifiedHeight = height;
+  }
+
+  /** The greatest height that the network is known to have certified. */
+  public long highestKnown() {
+    return highestKnown;
+  }
+
+  /** How many heights lie between this one and the next certificate that is in hand. */
+  public long distanceToCertificate(long height) {
+    Long next = ahead.ceilingKey(height);
+    return next == null ? 0 : next - height;
+  }
+
+  /** Whether a cut that awaits its certificate has a receipt for this id. */
+  public boolean hasUncertified(Hash id) {
+    return uncertified.stream()
+        .flatMap(cut -> cut.applied().receipts().stream())
+        .anyMatch(receipt -> receipt.id().equals(id));
+  }
+
+  public void onExecuted(Executed executed) {
+    uncertified.add(executed);
+    Votes votes = ahead.remove(executed.height());
+    if (votes != null) {
+      settle(votes);
+    }
+  }
+
+  public void onCertificate(Certificate certificate) {
+    long height = certificate.ballot().number();
+    highestKnown = Math.max(highestKnown, height);
+    if (height > certifiedHeight + uncertified.size()) {
+      if (ahead.size() == AHEAD_MAX) {
+        ahead.pollLastEntry();
+      }
+      ahead.put(height, certificate.votes());
+    } else if (height > certifiedHeight) {
+      settle(certificate.votes());
+    }
+  }
+
+  private void settle(Votes votes) {
+    List<Executed> cuts = new ArrayList<>();
+    while (certifiedHeight < votes.ballot().number()) {
+      cuts.add(uncertified.remove());
+      certifiedHeight++;
+    }
+    // Each checkpoint holds its parent's hash, so the last one speaks for them all.
+    if (cuts.getLast().checkpoint().ballot().equals(votes.ballot())) {
+      onCertified.accept(new Certified(cuts, votes));
+    } else {
+      cuts.forEach(Executed::release);
+      restartFrom(certifiedHeight);
+      onDrift.accept(new Drift(votes, cuts));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package tollgate.validator.execution;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Anchor;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.Applied;
+import tollgate.state.LedgerView;
+
+/**
+ * A cut that has run here, and is not yet certified.
+ *
+ * @param pinned the ledger just after it, if a snapshot is due. Someone must close it.
+ */
+public record Executed(
+    Anchor anchor,
+    List<CheckedBlock> blocks,
+    Checkpoint previous,
+    Applied applied,
+    @Nullable LedgerView pinned,
+    Times times) {
+
+  /** When the cut was handed over, when it began to run, and when it had run. */
+  public record Times(long finalMicros, long begunMicros, long doneMicros) {}
+
+  public Checkpoint checkpoint() {
+    return applied.checkpoint();
+  }
+
+  public long height() {
+    return checkpoint().height();
+  }
+
+  void release() {
+    if (pinned != null) {
+      pinned.close();
+    }
+  }
+}

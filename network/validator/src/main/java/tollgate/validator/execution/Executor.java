@@ -1,0 +1,159 @@
+package tollgate.validator.execution;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Invariant;
+import tollgate.consensus.Anchor;
+import tollgate.consensus.FinalCut;
+import tollgate.host.Loop;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.Applied;
+import tollgate.state.Cut;
+import tollgate.state.Ledger;
+
+/** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
+public final class Executor {
+  private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
+
+  /** One ledger's life. Results from an earlier one are thrown away. */
+  private record Run(Ledger ledger, Predicate<Checkpoint> isSnapshotDue) {}
+
+  private final Loop loop;
+  private final BlockChecks checks;
+  private final Consumer<Executed> onExecuted;
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private @Nullable Run run;
+  private long finalHeight;
+  private long executedHeight;
+  private long executedTimeMs;
+
+  public Executor(Loop loop, BlockChecks checks, Consumer<Executed> onExecuted) {
+    this.loop = loop;
+    this.checks = checks;
+    this.onExecuted = onExecuted;
+  }
+
+  /** Lets go of the ledger and of all waiting cuts. The next final cut follows the anchor. */
+  public void restartAt(Anchor anchor) {
+    uninstall();
+    waiting.clear();
+    finalHeight = anchor.height();
+    executedHeight = anchor.height();
+    executedTimeMs = anchor.cut().timeMs();
+  }
+
+  /** Takes the ledger for the last {@link #restartAt}. Until then, cuts wait. */
+  public void install(Ledger ledger, Predicate<Checkpoint> isSnapshotDue) {
+    run = new Run(ledger, isSnapshotDue);
+    runChecked();
+  }
+
+  public void uninstall() {
+    run = null;
+  }
+
+  /** The ledger, of which the loop may ask only what is safe on any thread. */
+  public Optional<Ledger> ledger() {
+    return run == null ? Optional.empty() : Optional.of(run.ledger());
+  }
+
+  public long finalHeight() {
+    return finalHeight;
+  }
+
+  public long executedHeight() {
+    return executedHeight;
+  }
+
+  public long executedTimeMs() {
+    return executedTimeMs;
+  }
+
+  public void onFinal(FinalCut cut) {
+    Invariant.check(cut.cut().height() == finalHeight + 1, "final cuts come in order");
+    finalHeight++;
+    waiting.add(
+        new Waiting(
+            cut.anchor(), cut.blocks().stream().map(checks::onFinal).toList(), loop.nowMicros()));
+    checks.checkNext();
+    runChecked();
+  }
+
+  /** Runs the waiting cuts whose blocks are all checked. */
+  public void runChecked() {
+    Run current = run;
+    while (current != null
+        && !waiting.isEmpty()
+        && waiting.element().checks().stream().allMatch(check -> check.result() != null)) {
+      Waiting cut = waiting.remove();
+      List<CheckedBlock> blocks =
+          cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
+      loop.work(
+          Loop.Worker.EXECUTE,
+          () -> execute(current, cut, blocks),
+          executed -> finish(current, executed));
+    }
+  }
+
+  /** Asks the ledger between two cuts. The answer is empty if there is none to trust. */
+  public <T> void ask(Function<Ledger, T> query, Consumer<Optional<T>> answer) {
+    Run current = run;
+    if (current == null) {
+      answer.accept(Optional.empty());
+      return;
+    }
+    loop.work(
+        Loop.Worker.EXECUTE,
+        () -> query.apply(current.ledger()),
+        value -> answer.accept(current.equals(run) ? Optional.of(value) : Optional.empty()));
+  }
+
+  private Executed execute(Run on, Waiting cut, List<CheckedBlock> blocks) {
+    long begunMicros = loop.nowMicros();
+    Checkpoint previous = on.ledger().checkpoint();
+    tollgate.consensus.Cut agreed = cut.anchor().cut();
+    Applied applied =
+        on.ledger().apply(new Cut(agreed.height(), agreed.hash(), agreed.timeMs(), lanes(blocks)));
+    return new Executed(
+        cut.anchor(),
+        blocks,
+        previous,
+        applied,
+        on.isSnapshotDue().test(applied.checkpoint()) ? on.ledger().view() : null,
+        new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
+  }
+
+  private void finish(Run on, Executed executed) {
+    if (!on.equals(run)) {
+      executed.release();
+      return;
+    }
+    executedHeight = executed.height();
+    executedTimeMs = executed.checkpoint().timeMs();
+    onExecuted.accept(executed);
+  }
+
+  private static List<Cut.Lane> lanes(List<CheckedBlock> blocks) {
+    Map<Integer, List<Cut.Entry>> byLane = new TreeMap<>();
+    for (CheckedBlock block : blocks) {
+      for (Entry entry : block.entries()) {
+        byLane
+            .computeIfAbsent(block.lane(), _ -> new ArrayList<>())
+            .add(new Cut.Entry(entry.authorized(), entry.attached()));
+      }
+    }
+    return byLane.entrySet().stream()
+        .map(lane -> new Cut.Lane(lane.getKey(), lane.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,39 @@
+package tollgate.validator.files;
+
+import java.util.List;
+import java.util.Locale;
+import tollgate.codec.MalformedException;
+import tollgate.host.Disk;
+
+/** The names {@code <kind>-v<version>-<number>} of one kind of file. */
+public record FileNames(String kind, int version) {
+  public String of(long number) {
+    return String.format(Locale.ROOT, "%s%016d", prefix(), number);
+  }
+
+  /** The numbers of the sealed files, rising. Refuses a disk that another format has written. */
+  public List<Long> sealed(Disk disk) {
+    return numbers(disk, "");
+  }
+
+  public List<Long> unsealed(Disk disk) {
+    return numbers(disk, FramedFile.UNSEALED);
+  }
+
+  private List<Long> numbers(Disk disk, String suffix) {
+    List<String> names = disk.names();
+    for (String name : names) {
+      if (name.matches(kind + "-v\\d+-.*") && !name.startsWith(prefix())) {
+        throw new MalformedException(name + " was written by a later release");
+      }
+    }
+    return names.stream()
+        .filter(name -> name.matches(prefix() + "\\d{16}" + suffix))
+        .map(name -> Long.parseLong(name, prefix().length(), name.length() - suffix.length(), 10))
+        .toList();
+  }
+
+  private String prefix() {
+    return kind + "-v" + version + "-";
+  }
+}

@@ -1,0 +1,115 @@
+package tollgate.validator.files;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import tollgate.codec.MalformedException;
+import tollgate.host.Disk;
+
+/**
+ * A file of checksummed frames that is written once and then read at random.
+ *
+ * <p>Sealing appends a directory frame and its offset, syncs, and only then takes {@link #UNSEALED}
+ * off the name. So a sealed file opens without a scan, unlike a log, and is whole unless the disk
+ * has gone bad. Damage is thrown as {@link MalformedException}.
+ */
+public final class FramedFile implements AutoCloseable {
+  public static final String UNSEALED = ".open";
+  public static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** A large backlog of dirty pages would delay the syncs that votes wait for. */
+  private static final int UNSYNCED_BYTES_MAX = 1 << 20;
+
+  private final Disk disk;
+  private final String name;
+  private final Disk.File file;
+  private long size;
+  private long unsyncedBytes;
+
+  /** Opens a file by its whole name, creating it if there is none. */
+  public FramedFile(Disk disk, String name) {
+    this.disk = disk;
+    this.name = name;
+    this.file = disk.open(name);
+    this.size = file.size();
+  }
+
+  public long size() {
+    return size;
+  }
+
+  /** Adds a frame and returns its offset. */
+  public long append(byte[] content) {
+    long offset = size;
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + content.length);
+    write(frame.putInt(content.length).putInt(checksum(offset, content)).put(content).array());
+    return offset;
+  }
+
+  public byte[] read(long offset) {
+    requireWhole(offset >= 0 && offset <= size - HEADER_BYTES);
+    ByteBuffer header = ByteBuffer.wrap(file.read(offset, HEADER_BYTES));
+    int length = header.getInt();
+    requireWhole(length >= 0 && length <= size - offset - HEADER_BYTES);
+    byte[] content = file.read(offset + HEADER_BYTES, length);
+    requireWhole(header.getInt() == checksum(offset, content));
+    return content;
+  }
+
+  /** The frame that the file was sealed with. */
+  public byte[] directory() {
+    requireWhole(size >= Long.BYTES);
+    return read(ByteBuffer.wrap(file.read(size - Long.BYTES, Long.BYTES)).getLong());
+  }
+
+  public void truncate(long newSize) {
+    file.truncate(newSize);
+    size = newSize;
+  }
+
+  public void sync() {
+    file.sync();
+    unsyncedBytes = 0;
+  }
+
+  /** Makes the file durable under its name less {@link #UNSEALED}, and closes it. */
+  public void seal(byte[] directory) {
+    write(ByteBuffer.allocate(Long.BYTES).putLong(append(directory)).array());
+    file.sync();
+    file.close();
+    disk.rename(name, name.substring(0, name.length() - UNSEALED.length()));
+    disk.syncNames();
+  }
+
+  public void delete() {
+    file.close();
+    disk.delete(name);
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private void write(byte[] bytes) {
+    file.append(bytes);
+    size += bytes.length;
+    unsyncedBytes += bytes.length;
+    if (unsyncedBytes >= UNSYNCED_BYTES_MAX) {
+      sync();
+    }
+  }
+
+  /** Covers the offset, and is never zero for zeros, which is what a torn write often leaves. */
+  private static int checksum(long offset, byte[] content) {
+    CRC32C crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(Long.BYTES).putLong(~offset).array());
+    crc.update(content);
+    return (int) crc.getValue() | 1;
+  }
+
+  private void requireWhole(boolean isWhole) {
+    if (!isWhole) {
+      throw new MalformedException(name + " is damaged");
+    }
+  }
+}

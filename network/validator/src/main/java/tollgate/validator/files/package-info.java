@@ -1,0 +1,2 @@
+/** The file layout that snapshots and history share. */
+package tollgate.validator.files;

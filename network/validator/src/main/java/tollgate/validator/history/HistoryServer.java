@@ -1,0 +1,73 @@
+package tollgate.validator.history;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tollgate.codec.Bytes;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Votes;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+
+/** Serves history to peers that lack it. */
+public final class HistoryServer {
+  /** A batch ends with the record that passes this. One record alone may be far larger. */
+  static final int BATCH_BYTES = 512 << 10;
+
+  static final int BATCH_RECORDS_MAX = 512;
+  static final int SLICE_BYTES_MAX = 1 << 20;
+  private static final int CERTIFICATE_SEARCH_MAX = 64;
+
+  private final Shelf shelf;
+  private final Peers peers;
+
+  public HistoryServer(History history, Peers peers) {
+    this.shelf = history.shelf();
+    this.peers = peers;
+  }
+
+  public void onRequest(int peer, Message.HistoryRequest request) {
+    serve(peer, () -> Optional.of(slice(request.top(), request.offset())));
+  }
+
+  public void onRequest(int peer, Message.CertificateRequest request) {
+    serve(peer, () -> certificateFrom(request.height()));
+  }
+
+  private void serve(int peer, Supplier<Optional<Message>> reply) {
+    peers.serve(
+        peer,
+        () -> {
+          try {
+            return reply.get();
+          } catch (MalformedException damage) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  private Message slice(long top, int offset) {
+    Encoder out = new Encoder();
+    for (long height = top;
+        shelf.holds(height) && top - height < BATCH_RECORDS_MAX && out.size() < BATCH_BYTES;
+        height--) {
+      shelf.read(height, true).encode(out);
+    }
+    byte[] batch = out.toArray();
+    int from = Math.min(offset, batch.length);
+    int to = from + Math.min(SLICE_BYTES_MAX, batch.length - from);
+    return new Message.HistorySlice(
+        top, offset, batch.length, Bytes.wrap(Arrays.copyOfRange(batch, from, to)));
+  }
+
+  private Optional<Message> certificateFrom(long height) {
+    for (long at = height; shelf.holds(at) && at - height < CERTIFICATE_SEARCH_MAX; at++) {
+      Votes votes = shelf.read(at, false).votes();
+      if (votes != null) {
+        return Optional.of(new Message.CertificateReply(votes));
+      }
+    }
+    return Optional.empty();
+  }
+}

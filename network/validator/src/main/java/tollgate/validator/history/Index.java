@@ -1,0 +1,69 @@
+package tollgate.validator.history;
+
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import tollgate.codec.Hash;
+
+/**
+ * Maps keys to numbers in eight bytes an entry: 32 bits of the key's fingerprint, in a bucket that
+ * ten more pick. A look-up may therefore return a stranger's number, but never misses one.
+ * Fingerprints are salted, so that users cannot crowd a bucket.
+ */
+final class Index {
+  static final int BUCKETS = 1 << 10;
+
+  private final long[][] buckets = new long[BUCKETS][4];
+  private final int[] sizes = new int[BUCKETS];
+
+  static long fingerprint(Hash key, long salt) {
+    return mix(mix(mix(mix(salt ^ key.w0()) ^ key.w1()) ^ key.w2()) ^ key.w3());
+  }
+
+  static int bucketOf(long fingerprint) {
+    return (int) fingerprint & (BUCKETS - 1);
+  }
+
+  /** The numbers that a bucket has for a fingerprint. */
+  static IntStream find(LongBuffer bucket, long fingerprint) {
+    IntStream.Builder found = IntStream.builder();
+    while (bucket.hasRemaining()) {
+      long entry = bucket.get();
+      if ((entry ^ fingerprint) >>> Integer.SIZE == 0) {
+        found.add((int) entry);
+      }
+    }
+    return found.build();
+  }
+
+  void add(long fingerprint, int number) {
+    int bucket = bucketOf(fingerprint);
+    int size = sizes[bucket];
+    long entry = (fingerprint >>> Integer.SIZE << Integer.SIZE) | Integer.toUnsignedLong(number);
+    // A busy purse comes up again and again within one cut.
+    if (size > 0 && buckets[bucket][size - 1] == entry) {
+      return;
+    }
+    if (size == buckets[bucket].length) {
+      buckets[bucket] = Arrays.copyOf(buckets[bucket], size + size / 2);
+    }
+    buckets[bucket][sizes[bucket]++] = entry;
+  }
+
+  LongBuffer bucket(int bucket) {
+    return LongBuffer.wrap(buckets[bucket], 0, sizes[bucket]);
+  }
+
+  byte[] bucketBytes(int bucket) {
+    ByteBuffer bytes = ByteBuffer.allocate(sizes[bucket] * Long.BYTES);
+    bytes.asLongBuffer().put(bucket(bucket));
+    return bytes.array();
+  }
+
+  private static long mix(long word) {
+    long mixed = (word ^ (word >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

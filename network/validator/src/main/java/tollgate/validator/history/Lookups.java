@@ -1,0 +1,176 @@
+package tollgate.validator.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptTree;
+import tollgate.validator.pace.Recent;
+
+/** The questions that history answers, each with bounded work. Only the bulk worker may ask. */
+public final class Lookups {
+  /** An id's newest follow-ups; the rest are found by topic, or in the feed. */
+  static final int FOLLOW_UPS_MAX = 64;
+
+  static final int RECORDS_MAX = 1024;
+  static final int RECEIPTS_READ_MAX = 5_000;
+  private static final int RECEIPTS_CACHED_MAX = 2_000;
+
+  /** A record with all that its receipts' proofs need. Audits ask for neighbours in turn. */
+  private record Opened(CutRecord record, ReceiptTree tree, CertifiedCheckpoint certified) {
+    CertifiedReceipt proof(int index) {
+      return new CertifiedReceipt(record.receipts().get(index), tree.path(index), certified);
+    }
+  }
+
+  private final Shelf shelf;
+  private final Recent<Long, Opened> opened =
+      new Recent<>(
+          RECEIPTS_CACHED_MAX,
+          each -> each.record().receipts().size() + each.certified().chain().size());
+
+  Lookups(Shelf shelf) {
+    this.shelf = shelf;
+  }
+
+  public Span span() {
+    return shelf.span();
+  }
+
+  /** A checkpoint, with its descendants up to the first that has a certificate. */
+  public Optional<CertifiedCheckpoint> checkpoint(long height) {
+    List<Checkpoint> chain = new ArrayList<>();
+    for (long at = height; shelf.holds(at) && chain.size() < CertifiedCheckpoint.CHAIN_MAX; at++) {
+      CutRecord head = shelf.read(at, false);
+      chain.add(head.checkpoint());
+      if (head.votes() != null) {
+        return Optional.of(new CertifiedCheckpoint(chain, head.votes()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** An id's final receipt and its follow-ups, oldest first, or else its latest receipt. */
+  public List<CertifiedReceipt> receiptsOf(Hash id) {
+    List<CertifiedReceipt> newestFirst = new ArrayList<>();
+    for (Volume volume : shelf.volumes().reversed()) {
+      for (long height : shelf.read(volume, each -> each.heightsOf(id)).reversed()) {
+        for (CertifiedReceipt found : receiptsAt(height, id).reversed()) {
+          if (found.receipt().status() != Receipt.Status.FOLLOW_UP) {
+            newestFirst.add(found);
+            return newestFirst.reversed();
+          }
+          if (newestFirst.size() < FOLLOW_UPS_MAX) {
+            newestFirst.add(found);
+          }
+        }
+      }
+    }
+    return newestFirst.reversed();
+  }
+
+  /** Consecutive records, from a height or from the lowest that is kept. */
+  public List<CutRecord> cuts(long fromHeight, int limit) {
+    List<CutRecord> records = new ArrayList<>();
+    int receipts = 0;
+    for (long at = Math.max(fromHeight, span().low());
+        shelf.holds(at)
+            && records.size() < Math.min(limit, RECORDS_MAX)
+            && receipts < RECEIPTS_READ_MAX;
+        at++) {
+      records.add(shelf.read(at, true));
+      receipts += records.getLast().receipts().size();
+    }
+    return records;
+  }
+
+  /** The receipts about a topic that lie past a cursor. */
+  public Page about(Hash topic, Cursor cursor, Order order, int limit) {
+    Search search = new Search(topic, cursor, order, Math.clamp(limit, 1, Page.ITEMS_MAX));
+    for (Volume volume : order.arrange(shelf.volumes())) {
+      Cursor next = search.through(volume);
+      if (next != null) {
+        return new Page(search.items, next, span());
+      }
+    }
+    return new Page(search.items, null, span());
+  }
+
+  private List<CertifiedReceipt> receiptsAt(long height, Hash id) {
+    Opened cut = opened.getOrAdd(height, () -> open(height));
+    List<Receipt> receipts = cut.record().receipts();
+    List<CertifiedReceipt> found = new ArrayList<>();
+    for (int i = 0; i < receipts.size(); i++) {
+      if (receipts.get(i).id().equals(id)) {
+        found.add(cut.proof(i));
+      }
+    }
+    return found;
+  }
+
+  private Opened open(long height) {
+    CutRecord record = shelf.read(height, true);
+    // A power cut may have torn off the certificate above, until replay brings it back.
+    CertifiedCheckpoint certified =
+        checkpoint(height)
+            .orElseThrow(() -> new MalformedException("height " + height + " lacks a certificate"));
+    return new Opened(record, record.receiptTree(), certified);
+  }
+
+  /** One page in the making. */
+  private final class Search {
+    private final Hash topic;
+    private final Cursor cursor;
+    private final Order order;
+    private final int limit;
+    private final List<Page.Item> items = new ArrayList<>();
+    private int receiptsRead;
+
+    Search(Hash topic, Cursor cursor, Order order, int limit) {
+      this.topic = topic;
+      this.cursor = cursor;
+      this.order = order;
+      this.limit = limit;
+    }
+
+    /** Returns where to go on from if the page ends in this volume. */
+    @Nullable Cursor through(Volume volume) {
+      long last = order == Order.OLDEST_FIRST ? volume.span().high() : volume.span().low();
+      if (!order.isPast(order.endOf(last), cursor)) {
+        return null;
+      }
+      for (long height : order.arrange(shelf.read(volume, each -> each.heightsOf(topic)))) {
+        if (order.isPast(order.endOf(height), cursor)) {
+          collect(open(height));
+          if (items.size() == limit) {
+            return items.getLast().cursor();
+          }
+          if (receiptsRead >= RECEIPTS_READ_MAX) {
+            return order.endOf(height);
+          }
+        }
+      }
+      return null;
+    }
+
+    private void collect(Opened cut) {
+      CutRecord record = cut.record();
+      List<Page.Item> here = new ArrayList<>();
+      for (int i = 0; i < record.receipts().size(); i++) {
+        Cursor place = new Cursor(record.height(), i);
+        Receipt receipt = record.receipts().get(i);
+        if (order.isPast(place, cursor) && Topics.of(receipt).contains(topic)) {
+          here.add(new Page.Item(place, cut.proof(i)));
+        }
+      }
+      order.arrange(here).stream().limit((long) limit - items.size()).forEach(items::add);
+      receiptsRead += record.receipts().size() + cut.certified().chain().size();
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package tollgate.validator.history;
+
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.host.Disk;
+import tollgate.protocol.Receipt;
+import tollgate.validator.files.FramedFile;
+
+/**
+ * One file of consecutive heights, which grows at either end until it is sealed.
+ *
+ * <p>Each height is two frames: its head and its receipts. The index leads from an id or a topic to
+ * heights, and from a height to its offset. Sealing moves it from memory to the end of the file.
+ */
+final class Volume {
+  /** What exists only until the volume is sealed. */
+  private record Unsealed(FramedFile file, Index index) {}
+
+  private final Disk disk;
+  private final String name;
+  private final long salt;
+  private @Nullable Unsealed unsealed;
+  private int[] bucketOffsets = {};
+  private Span span = Span.NONE;
+
+  private Volume(Disk disk, String name, long salt) {
+    this.disk = disk;
+    this.name = name;
+    this.salt = salt;
+  }
+
+  /** Starts a volume, or takes up an unsealed one, less its torn tail. */
+  static Volume openUnsealed(Disk disk, String name, long salt) {
+    Volume volume = new Volume(disk, name, salt);
+    FramedFile file = new FramedFile(disk, name + FramedFile.UNSEALED);
+    volume.unsealed = new Unsealed(file, new Index());
+    long end = 0;
+    try {
+      while (end < file.size()) {
+        byte[] head = file.read(end);
+        byte[] receipts = file.read(after(end, head));
+        long next = after(after(end, head), receipts);
+        volume.note(decode(head, receipts), end, next);
+        end = next;
+      }
+    } catch (MalformedException torn) {
+      file.truncate(end);
+    }
+    return volume;
+  }
+
+  static Volume openSealed(Disk disk, String name) {
+    try (FramedFile file = new FramedFile(disk, name)) {
+      Decoder in = new Decoder(file.directory());
+      Volume volume = new Volume(disk, name, in.fixed64());
+      volume.span = Span.decode(in);
+      volume.bucketOffsets =
+          IntStream.range(0, Index.BUCKETS).map(_ -> in.natUpTo(Integer.MAX_VALUE)).toArray();
+      return volume;
+    }
+  }
+
+  Span span() {
+    return span;
+  }
+
+  boolean isSealed() {
+    return unsealed == null;
+  }
+
+  /** Adds a record that {@link Span#touches} the span. */
+  void add(CutRecord record) {
+    FramedFile file = Objects.requireNonNull(unsealed).file();
+    long offset = file.append(record.encodeHead(new Encoder(768)).toArray());
+    file.append(record.encodeReceipts(new Encoder(8 + 320 * record.receipts().size())).toArray());
+    note(record, offset, file.size());
+  }
+
+  /** The heights that may have a receipt with this id or topic, rising. */
+  List<Long> heightsOf(Hash key) {
+    return withFile(file -> find(file, key))
+        .mapToLong(lowBits -> span.low() + (lowBits - (int) span.low()))
+        .filter(span::holds)
+        .sorted()
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  /** A height's record, with its receipts or with none. */
+  CutRecord read(long height, boolean withReceipts) {
+    return withFile(
+        file -> {
+          for (int offset : find(file, keyOf(height)).filter(found -> found >= 0).toArray()) {
+            byte[] head = file.read(offset);
+            CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
+            if (record.height() == height) {
+              return withReceipts ? decode(head, file.read(after(offset, head))) : record;
+            }
+          }
+          throw new MalformedException(name + " has lost height " + height);
+        });
+  }
+
+  void sync() {
+    if (unsealed != null) {
+      unsealed.file().sync();
+    }
+  }
+
+  void seal() {
+    Unsealed open = Objects.requireNonNull(unsealed);
+    Encoder directory = span.encode(new Encoder().fixed64(salt));
+    bucketOffsets = new int[Index.BUCKETS];
+    for (int bucket = 0; bucket < Index.BUCKETS; bucket++) {
+      bucketOffsets[bucket] = Math.toIntExact(open.file().append(open.index().bucketBytes(bucket)));
+      directory.nat(bucketOffsets[bucket]);
+    }
+    open.file().seal(directory.toArray());
+    unsealed = null;
+  }
+
+  void delete() {
+    if (unsealed == null) {
+      disk.delete(name);
+    } else {
+      unsealed.file().delete();
+    }
+  }
+
+  private void note(CutRecord record, long offset, long end) {
+    Index index = Objects.requireNonNull(unsealed).index();
+    index.add(Index.fingerprint(keyOf(record.height()), salt), Math.toIntExact(offset));
+    for (Receipt receipt : record.receipts()) {
+      index.add(Index.fingerprint(receipt.id(), salt), (int) record.height());
+      for (Hash topic : Topics.of(receipt)) {
+        index.add(Index.fingerprint(topic, salt), (int) record.height());
+      }
+    }
+    Span added = Span.of(record, end - offset);
+    span = span.isEmpty() ? added : span.with(added);
+  }
+
+  private IntStream find(FramedFile file, Hash key) {
+    long fingerprint = Index.fingerprint(key, salt);
+    int bucket = Index.bucketOf(fingerprint);
+    LongBuffer entries =
+        unsealed != null
+            ? unsealed.index().bucket(bucket)
+            : ByteBuffer.wrap(file.read(bucketOffsets[bucket])).asLongBuffer();
+    return Index.find(entries, fingerprint);
+  }
+
+  /** A sealed file is open only while it is read, since an archive has any number of them. */
+  private <T> T withFile(Function<FramedFile, T> read) {
+    if (unsealed != null) {
+      return read.apply(unsealed.file());
+    }
+    try (FramedFile file = new FramedFile(disk, name)) {
+      return read.apply(file);
+    }
+  }
+
+  /** It holds the salt, so that no user can name a topic that is a height's key. */
+  private Hash keyOf(long height) {
+    return new Hash(height, salt, 0, 0);
+  }
+
+  private static long after(long offset, byte[] frame) {
+    return offset + FramedFile.HEADER_BYTES + frame.length;
+  }
+
+  private static CutRecord decode(byte[] head, byte[] receipts) {
+    return Decoder.whole(receipts, Decoder.whole(head, CutRecord::decodeHead)::withReceiptsFrom);
+  }
+}

@@ -1,0 +1,32 @@
+package tollgate.validator.metrics;
+
+/** The events that are counted since the validator started. */
+public enum Count {
+  SUBMITTED("deployments submitted here"),
+  ADMITTED("deployments admitted to this validator's lane"),
+  INVALID("submissions that no validator can accept"),
+  NOT_ADMITTED("submissions turned away for now"),
+  PROPOSED_AGAIN("admitted deployments proposed once more"),
+  CUTS("cuts executed"),
+  RECEIPTS("receipts certified"),
+  ENTRIES("entries in final cuts"),
+  ENTRY_BYTES("bytes of entries in final cuts"),
+  INVALID_ENTRIES("entries in final cuts with a bad signature or proof"),
+  DUPLICATE_ENTRIES("entries in final cuts that were already judged"),
+  LANES_HELD_BACK("times that a lane was held back"),
+  SNAPSHOTS_WRITTEN("snapshots written"),
+  SNAPSHOTS_FETCHED("snapshots fetched from peers"),
+  BAD_SERVERS("peers dropped for serving bad snapshot chunks or history"),
+  HEIGHTS_BACKFILLED("heights of history fetched from peers"),
+  DRIFTS("times that this validator's result differed from the certified one");
+
+  private final String meaning;
+
+  Count(String meaning) {
+    this.meaning = meaning;
+  }
+
+  public String meaning() {
+    return meaning;
+  }
+}

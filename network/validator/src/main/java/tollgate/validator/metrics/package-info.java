@@ -1,0 +1,2 @@
+/** What a validator counts and times. Only the loop reads or writes these. */
+package tollgate.validator.metrics;

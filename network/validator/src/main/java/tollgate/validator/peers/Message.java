@@ -1,0 +1,82 @@
+package tollgate.validator.peers;
+
+import java.util.List;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Votes;
+import tollgate.host.Network;
+
+/** A frame: a kind from {@link #FIRST_KIND} up, the version, and the fields. */
+public sealed interface Message {
+  /** Frames that start with a lower byte belong to consensus. */
+  int FIRST_KIND = 0x40;
+
+  int VERSION = 1;
+  int OFFERS_MAX = 4;
+
+  /** The heights of the sender's synced snapshots. With {@code asks}, it wants the receiver's. */
+  record Offers(List<Long> heights, boolean asks) implements Message {}
+
+  /** Asks for a piece of a snapshot: its head, which is piece 0, or chunk {@code piece - 1}. */
+  record PieceRequest(long height, int piece) implements Message {}
+
+  /** The bytes are empty if the sender cannot serve them. */
+  record Piece(long height, int piece, Bytes bytes) implements Message {}
+
+  /** Asks for a batch of records from {@code top} down, skipping the bytes already received. */
+  record HistoryRequest(long top, int offset) implements Message {}
+
+  /** Part of a batch, or none: with a {@code length} of 0, the sender does not keep {@code top}. */
+  record HistorySlice(long top, int offset, int length, Bytes bytes) implements Message {}
+
+  /** Asks for the certificate of the first checkpoint at or above a height that has one. */
+  record CertificateRequest(long height) implements Message {}
+
+  record CertificateReply(Votes votes) implements Message {}
+
+  default byte[] toFrame() {
+    Encoder out =
+        switch (this) {
+          case Offers(var heights, var asks) ->
+              start(0).list(heights, (height, to) -> to.nat(height)).bool(asks);
+          case PieceRequest(var height, var piece) -> start(1).nat(height).nat(piece);
+          case Piece(var height, var piece, var bytes) ->
+              start(2).nat(height).nat(piece).bytes(bytes.array());
+          case HistoryRequest(var top, var offset) -> start(3).nat(top).nat(offset);
+          case HistorySlice(var top, var offset, var length, var bytes) ->
+              start(4).nat(top).nat(offset).nat(length).bytes(bytes.array());
+          case CertificateRequest(var height) -> start(5).nat(height);
+          case CertificateReply(var votes) -> votes.encode(start(6));
+        };
+    return out.toArray();
+  }
+
+  static Message decode(Decoder in) {
+    int kind = in.u8() - FIRST_KIND;
+    in.version(VERSION, "a validator's frame");
+    return switch (kind) {
+      case 0 -> new Offers(in.list(OFFERS_MAX, Decoder::nat), in.bool());
+      case 1 -> new PieceRequest(in.nat(), small(in));
+      case 2 -> new Piece(in.nat(), small(in), bytes(in));
+      case 3 -> new HistoryRequest(in.nat(), small(in));
+      case 4 -> new HistorySlice(in.nat(), small(in), small(in), bytes(in));
+      case 5 -> new CertificateRequest(in.nat());
+      case 6 -> new CertificateReply(Votes.decode(in));
+      default -> throw new MalformedException("unknown kind of frame");
+    };
+  }
+
+  private static Encoder start(int kind) {
+    return new Encoder().u8(FIRST_KIND + kind).u8(VERSION);
+  }
+
+  private static int small(Decoder in) {
+    return in.natUpTo(Integer.MAX_VALUE);
+  }
+
+  private static Bytes bytes(Decoder in) {
+    return Bytes.wrap(in.bytes(Network.FRAME_BYTES_MAX));
+  }
+}

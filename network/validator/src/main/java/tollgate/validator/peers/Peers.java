@@ -1,0 +1,107 @@
+package tollgate.validator.peers;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import tollgate.crypto.Committee;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.validator.pace.Allowance;
+
+/** The other validators: whom to ask first, and how fast to serve them old data. */
+public final class Peers {
+  /** Slow enough that receipts do not notice, on one core. */
+  static final int UPLOAD_BYTES_PER_SECOND = 24 << 20;
+
+  static final int UPLOADS_PER_PEER_MAX = 8;
+
+  /** A peer may fetch a whole disk quickly, but cannot keep doing so. */
+  private static final long PEER_BURST_BYTES = 1L << 30;
+
+  private static final int PEER_BYTES_PER_SECOND = 1 << 20;
+
+  /** What a reply costs beyond its bytes, so that tiny requests are not free. */
+  private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
+
+  private record Upload(int peer, Supplier<Optional<Message>> reply) {}
+
+  private final Host host;
+  private final Committee committee;
+  private final List<Integer> nearestFirst;
+  private final Allowance total;
+  private final List<Allowance> byPeer;
+  private final int[] queuedByPeer;
+  private final Queue<Upload> uploads = new ArrayDeque<>();
+
+  public Peers(Host host, Committee committee, int self) {
+    this.host = host;
+    this.committee = committee;
+    long now = host.loop().nowMicros();
+    this.total = new Allowance(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
+    this.queuedByPeer = new int[committee.size()];
+    this.byPeer =
+        committee.members().stream()
+            .map(_ -> new Allowance(PEER_BYTES_PER_SECOND, PEER_BURST_BYTES, now))
+            .toList();
+    List<Integer> others = new ArrayList<>();
+    IntStream.range(0, committee.size()).filter(peer -> peer != self).forEach(others::add);
+    Collections.shuffle(others, host.random());
+    String home = committee.members().get(self).region();
+    others.sort(Comparator.comparing(peer -> !committee.members().get(peer).region().equals(home)));
+    this.nearestFirst = List.copyOf(others);
+  }
+
+  public Committee committee() {
+    return committee;
+  }
+
+  /** The peers whose links seem up, those of our own region first. */
+  public List<Integer> linked() {
+    return nearestFirst.stream().filter(host.network()::isLinked).toList();
+  }
+
+  public void send(int peer, Message message) {
+    host.network().send(peer, message.toFrame());
+  }
+
+  /** Sends what {@code reply} reads on the bulk worker, unless the peer has had its share. */
+  public void serve(int peer, Supplier<Optional<Message>> reply) {
+    if (queuedByPeer[peer] == UPLOADS_PER_PEER_MAX
+        || byPeer.get(peer).left(host.loop().nowMicros()) < 0) {
+      return;
+    }
+    queuedByPeer[peer]++;
+    uploads.add(new Upload(peer, reply));
+    if (uploads.size() == 1) {
+      serveNext();
+    }
+  }
+
+  private void serveNext() {
+    Loop loop = host.loop();
+    Upload next = uploads.element();
+    loop.after(
+        total.waitMicros(0, loop.nowMicros()),
+        () ->
+            loop.work(
+                Loop.Worker.BULK, () -> next.reply().get().map(Message::toFrame), this::finish));
+  }
+
+  private void finish(Optional<byte[]> frame) {
+    int peer = uploads.remove().peer();
+    int cost = REPLY_OVERHEAD_BYTES + frame.map(bytes -> bytes.length).orElse(0);
+    queuedByPeer[peer]--;
+    total.spend(cost, host.loop().nowMicros());
+    byPeer.get(peer).spend(cost, host.loop().nowMicros());
+    frame.ifPresent(bytes -> host.network().send(peer, bytes));
+    if (!uploads.isEmpty()) {
+      serveNext();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package tollgate.validator.snapshot;
+
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.consensus.Anchor;
+import tollgate.crypto.Committee;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.state.Restorer;
+
+/** All of a snapshot but its chunks. */
+record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
+  private static final int VERSION = 1;
+
+  static Head decode(Decoder in) {
+    in.version(VERSION, "a snapshot");
+    return new Head(
+        Anchor.decode(in), CertifiedCheckpoint.decode(in), Bytes.wrap(in.bytes(in.remaining())));
+  }
+
+  byte[] toBytes() {
+    Encoder out = certified.encode(anchor.encode(new Encoder().u8(VERSION)));
+    return out.bytes(manifest.array()).toArray();
+  }
+
+  long height() {
+    return certified.checkpoint().height();
+  }
+
+  /** Throws {@link MalformedException} unless a quorum stands behind every part of this head. */
+  Restorer beginRestoring(Committee committee) {
+    if (!anchor.cut().hash().equals(certified.checkpoint().cutHash())
+        || !certified.isValid(committee)) {
+      throw new MalformedException("the snapshot is not certified by this network");
+    }
+    return Restorer.begin(certified.checkpoint(), manifest.array());
+  }
+}

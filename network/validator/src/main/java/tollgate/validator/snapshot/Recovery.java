@@ -1,0 +1,192 @@
+package tollgate.validator.snapshot;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Anchor;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.protocol.Genesis;
+import tollgate.state.Ledger;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+
+/** Decides where the ledger comes from: our own snapshot, the genesis, or a peer's snapshot. */
+public final class Recovery {
+  private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
+
+  /** A snapshot this far ahead, half a minute at the peak, is quicker than replaying up to it. */
+  static final long WORTH_FETCHING_HEIGHTS = 600;
+
+  private static final long ASK_MICROS = 1_000_000;
+
+  /** The validator, as recovery sees it. */
+  public interface Patient {
+    /** Drops the ledger, if any. The next final cut follows the anchor. */
+    void restartAt(Anchor anchor);
+
+    /** Takes the ledger that is at the last anchor. */
+    void install(Ledger ledger);
+
+    void dropLedger();
+
+    long finalHeight();
+
+    /** The greatest height that the network is known to have certified. */
+    long networkHeight();
+
+    boolean isWritingSnapshot();
+  }
+
+  private enum State {
+    LOADING,
+    /** The disk was empty. Building a large genesis would only delay a snapshot. */
+    UNDECIDED,
+    RUNNING,
+    WANTING_SNAPSHOT
+  }
+
+  private final Host host;
+  private final Peers peers;
+  private final Snapshots snapshots;
+  private final Metrics metrics;
+  private final Genesis genesis;
+  private final Patient patient;
+  private State state = State.LOADING;
+  private @Nullable Transfer transfer;
+  private long nextAskMicros = Long.MIN_VALUE;
+  private long genesisDueMicros = Long.MAX_VALUE;
+  private long goneAboveHeight = -1;
+  private long lastDriftHeight;
+  private long wantedHeightMin;
+
+  public Recovery(
+      Host host,
+      Peers peers,
+      Snapshots snapshots,
+      Metrics metrics,
+      Genesis genesis,
+      Patient patient) {
+    this.host = host;
+    this.peers = peers;
+    this.snapshots = snapshots;
+    this.metrics = metrics;
+    this.genesis = genesis;
+    this.patient = patient;
+  }
+
+  public void start() {
+    Anchor first = Anchor.genesis(peers.committee());
+    if (host.disk().names().isEmpty()) {
+      state = State.UNDECIDED;
+      patient.restartAt(first);
+      return;
+    }
+    snapshots.restoreNewest(
+        restored ->
+            restored.ifPresentOrElse(
+                this::adopt,
+                () -> {
+                  patient.restartAt(first);
+                  buildGenesis();
+                }));
+  }
+
+  public boolean isFetching() {
+    return state == State.WANTING_SNAPSHOT;
+  }
+
+  public void onHistoryGone() {
+    goneAboveHeight = patient.finalHeight();
+  }
+
+  /** If replay from a snapshot drifts a second time, the next must lie past the first drift. */
+  public void onDrift(long height) {
+    wantedHeightMin = lastDriftHeight;
+    lastDriftHeight = height;
+    want();
+  }
+
+  public void onPiece(int peer, Message.Piece piece) {
+    if (transfer != null) {
+      transfer.onPiece(peer, piece);
+    }
+  }
+
+  public void tick() {
+    if (transfer != null) {
+      transfer.tick();
+    } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
+      lookForSnapshot();
+    }
+  }
+
+  private boolean isFarBehind() {
+    return goneAboveHeight == patient.finalHeight()
+        || patient.networkHeight() > patient.finalHeight() + WORTH_FETCHING_HEIGHTS;
+  }
+
+  private void lookForSnapshot() {
+    long now = host.loop().nowMicros();
+    long offered = snapshots.newestOffered();
+    if (now >= nextAskMicros && !peers.linked().isEmpty()) {
+      nextAskMicros = now + ASK_MICROS;
+      snapshots.announce(true);
+    } else if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
+      fetch(offered);
+    } else if (state == State.UNDECIDED && patient.finalHeight() > 0) {
+      genesisDueMicros = Math.min(genesisDueMicros, now + 2 * ASK_MICROS);
+      if (now >= genesisDueMicros) {
+        buildGenesis();
+      }
+    }
+  }
+
+  private long leastUsefulHeight() {
+    if (state != State.RUNNING) {
+      return Math.max(1, wantedHeightMin);
+    }
+    boolean isGone = goneAboveHeight == patient.finalHeight();
+    return patient.finalHeight() + (isGone ? 1 : WORTH_FETCHING_HEIGHTS);
+  }
+
+  private void fetch(long height) {
+    LOG.log(INFO, "fetching the snapshot at height " + height);
+    want();
+    transfer = new Transfer(host, peers, snapshots, metrics, height, this::onFetched);
+    transfer.tick();
+  }
+
+  private void onFetched(Optional<Restored> fetched) {
+    transfer = null;
+    if (fetched.isPresent()) {
+      metrics.count(Count.SNAPSHOTS_FETCHED);
+      adopt(fetched.get());
+    }
+  }
+
+  /** The old ledger goes first, since there may not be memory for two. */
+  private void want() {
+    state = State.WANTING_SNAPSHOT;
+    patient.dropLedger();
+  }
+
+  private void adopt(Restored restored) {
+    LOG.log(INFO, "going on from the snapshot at height " + restored.anchor().height());
+    patient.restartAt(restored.anchor());
+    install(restored.ledger());
+  }
+
+  private void buildGenesis() {
+    state = State.LOADING;
+    host.loop().work(Loop.Worker.EXECUTE, () -> Ledger.create(genesis), this::install);
+  }
+
+  private void install(Ledger ledger) {
+    state = State.RUNNING;
+    patient.install(ledger);
+  }
+}

@@ -1,0 +1,34 @@
+package tollgate.validator.snapshot;
+
+import java.util.function.Predicate;
+import tollgate.protocol.Checkpoint;
+
+/**
+ * Picks the heights to snapshot: the first cut of each interval of cut time, though an idle network
+ * passes over most. It is shown each checkpoint in turn, from the genesis or from any snapshot, and
+ * picks the same heights either way.
+ */
+public final class Schedule implements Predicate<Checkpoint> {
+  static final int IDLE_INTERVALS_MAX = 10;
+
+  private final long intervalMs;
+  private Checkpoint last;
+  private long receiptsAtLastPick;
+
+  public Schedule(long intervalMs, Checkpoint start) {
+    this.intervalMs = intervalMs;
+    this.last = start;
+    this.receiptsAtLastPick = start.receiptCount();
+  }
+
+  @Override
+  public boolean test(Checkpoint next) {
+    long stepMs = intervalMs * (next.receiptCount() > receiptsAtLastPick ? 1 : IDLE_INTERVALS_MAX);
+    boolean isDue = last.height() > 0 && next.timeMs() / stepMs > last.timeMs() / stepMs;
+    last = next;
+    if (isDue) {
+      receiptsAtLastPick = next.receiptCount();
+    }
+    return isDue;
+  }
+}

@@ -1,0 +1,165 @@
+package tollgate.validator.snapshot;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tollgate.codec.Bytes;
+import tollgate.codec.MalformedException;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.validator.files.FramedFile;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+
+/** The snapshots that we keep, and those that peers say they keep. */
+public final class Snapshots {
+  private static final System.Logger LOG = System.getLogger(Snapshots.class.getName());
+
+  /** The older serves a transfer that is under way, and a restart if the newer is damaged. */
+  private static final int KEPT_MIN = 2;
+
+  private static final long IN_USE_MICROS = 10_000_000;
+
+  private final Host host;
+  private final Peers peers;
+  private final NavigableMap<Long, Long> inUseUntilMicros = new TreeMap<>();
+  private final List<List<Long>> offers;
+
+  public Snapshots(Host host, Peers peers) {
+    this.host = host;
+    this.peers = peers;
+    this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
+  }
+
+  /** Restores the newest snapshot on disk that is whole, and deletes any above it. */
+  public void restoreNewest(Consumer<Optional<Restored>> done) {
+    for (long height : SnapshotFile.NAMES.unsealed(host.disk())) {
+      host.disk().delete(SnapshotFile.NAMES.of(height) + FramedFile.UNSEALED);
+    }
+    List<Long> heights = new ArrayList<>(SnapshotFile.NAMES.sealed(host.disk()));
+    host.loop()
+        .work(
+            Loop.Worker.EXECUTE,
+            () -> restoreLastWhole(heights),
+            restored -> {
+              heights.forEach(height -> inUseUntilMicros.put(height, Long.MIN_VALUE));
+              prune();
+              done.accept(restored);
+            });
+  }
+
+  /** The height of our newest snapshot, or 0. */
+  public long newestHeight() {
+    return inUseUntilMicros.isEmpty() ? 0 : inUseUntilMicros.lastKey();
+  }
+
+  /** The height below which no one needs our cuts: a quorum has a snapshot, and so have we. */
+  public long prunableHeight() {
+    return inUseUntilMicros.isEmpty() ? 0 : Math.min(inUseUntilMicros.firstKey(), quorumHeight());
+  }
+
+  /** The newest snapshot that some honest peer offers, since more do than can lie; or 0. */
+  public long newestOffered() {
+    NavigableMap<Long, Integer> servers = new TreeMap<>(Comparator.reverseOrder());
+    offers.stream().flatMap(List::stream).forEach(height -> servers.merge(height, 1, Integer::sum));
+    servers.values().removeIf(count -> count <= peers.committee().faultsMax());
+    return servers.isEmpty() ? 0 : servers.firstKey();
+  }
+
+  List<Integer> serversOf(long height) {
+    return peers.linked().stream().filter(peer -> offers.get(peer).contains(height)).toList();
+  }
+
+  /** Tells peers what we keep. With {@code asks}, each replies in kind. */
+  public void announce(boolean asks) {
+    peers.linked().forEach(peer -> peers.send(peer, ourOffers(asks)));
+  }
+
+  public void onOffers(int peer, Message.Offers theirs) {
+    offers.set(peer, theirs.heights().stream().distinct().sorted().toList());
+    if (theirs.asks()) {
+      peers.send(peer, ourOffers(false));
+    }
+  }
+
+  public void onRequest(int peer, Message.PieceRequest request) {
+    long height = request.height();
+    if (!inUseUntilMicros.containsKey(height)) {
+      peers.send(peer, new Message.Piece(height, request.piece(), Bytes.EMPTY));
+      return;
+    }
+    inUseUntilMicros.put(height, host.loop().nowMicros() + IN_USE_MICROS);
+    peers.serve(
+        peer,
+        () ->
+            Optional.of(new Message.Piece(height, request.piece(), read(height, request.piece()))));
+  }
+
+  /** Takes in a snapshot that has just been sealed. */
+  void add(long height) {
+    inUseUntilMicros.put(height, Long.MIN_VALUE);
+    prune();
+    announce(false);
+  }
+
+  private void prune() {
+    Long sharedWithQuorum = inUseUntilMicros.floorKey(quorumHeight());
+    List<Long> heights = List.copyOf(inUseUntilMicros.keySet());
+    for (long height : heights.subList(0, Math.max(0, heights.size() - KEPT_MIN))) {
+      boolean isInUse =
+          inUseUntilMicros.getOrDefault(height, Long.MIN_VALUE) > host.loop().nowMicros();
+      boolean isShared = sharedWithQuorum != null && sharedWithQuorum == height;
+      if (!isShared && (!isInUse || inUseUntilMicros.size() > Message.OFFERS_MAX)) {
+        inUseUntilMicros.remove(height);
+        host.loop().work(Loop.Worker.BULK, new SnapshotFile(host.disk(), height)::delete, () -> {});
+      }
+    }
+  }
+
+  /** The greatest height at or above which a quorum, ourselves included, has a snapshot. */
+  private long quorumHeight() {
+    List<Long> newest = new ArrayList<>(List.of(newestHeight()));
+    offers.forEach(heights -> newest.add(heights.isEmpty() ? 0 : heights.getLast()));
+    newest.sort(Comparator.reverseOrder());
+    return newest.get(peers.committee().quorum() - 1);
+  }
+
+  private Message ourOffers(boolean asks) {
+    return new Message.Offers(
+        inUseUntilMicros.descendingKeySet().stream().limit(Message.OFFERS_MAX).toList(), asks);
+  }
+
+  private Bytes read(long height, int piece) {
+    try {
+      // The snapshot may have been pruned while the request waited.
+      return host.disk().names().contains(SnapshotFile.NAMES.of(height))
+          ? Bytes.wrap(new SnapshotFile(host.disk(), height).piece(piece))
+          : Bytes.EMPTY;
+    } catch (MalformedException damage) {
+      return Bytes.EMPTY;
+    }
+  }
+
+  private Optional<Restored> restoreLastWhole(List<Long> heights) {
+    while (!heights.isEmpty()) {
+      SnapshotFile file = new SnapshotFile(host.disk(), heights.getLast());
+      try {
+        return Optional.of(file.restore(peers.committee()));
+      } catch (MalformedException damage) {
+        LOG.log(
+            WARNING,
+            "dropping the snapshot at height " + file.height() + ": " + damage.getMessage());
+        file.delete();
+        heights.removeLast();
+      }
+    }
+    return Optional.empty();
+  }
+}
