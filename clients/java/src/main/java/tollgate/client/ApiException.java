@@ -13,7 +13,7 @@ public final class ApiException extends RuntimeException {
 
   private final transient Problem problem;
 
-  ApiException(Problem problem) {
+  public ApiException(Problem problem) {
     super(problem.message(), null, false, false);
     this.problem = problem;
   }

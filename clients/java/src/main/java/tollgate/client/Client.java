@@ -15,6 +15,7 @@ import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
+import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
 
 /** A connection to a whole network. Any thread may use it, and one is enough for a process. */
@@ -86,22 +87,42 @@ public final class Client implements AutoCloseable {
 
   /** See {@link ValidatorApi#receipt}. */
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
-    return read(List.of(), validator -> validator.receipt(id, waitMs));
+    return read(List.of(), waitMs, validator -> validator.receipt(id, waitMs));
   }
 
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */
   public CompletableFuture<CertifiedBalance> balance(Hash address, long minHeight) {
-    return read(List.of(), validator -> validator.balance(address, minHeight));
+    return read(validator -> validator.balance(address, minHeight));
+  }
+
+  /** See {@link ValidatorApi#news}. */
+  public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
+    return read(List.of(), waitMs, validator -> validator.news(subject, cursor, waitMs));
   }
 
   /** Puts any question to one validator after another, until one answers it. */
+  public <T> CompletableFuture<T> read(Function<ValidatorApi, CompletableFuture<T>> question) {
+    return read(List.of(), question);
+  }
+
   public <T> CompletableFuture<T> read(
       List<Integer> preference, Function<ValidatorApi, CompletableFuture<T>> question) {
+    return read(preference, 0, question);
+  }
+
+  /**
+   * A question that may wait is put to a second validator too, but to no third until it is over.
+   */
+  private <T> CompletableFuture<T> read(
+      List<Integer> preference,
+      long waitMs,
+      Function<ValidatorApi, CompletableFuture<T>> question) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Inquiry<T> inquiry =
         new Inquiry<>(
             dispatch,
             dispatch.itinerary(checked(preference)),
+            waitMs,
             peer ->
                 CompletableFuture.completedFuture(validator(peer.index())).thenCompose(question),
             result);

@@ -45,7 +45,7 @@ final class Dispatch {
   }
 
   Itinerary itinerary(List<Integer> preference) {
-    return new Itinerary(peers, preference);
+    return new Itinerary(peers, preference, options.only());
   }
 
   /** The fewest validators among whom one is surely honest. */

@@ -17,6 +17,7 @@ final class Inquiry<T> {
 
   private final Dispatch dispatch;
   private final Itinerary itinerary;
+  private final long waitMs;
   private final Function<Peer, CompletableFuture<T>> ask;
   private final CompletableFuture<T> result;
   private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "no validator answered");
@@ -27,10 +28,12 @@ final class Inquiry<T> {
   Inquiry(
       Dispatch dispatch,
       Itinerary itinerary,
+      long waitMs,
       Function<Peer, CompletableFuture<T>> ask,
       CompletableFuture<T> result) {
     this.dispatch = dispatch;
     this.itinerary = itinerary;
+    this.waitMs = waitMs;
     this.ask = ask;
     this.result = result;
   }
@@ -60,7 +63,7 @@ final class Inquiry<T> {
         () -> {
           if (asked == number) {
             itinerary.doubtRegionOf(peer);
-            askNext(2 * patienceMs);
+            askNext(waitMs + 2 * patienceMs);
           }
         };
     dispatch.threads().loop().schedule(hedge, patienceMs, TimeUnit.MILLISECONDS);

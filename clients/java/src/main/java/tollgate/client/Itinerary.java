@@ -13,13 +13,18 @@ final class Itinerary {
   private final List<Integer> preference;
   private final int start;
   private final BitSet tried = new BitSet();
+
+  /** Those that are barred count as in use for good. */
   private final BitSet inUse = new BitSet();
+
   private Set<String> doubtedRegions = Set.of();
 
-  Itinerary(List<Peer> peers, List<Integer> preference) {
+  Itinerary(List<Peer> peers, List<Integer> preference, List<Integer> only) {
     this.peers = peers;
     this.preference = preference;
     this.start = ThreadLocalRandom.current().nextInt(peers.size());
+    inUse.set(0, peers.size(), !only.isEmpty());
+    only.forEach(inUse::clear);
   }
 
   /** The best validator that is not in use, which it then is. */

@@ -1,6 +1,7 @@
 package tollgate.client;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -11,23 +12,29 @@ import java.util.Optional;
  *     second validator, and to a third after twice as long again
  * @param patienceMs after this long, a deployment's fate is reported as unknown
  * @param authorities a PEM file of the certificate authorities to trust, in place of the system's
+ * @param only the indexes of the validators that may be used; all if it is empty
  */
-public record Options(long silenceMs, long hedgeMs, long patienceMs, Optional<Path> authorities) {
-  public static final Options DEFAULT = new Options(700, 1200, 30_000, Optional.empty());
+public record Options(
+    long silenceMs, long hedgeMs, long patienceMs, Optional<Path> authorities, List<Integer> only) {
+  public static final Options DEFAULT = new Options(700, 1200, 30_000, Optional.empty(), List.of());
 
   public Options withSilenceMs(long value) {
-    return new Options(value, hedgeMs, patienceMs, authorities);
+    return new Options(value, hedgeMs, patienceMs, authorities, only);
   }
 
   public Options withHedgeMs(long value) {
-    return new Options(silenceMs, value, patienceMs, authorities);
+    return new Options(silenceMs, value, patienceMs, authorities, only);
   }
 
   public Options withPatienceMs(long value) {
-    return new Options(silenceMs, hedgeMs, value, authorities);
+    return new Options(silenceMs, hedgeMs, value, authorities, only);
   }
 
   public Options withAuthorities(Path pemFile) {
-    return new Options(silenceMs, hedgeMs, patienceMs, Optional.of(pemFile));
+    return new Options(silenceMs, hedgeMs, patienceMs, Optional.of(pemFile), only);
+  }
+
+  public Options withOnly(List<Integer> validators) {
+    return new Options(silenceMs, hedgeMs, patienceMs, authorities, List.copyOf(validators));
   }
 }

@@ -91,7 +91,8 @@ final class Shipment implements Listener {
   }
 
   private Answer verify(Answer.Certified claim) {
-    CertifiedReceipt proof = hasLied ? null : threads.verifier().verified(claim.receipt());
+    CertifiedReceipt proof =
+        hasLied ? null : threads.verifier().verified(claim.receipt()).orElse(null);
     if (proof == null
         || !proof.receipt().id().equals(attempts.get(claim.index()).delivery().id())
         || !proof.receipt().status().isFinal()) {

@@ -1,6 +1,8 @@
 package tollgate.client;
 
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -13,9 +15,14 @@ import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
 import tollgate.schema.Balances;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
 import tollgate.schema.Status;
@@ -42,18 +49,16 @@ public final class ValidatorApi {
     return endpoint.base();
   }
 
+  /** A validator that is not ready answers this too. */
   public CompletableFuture<Status> status() {
-    return json(Call.get("/v1/status")).thenApply(Status::fromJson);
+    return endpoint
+        .fetch(Call.get("/v1/status").forJson(), TIMEOUT_MS)
+        .thenApply(response -> Status.fromJson(JsonValue.parse(response.body().array())));
   }
 
   public CompletableFuture<CertifiedCheckpoint> checkpoint(long height) {
     return binary(Call.get("/v1/checkpoints/" + height), 0, CertifiedCheckpoint::decode)
-        .thenApply(
-            claim ->
-                believe(
-                    claim,
-                    claim.checkpoint().height() == height
-                        && claim.isValid(threads.verifier()::isCertified)));
+        .thenApply(claim -> verified(believe(claim, claim.checkpoint().height() == height)));
   }
 
   /**
@@ -74,15 +79,23 @@ public final class ValidatorApi {
   /** At most {@link Balances#PURSES_MAX} balances, all at one recent height. */
   public CompletableFuture<Balances> balances(List<Hash> addresses, long minHeight) {
     Call call = Call.post("/v1/balances?minHeight=" + minHeight, Balances.encodeRequest(addresses));
-    return binary(call, 0, Balances::decode)
-        .thenApply(
-            claim ->
-                believe(
-                    claim,
-                    claim.proofs().stream().map(BalanceProof::address).toList().equals(addresses)
-                        && claim.certified().checkpoint().height() >= minHeight
-                        && claim.isValid(threads.verifier()::isCertified)))
-        .thenApply(ValidatorApi::requireRecent);
+    return binary(call, 0, Balances::decode).thenApply(claim -> check(claim, addresses, minHeight));
+  }
+
+  public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
+    return json(Call.get(Subject.purse(address).path() + "?minHeight=" + minHeight))
+        .thenApplyAsync(
+            json -> {
+              CertifiedBalance claim =
+                  Decoder.whole(json.get("proof").base64(), CertifiedBalance::decode);
+              Balances one = new Balances(List.of(claim.proof()), claim.certified());
+              Balances checked = check(one, List.of(address), minHeight);
+              return new Holdings(
+                  new CertifiedBalance(claim.proof(), checked.certified()),
+                  json.get("held").nat(),
+                  json.get("holdings").list(Holdings.Place::fromJson));
+            },
+            threads.checker());
   }
 
   /**
@@ -95,14 +108,63 @@ public final class ValidatorApi {
         .thenApply(
             claim ->
                 believe(
-                    claim,
+                    new Cuts(claim.receipts(), verified(claim.certified())),
                     claim.certified().checkpoint().height() == fromHeight - 1
-                        && claim.isValid(threads.verifier()::isCertified)));
+                        && claim.isValid(_ -> true)));
+  }
+
+  /**
+   * The receipts about a subject, newest first.
+   *
+   * @param cursor that of the page before, or empty to start with the newest
+   */
+  public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
+    String from = cursor.isEmpty() ? "" : "&cursor=" + encode(cursor);
+    return page(subject.path() + "/history?limit=" + limit + from, 0);
+  }
+
+  /**
+   * The receipts about a subject that follow a cursor, oldest first. If there are none yet, it
+   * waits for one. Calling it again with each page's cursor follows the subject, on any validator.
+   *
+   * @param cursor a page's or a receipt's; a height, to start above it; or {@code now}
+   */
+  public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
+    String query = "/history?order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
+    return page(subject.path() + query, waitMs);
+  }
+
+  /** The import that pins a name's present publisher, by this validator's word. */
+  public CompletableFuture<Import> published(Name name) {
+    return json(Call.get(Subject.name(name).path()))
+        .thenApply(json -> new Import(name, json.get("deployment").hash()));
+  }
+
+  /** The receipt that a deployment, signed or not, would get now, by this validator's word. */
+  public CompletableFuture<Receipt> dryRun(Deployment deployment) {
+    return binary(Call.post("/v1/dry-runs", deployment.toBytes()), 0, Receipt::decode);
   }
 
   /** Any call that answers JSON. Nothing in the answer is verified. */
   public CompletableFuture<JsonValue> json(Call call) {
     return body(call.forJson(), 0).thenApply(JsonValue::parse);
+  }
+
+  private CompletableFuture<History> page(String target, long waitMs) {
+    return binary(Call.get(target), waitMs, History::decode)
+        .thenApply(
+            claim ->
+                new History(
+                    claim.items().stream()
+                        .map(item -> new History.Item(item.cursor(), verified(item.receipt())))
+                        .toList(),
+                    claim.cursor(),
+                    claim.more(),
+                    claim.retainedFromHeight()));
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
   }
 
   private <T> CompletableFuture<T> binary(Call call, long waitMs, Function<Decoder, T> decode) {
@@ -114,11 +176,11 @@ public final class ValidatorApi {
   }
 
   private CertifiedReceipt verified(CertifiedReceipt claim) {
-    CertifiedReceipt proof = threads.verifier().verified(claim);
-    if (proof == null) {
-      throw falseAnswer();
-    }
-    return proof;
+    return threads.verifier().verified(claim).orElseThrow(this::falseAnswer);
+  }
+
+  private CertifiedCheckpoint verified(CertifiedCheckpoint claim) {
+    return threads.verifier().verified(claim).orElseThrow(this::falseAnswer);
   }
 
   private <T> T believe(T claim, boolean holds) {
@@ -133,7 +195,13 @@ public final class ValidatorApi {
     return new ApiException(new Problem(ErrorCode.FALSE_ANSWER, message));
   }
 
-  private static Balances requireRecent(Balances balances) {
+  private Balances check(Balances claim, List<Hash> addresses, long minHeight) {
+    Balances balances =
+        believe(
+            new Balances(claim.proofs(), verified(claim.certified())),
+            claim.proofs().stream().map(BalanceProof::address).toList().equals(addresses)
+                && claim.certified().checkpoint().height() >= minHeight
+                && claim.isValid(_ -> true));
     long ageMs = System.currentTimeMillis() - balances.certified().checkpoint().timeMs();
     if (ageMs > BALANCE_AGE_MS_MAX) {
       String message =

@@ -2,18 +2,25 @@ package tollgate.client;
 
 import java.util.Optional;
 import tollgate.crypto.Domain;
+import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Verdict;
 
 /** The validators' own checks, which read no state and so give the same verdict here. */
-public final class Validity {
+final class Validity {
   private Validity() {}
 
-  public static Optional<Invalid> faultOf(Deployment deployment, Domain network) {
-    Verdict<?> verdict =
+  /** With no program attached, this can check only the signatures and the policies. */
+  static Optional<Invalid> faultOf(Deployment deployment, Domain network) {
+    Verdict<Authorized> signed =
         Deployment.read(deployment.toBytes()).then(read -> Authorized.check(read, network));
+    Verdict<?> verdict =
+        deployment.programBytes().isEmpty()
+            ? signed
+            : signed.then(
+                each -> Admitted.program(deployment).then(code -> Admitted.check(each, code)));
     return verdict instanceof Verdict.Rejected<?>(Invalid reason)
         ? Optional.of(reason)
         : Optional.empty();

@@ -1,6 +1,7 @@
 package tollgate.client;
 
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 
 /** Checks certificates against a committee, once for each checkpoint. Any thread may use it. */
-public final class Verifier {
+final class Verifier {
   private static final int REMEMBERED_MAX = 4096;
 
   private final Supplier<Committee> newCommittee;
@@ -19,26 +20,27 @@ public final class Verifier {
   private @Nullable Committee committee;
 
   /** The committee is made on first use, since that loads native code and decompresses keys. */
-  public Verifier(Supplier<Committee> newCommittee) {
+  Verifier(Supplier<Committee> newCommittee) {
     this.newCommittee = newCommittee;
   }
 
-  /** Whether a quorum is known to have cast this ballot, by these votes or by earlier ones. */
-  public boolean isCertified(Votes votes) {
-    return trusted(votes) != null;
+  /**
+   * The checkpoint, if it is true. It then carries the votes that were verified, which may be an
+   * earlier answer's, so that it also holds for someone who has seen no other.
+   */
+  Optional<CertifiedCheckpoint> verified(CertifiedCheckpoint claim) {
+    return Optional.of(claim)
+        .filter(linked -> linked.isValid(_ -> true))
+        .map(linked -> trusted(linked.votes()))
+        .map(votes -> new CertifiedCheckpoint(claim.chain(), votes));
   }
 
-  /**
-   * The receipt, if it is true. It then carries the votes that were verified, so that it also holds
-   * for someone who has seen no others.
-   */
-  public @Nullable CertifiedReceipt verified(CertifiedReceipt claim) {
-    Votes votes = trusted(claim.certified().votes());
-    if (votes == null || !claim.isValid(_ -> true)) {
-      return null;
-    }
-    CertifiedCheckpoint certified = new CertifiedCheckpoint(claim.certified().chain(), votes);
-    return new CertifiedReceipt(claim.receipt(), claim.path(), certified);
+  Optional<CertifiedReceipt> verified(CertifiedReceipt claim) {
+    return Optional.of(claim)
+        .filter(included -> included.isValid(_ -> true))
+        .map(included -> trusted(included.certified().votes()))
+        .map(votes -> new CertifiedCheckpoint(claim.certified().chain(), votes))
+        .map(certified -> new CertifiedReceipt(claim.receipt(), claim.path(), certified));
   }
 
   synchronized Committee committee() {

@@ -21,7 +21,9 @@ public enum ErrorCode {
   /** This validator is starting, catching up, or cut off. */
   NOT_READY(503),
   /** This validator has not reached the height that was asked for. */
-  BEHIND(503),
+  BEHIND(404),
+  /** This validator has too many reads waiting. */
+  BUSY(429),
   INTERNAL(500),
   /** Only a client says this: no usable answer came. */
   UNREACHABLE(502),

@@ -99,7 +99,8 @@ public final class Json {
       case null -> out.writeNull();
       case String text -> out.writeString(text);
       case Long number -> out.writeNumber(number);
-      case Number number when !Double.isFinite(number.doubleValue()) -> out.writeNull();
+      case Number number when !Double.isFinite(number.doubleValue()) ->
+          out.writeString(number.toString());
       case Number number -> out.writeNumber(number.toString());
       case Boolean flag -> out.writeBoolean(flag);
       case Enum<?> constant -> out.writeString(word(constant));

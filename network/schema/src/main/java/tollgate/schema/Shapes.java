@@ -45,6 +45,13 @@ public final class Shapes {
     return withProof(of(certified.receipt()), certified::encode);
   }
 
+  /** A receipt that no one has issued, marked so that it cannot be taken for one. */
+  public static Map<String, @Nullable Object> ofDryRun(Receipt receipt) {
+    Map<String, @Nullable Object> json = of(receipt);
+    json.put("dryRun", true);
+    return json;
+  }
+
   public static Map<String, @Nullable Object> of(Checkpoint checkpoint) {
     return Json.object(
         "height", checkpoint.height(),

@@ -11,6 +11,7 @@ import tollgate.codec.Hash;
  * @param ageMs how long ago that checkpoint's cut was, by the validator's clock
  * @param retainedFromHeight the lowest height whose receipts it still has
  * @param pending deployments that it has admitted and that have no receipt yet
+ * @param error present unless it is ready
  */
 public record Status(
     Hash networkId,
@@ -23,7 +24,8 @@ public record Status(
     long ageMs,
     long executedHeight,
     long retainedFromHeight,
-    long pending) {
+    long pending,
+    Optional<Problem> error) {
   public static Status fromJson(JsonValue json) {
     return new Status(
         json.get("networkId").hash(),
@@ -36,6 +38,7 @@ public record Status(
         json.get("ageMs").integer(),
         json.get("executedHeight").integer(),
         json.get("retainedFromHeight").integer(),
-        json.get("pending").nat());
+        json.get("pending").nat(),
+        json.find("error").map(_ -> Problem.fromJson(json)));
   }
 }

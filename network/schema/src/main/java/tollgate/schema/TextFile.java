@@ -8,9 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import tollgate.codec.MalformedException;
 
-/** Reads a file that a person wrote. */
+/** Reads a file that a person wrote, and writes one that holds a secret. */
 public final class TextFile {
   public static final int BYTES_MAX = 16 << 20;
 
@@ -39,5 +41,12 @@ public final class TextFile {
     } catch (CharacterCodingException e) {
       throw new MalformedException(file + " is not UTF-8 text: save it as UTF-8");
     }
+  }
+
+  /** Writes and syncs a file that only its owner can read. It never replaces one. */
+  public static void createPrivate(Path file, String text) throws IOException {
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
   }
 }

@@ -43,6 +43,15 @@ public final class Console {
     }
   }
 
+  /**
+   * One of an endless series of answers: with {@code --json}, one object to a line. Says whether
+   * anyone still reads them.
+   */
+  public boolean stream(Object object, String text) {
+    result(object, text);
+    return !out.checkError();
+  }
+
   int fail(Failure failure) {
     if (json) {
       out.println(Json.toText(Map.of("error", failure.fields())));

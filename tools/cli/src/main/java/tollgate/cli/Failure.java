@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import tollgate.codec.MalformedException;
+import tollgate.node.host.SetupException;
 
 /** Ends a command with a stable code for scripts, and a message that says what to do. */
 public final class Failure extends RuntimeException {
@@ -60,8 +61,9 @@ public final class Failure extends RuntimeException {
       case UncheckedIOException _, CompletionException _, ExecutionException _
           when thrown.getCause() != null ->
           from(thrown.getCause());
+      case SetupException e -> of(e.code(), String.valueOf(e.getMessage()));
       case MalformedException e -> of("malformed", String.valueOf(e.getMessage()));
-      case NoSuchFileException e -> of("no_such_file", e.getFile() + " does not exist");
+      case NoSuchFileException e -> of("no-such-file", e.getFile() + " does not exist");
       case AccessDeniedException e -> of("io", "no permission to use " + e.getFile());
       case FileAlreadyExistsException e -> of("exists", e.getFile() + " already exists");
       case IOException e -> of("io", e.getMessage() == null ? e.toString() : e.getMessage());

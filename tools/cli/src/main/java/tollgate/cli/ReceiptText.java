@@ -64,6 +64,6 @@ public final class ReceiptText {
 
   private static String describe(Effects.Fault fault) {
     String place = " (" + fault.code() + ", line " + fault.line() + ", column " + fault.column();
-    return row("fault", fault.message() + place + ")");
+    return row(Json.word(fault.kind()), fault.message() + place + ")");
   }
 }

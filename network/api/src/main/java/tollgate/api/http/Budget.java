@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 /** A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. */
 final class Budget {
   /** A quiet budget saves up this much of its share. */
-  private static final long SAVED_MICROS_MAX = 500_000;
+  private static final long SAVED_MICROS_MAX = 100_000;
 
   /** Turns are granted in groups, since each timer costs a wake-up. */
   private static final long TICK_MICROS = 5_000;

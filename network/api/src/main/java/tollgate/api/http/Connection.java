@@ -132,7 +132,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       giveUpTurn.run();
     }
     if (exchange != null) {
-      exchange.finish();
+      exchange.abandon();
     }
     channel.close();
   }

@@ -3,6 +3,7 @@ package tollgate.api.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.codec.MalformedException;
 import tollgate.schema.ErrorCode;
@@ -40,6 +42,7 @@ public final class Exchange {
   private final HttpRequest head;
   private final List<Runnable> cleanups = new ArrayList<>(2);
   private Map<String, String> extraHeaders = Map.of();
+  private @Nullable ScheduledFuture<?> timer;
   private byte[] body = EMPTY;
   private int bodyBytes;
   private long usefulMicros;
@@ -62,14 +65,19 @@ public final class Exchange {
     return taken;
   }
 
-  /** Books a submission of this size as admitted. An exchange that books none is a read. */
-  public void bookUseful(int bytes) {
-    usefulMicros += Account.costMicros(bytes);
+  /** Books a submission as useful or as wasted. An exchange that books none is a read. */
+  public void book(int bytes, boolean isUseful) {
+    long costMicros = Account.costMicros(bytes);
+    usefulMicros += isUseful ? costMicros : 0;
+    wastedMicros += isUseful ? 0 : costMicros;
+    if (finished && !isUseful) {
+      connection.settle(0, costMicros, () -> {});
+    }
   }
 
-  /** Books a submission of this size as having come to nothing. */
-  public void bookWasted(int bytes) {
-    wastedMicros += Account.costMicros(bytes);
+  /** Starts a read that is dearer than its bytes suggest, once its estimate has been paid for. */
+  public void afterPaying(long costMicros, Runnable read) {
+    connection.payForRead(costMicros, () -> run(read));
   }
 
   public boolean isFinished() {
@@ -85,11 +93,13 @@ public final class Exchange {
     }
   }
 
-  /** Runs a task after a delay, unless the exchange has finished by then. */
-  public void after(long delayMs, Runnable task) {
-    ScheduledFuture<?> timer =
-        connection.channel().eventLoop().schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
-    onFinish(() -> timer.cancel(false));
+  /** Runs a task after a delay, unless the exchange finishes or the timer is set again first. */
+  public void setTimer(long delayMs, Runnable task) {
+    cancelTimer();
+    if (!finished) {
+      EventLoop loop = connection.channel().eventLoop();
+      timer = loop.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Wraps a callback, so that a failure in it fails this request and not the validator. */
@@ -121,7 +131,7 @@ public final class Exchange {
     }
     // Asking after something that is not there yet is no fault, but a bad request is.
     if (isRead() && problem.code().isCallersFault()) {
-      bookWasted(bodyBytes);
+      book(bodyBytes, false);
     }
     reply(problem.code().httpStatus(), MediaType.JSON, Json.toBytes(problem.toJson()));
   }
@@ -218,12 +228,27 @@ public final class Exchange {
     }
   }
 
-  void finish() {
+  /** The client has gone. Leaving early does not excuse it from what it has wasted. */
+  void abandon() {
+    if (!finished) {
+      finish();
+      connection.settle(usefulMicros, wastedMicros, () -> {});
+    }
+  }
+
+  private void finish() {
     if (!finished) {
       finished = true;
       connection.buffer(-body.length);
       body = EMPTY;
+      cancelTimer();
       cleanups.forEach(Runnable::run);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
     }
   }
 

@@ -1,0 +1,160 @@
+package tollgate.client;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Domain;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Policy;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Window;
+
+/**
+ * One call of a proved program, filled in by the names that its source declares. Whatever does not
+ * fit the program throws {@link MalformedException}.
+ */
+public final class Draft {
+  public static final String PAYER = "payer";
+  public static final long LIFETIME_MS = 60_000;
+
+  private static final String JOINT = " (*) ";
+  private static final String THIS_PROGRAM = "#";
+  private static final SecureRandom NONCES = new SecureRandom();
+
+  private final Domain network;
+  private final VerifiedProgram program;
+  private final Header header;
+  private final Map<String, Data> arguments = new HashMap<>();
+  private final Map<String, Purse> purses = new HashMap<>();
+  private final Map<String, Import> imports = new HashMap<>();
+  private final List<PublicKey> signers = new ArrayList<>();
+  private final List<SigningKey> keys = new ArrayList<>();
+  private @Nullable Window window;
+
+  public Draft(Domain network, VerifiedProgram program) {
+    this.network = network;
+    this.program = program;
+    this.header = program.program().header();
+  }
+
+  /** Adds a signer whose key is at hand. The first signer is the caller. */
+  public Draft signedBy(SigningKey key) {
+    keys.add(key);
+    return coSigner(key.publicKey());
+  }
+
+  /** Adds a signer who will sign later, with {@link Deployment#signedBy}. */
+  public Draft coSigner(PublicKey key) {
+    signers.add(key);
+    return this;
+  }
+
+  public Draft argument(String name, Data value) {
+    arguments.put(declared("parameter", name, parameterNames()), value);
+    return this;
+  }
+
+  /** Left out, {@link #PAYER} is the caller's main purse, and any other purse is the payer. */
+  public Draft purse(String name, Purse purse) {
+    purses.put(declared("purse", name, header.purses()), purse);
+    return this;
+  }
+
+  public Draft importing(String name, Import published) {
+    imports.put(declared("import", name, importNames()), published);
+    return this;
+  }
+
+  /** Left out, the window opens now and lasts {@link #LIFETIME_MS}. */
+  public Draft window(Window value) {
+    window = value;
+    return this;
+  }
+
+  /** A deployment with a new id, its program attached, signed with the keys at hand. */
+  public Deployment build() {
+    if (signers.isEmpty()) {
+      throw new MalformedException("a deployment needs a signer");
+    }
+    Window valid =
+        window == null ? Window.starting(System.currentTimeMillis(), LIFETIME_MS) : window;
+    Intent.Builder builder = Intent.builder(network, program.hash(), valid, NONCES.nextLong());
+    signers.forEach(builder::signer);
+    for (String name : header.purses()) {
+      Purse purse = purseFor(name);
+      builder.purse(purse);
+      if (purse.policy().threshold() == purse.policy().keys().size()) {
+        purse.policy().keys().forEach(builder::signer);
+      }
+    }
+    given("import", importNames(), imports).forEach(builder::importing);
+    Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
+    Call.of(intent, program).orThrow();
+    Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
+    for (SigningKey key : keys) {
+      deployment = deployment.signedBy(key);
+    }
+    return Deployment.read(deployment.toBytes()).orThrow();
+  }
+
+  private Purse purseFor(String name) {
+    Purse given = purses.get(name);
+    if (given != null) {
+      return given;
+    }
+    if (name.contains(JOINT)) {
+      return jointPurse(name);
+    }
+    return name.equals(PAYER) ? Purse.of(signers.getFirst()) : purseFor(PAYER);
+  }
+
+  /** {@code a (*) b} needs the keys of both, and {@code a (*) #P} is for this program alone. */
+  private Purse jointPurse(String name) {
+    List<String> parts = List.of(name.split(" \\(\\*\\) ", -1));
+    List<PublicKey> owners =
+        parts.stream()
+            .filter(part -> !part.startsWith(THIS_PROGRAM))
+            .flatMap(part -> purseFor(part).policy().keys().stream())
+            .distinct()
+            .toList();
+    Policy policy = Policy.of(owners.size(), owners);
+    return new Purse(name.contains(THIS_PROGRAM) ? policy.onlyFor(program.hash()) : policy, "");
+  }
+
+  private List<String> parameterNames() {
+    return header.parameters().stream().map(Header.Parameter::name).toList();
+  }
+
+  private List<String> importNames() {
+    return header.imports().stream().map(Header.Import::name).toList();
+  }
+
+  private static String declared(String kind, String name, List<String> names) {
+    if (!names.contains(name)) {
+      String known = names.isEmpty() ? "none" : String.join(", ", names);
+      throw new MalformedException("the program has no " + kind + " " + name + ". It has " + known);
+    }
+    return name;
+  }
+
+  private static <T> List<T> given(String kind, List<String> names, Map<String, T> values) {
+    List<String> missing = names.stream().filter(name -> !values.containsKey(name)).toList();
+    if (!missing.isEmpty()) {
+      throw new MalformedException("no value is given for " + kind + " " + missing.getFirst());
+    }
+    return names.stream().map(values::get).toList();
+  }
+}

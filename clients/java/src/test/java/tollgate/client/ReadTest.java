@@ -1,0 +1,92 @@
+package tollgate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.protocol.BalanceProof;
+import tollgate.protocol.CertifiedBalance;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.StateTree;
+import tollgate.schema.Balances;
+import tollgate.schema.ErrorCode;
+
+@Timeout(60)
+class ReadTest {
+  private static final Hash PURSE = Hash.ofText("purse");
+
+  private final MockNetwork network = new MockNetwork(4);
+  private final Client client = Client.open(network.file);
+
+  @AfterEach
+  void close() {
+    client.close();
+    network.close();
+  }
+
+  @Test
+  void aBalanceMustBeProvedRecentAndTheOneAskedFor() {
+    long nowMs = System.currentTimeMillis();
+    CertifiedCheckpoint current = certify(proof(PURSE, 70), nowMs, network.quorum());
+
+    answer(0, proof(PURSE, 71), current);
+    assertThat(problemOf(askFirst(0))).isEqualTo(ErrorCode.FALSE_ANSWER);
+    answer(0, proof(PURSE, 71), certify(proof(PURSE, 71), nowMs, network.quorum() - 1));
+    assertThat(problemOf(askFirst(0))).isEqualTo(ErrorCode.FALSE_ANSWER);
+    answer(0, proof(Hash.ofText("another purse"), 70), current);
+    assertThat(problemOf(askFirst(0))).isEqualTo(ErrorCode.FALSE_ANSWER);
+    answer(0, proof(PURSE, 71), certify(proof(PURSE, 71), nowMs - 60_000, network.quorum()));
+    assertThat(problemOf(askFirst(0))).isEqualTo(ErrorCode.NOT_READY);
+
+    answer(0, proof(PURSE, 70), current);
+    assertThat(problemOf(askFirst(10))).isEqualTo(ErrorCode.FALSE_ANSWER);
+    assertThat(askFirst(9).join().proof().balance()).isEqualTo(70);
+  }
+
+  @Test
+  void aReadFindsTheOneHonestValidator() {
+    network.get(0).server.stop(0);
+    network.get(1).onRead = new byte[] {1, 2, 3};
+    CertifiedCheckpoint current =
+        certify(proof(PURSE, 70), System.currentTimeMillis(), network.quorum());
+    answer(2, proof(PURSE, 1_000_000), current);
+    answer(3, proof(PURSE, 70), current);
+    CertifiedBalance balance =
+        client.read(List.of(0, 1, 2, 3), validator -> validator.balance(PURSE, 0)).join();
+    assertThat(balance.proof().balance()).isEqualTo(70);
+  }
+
+  @Test
+  void aReadFailsOnceEveryValidatorHas() {
+    network.close();
+    assertThat(problemOf(client.balance(PURSE, 0))).isEqualTo(ErrorCode.UNREACHABLE);
+  }
+
+  private CompletableFuture<CertifiedBalance> askFirst(long minHeight) {
+    return client.validator(0).balance(PURSE, minHeight);
+  }
+
+  private void answer(int validator, BalanceProof proof, CertifiedCheckpoint certified) {
+    network.get(validator).onRead =
+        new Balances(List.of(proof), certified).encode(new Encoder()).toArray();
+  }
+
+  private CertifiedCheckpoint certify(BalanceProof proof, long timeMs, int voters) {
+    return network.certify(9, timeMs, proof.stateRoot(), Hash.ZERO, voters);
+  }
+
+  private static BalanceProof proof(Hash address, long tokens) {
+    BalanceProof.Branch root = new BalanceProof.Branch(0, List.of(Hash.ZERO, Hash.ZERO, Hash.ZERO));
+    return new BalanceProof(
+        address, List.of(root), List.of(new BalanceProof.Entry(StateTree.purseKey(PURSE), tokens)));
+  }
+
+  private static ErrorCode problemOf(CompletableFuture<?> read) {
+    return read.handle((_, thrown) -> ApiException.problemOf(thrown).code()).join();
+  }
+}

@@ -1,0 +1,194 @@
+package tollgate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.client.MockNetwork.gives;
+import static tollgate.client.MockNetwork.says;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Votes;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Receipt;
+import tollgate.schema.Answer;
+import tollgate.schema.ErrorCode;
+
+@Timeout(60)
+class SubmitTest {
+  private static final List<Integer> IN_ORDER = List.of(0, 1, 2, 3);
+  private static final long NEVER_MS = 600_000;
+  private static final Options PATIENT =
+      Options.DEFAULT.withSilenceMs(NEVER_MS).withHedgeMs(NEVER_MS).withPatienceMs(NEVER_MS);
+  private static final VerifiedProgram NIL =
+      (VerifiedProgram)
+          Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")));
+
+  private final MockNetwork network = new MockNetwork(4);
+  private Client client = Client.open(network.file, PATIENT);
+
+  @AfterEach
+  void close() {
+    client.close();
+    network.close();
+  }
+
+  @Test
+  void everyDeploymentOfABurstGetsItsOwnReceipt() {
+    List<Deployment> burst = Stream.generate(this::deployment).limit(300).toList();
+    List<CompletableFuture<Result>> results = burst.stream().map(client::submit).toList();
+    for (int i = 0; i < burst.size(); i++) {
+      assertThat(receiptOf(results.get(i).join()).receipt().id()).isEqualTo(burst.get(i).id());
+    }
+  }
+
+  @Test
+  void aDeadValidatorIsPassedOverAndThenAvoided() {
+    network.get(0).server.stop(0);
+    assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(1, 2);
+    assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(1, 1);
+  }
+
+  @Test
+  void afterSilenceTheSameIdGoesToAnotherRegion() {
+    reopen(PATIENT.withSilenceMs(200));
+    network.get(0).onSubmit = _ -> Optional.empty();
+    Deployment deployment = deployment();
+    receiptOf(client.submit(deployment, List.of(0, 2, 1)).join());
+    assertThat(network.get(1).received).extracting(Deployment::id).contains(deployment.id());
+  }
+
+  @Test
+  void aValidatorThatAdmitsAndDoesNothingIsHedged() {
+    reopen(PATIENT.withHedgeMs(20));
+    network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
+    assertThat(submit().validator()).isEqualTo(1);
+  }
+
+  @Test
+  void falseReceiptsAreNotBelieved() {
+    network.get(0).onSubmit = gives(each -> network.receipt(each.id(), network.quorum() - 1));
+    network.get(1).onSubmit = gives(_ -> network.receipt(Hash.ofText("other"), network.quorum()));
+    network.get(2).onSubmit =
+        gives(
+            each -> {
+              CertifiedReceipt real = network.receipt(Hash.ofText("other"), network.quorum());
+              Receipt forged = network.receipt(each.id(), 1).receipt();
+              return new CertifiedReceipt(forged, real.path(), real.certified());
+            });
+    assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(3, 4);
+  }
+
+  @Test
+  void aRunningReceiptIsNotTakenForFinal() {
+    network.get(0).onSubmit =
+        gives(each -> network.receipt(each.id(), Receipt.Status.RUNNING, network.quorum()));
+    assertThat(receiptOf(submit()).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  void aReceiptHoldsOfflineEvenIfItCameWithJunkVotesForAKnownCheckpoint() {
+    Deployment deployment = deployment();
+    CertifiedReceipt real = receiptOf(client.submit(deployment, IN_ORDER).join());
+    Votes junk = new Votes(real.certified().votes().ballot(), new BitSet(), Bytes.EMPTY);
+    CertifiedCheckpoint hollow = new CertifiedCheckpoint(real.certified().chain(), junk);
+    network.all(gives(_ -> new CertifiedReceipt(real.receipt(), real.path(), hollow)));
+
+    CertifiedReceipt again = receiptOf(client.submit(deployment, IN_ORDER).join());
+    assertThat(again.isValid(network.file.newCommittee())).isTrue();
+  }
+
+  @Test
+  void oneValidatorCannotDeclareADeploymentInvalidOrExpired() {
+    network.get(0).onSubmit = says(ErrorCode.INVALID);
+    network.get(1).onSubmit = says(ErrorCode.EXPIRED);
+    assertThat(submit().fate()).isInstanceOf(Fate.Final.class);
+  }
+
+  @Test
+  void aLoneLiarWhoRepeatsItselfIsStillOneWitness() {
+    reopen(PATIENT.withPatienceMs(500));
+    network.all(says(ErrorCode.NOT_ADMITTED));
+    network.get(0).onSubmit = says(ErrorCode.EXPIRED);
+    assertThat(submit().fate()).isInstanceOf(Fate.Unknown.class);
+  }
+
+  @Test
+  void expiryIsBelievedFromMoreValidatorsThanCanLie() {
+    network.all(says(ErrorCode.EXPIRED));
+    assertThat(submit().fate()).isEqualTo(new Fate.Expired());
+  }
+
+  @Test
+  void invalidityIsBelievedOnceTheClientSeesItToo() {
+    network.all(says(ErrorCode.INVALID));
+    Deployment forged =
+        deployment().withSignature(DevelopmentPurses.key(0).publicKey(), Bytes.wrap(new byte[64]));
+    Result result = client.submit(forged).join();
+    assertThat(((Fate.Invalid) result.fate()).problem().reason()).isEqualTo("bad-signature");
+    assertThat(result.attempts()).isEqualTo(1);
+  }
+
+  @Test
+  void aProgramThatHasRunGoesByHashUntilAValidatorAsksForIt() {
+    submit();
+    MockNetwork.Script honest = network.get(0).onSubmit;
+    network.get(0).onSubmit =
+        each ->
+            (each.programBytes().isEmpty() ? says(ErrorCode.NEEDS_PROGRAM) : honest).apply(each);
+    assertThat(submit().validator()).isZero();
+    assertThat(network.get(0).received)
+        .extracting(each -> each.programBytes().isPresent())
+        .containsExactly(true, false, true);
+  }
+
+  @Test
+  void aClientThatIsHeldToOneValidatorUsesNoOther() {
+    reopen(PATIENT.withOnly(List.of(2)).withPatienceMs(300));
+    network.get(2).onSubmit = says(ErrorCode.NOT_READY);
+    assertThat(submit().fate()).isInstanceOf(Fate.Unknown.class);
+    assertThat(Stream.of(0, 1, 3)).allMatch(index -> network.get(index).received.isEmpty());
+  }
+
+  @Test
+  void closingLeavesNoSubmissionHanging() {
+    network.all(_ -> Optional.empty());
+    CompletableFuture<Result> result = client.submit(deployment());
+    client.close();
+    assertThat(result.join().fate()).isInstanceOf(Fate.Unknown.class);
+  }
+
+  private void reopen(Options options) {
+    client.close();
+    client = Client.open(network.file, options);
+  }
+
+  private Deployment deployment() {
+    return new Draft(network.file.domain(), NIL).signedBy(DevelopmentPurses.key(0)).build();
+  }
+
+  private Result submit() {
+    return client.submit(deployment(), IN_ORDER).join();
+  }
+
+  private static CertifiedReceipt receiptOf(Result result) {
+    assertThat(result.fate()).isInstanceOf(Fate.Final.class);
+    return ((Fate.Final) result.fate()).proof();
+  }
+}

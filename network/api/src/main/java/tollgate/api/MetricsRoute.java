@@ -1,0 +1,148 @@
+package tollgate.api;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+import tollgate.api.http.Crowd;
+import tollgate.api.http.Router;
+import tollgate.consensus.Status;
+import tollgate.schema.Json;
+import tollgate.validator.Phase;
+import tollgate.validator.Validator;
+import tollgate.validator.ValidatorStatus;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Histogram;
+import tollgate.validator.metrics.Stage;
+
+/** A validator's figures in Prometheus's text format. */
+final class MetricsRoute {
+  private static final int OK = 200;
+  private static final long COST_MICROS = 1_000;
+  private static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final Validator validator;
+  private final Router router;
+  private final Crowd crowd;
+
+  MetricsRoute(Validator validator, Router router, Crowd crowd) {
+    this.validator = validator;
+    this.router = router;
+    this.crowd = crowd;
+  }
+
+  void add() {
+    router.get(
+        "/metrics",
+        (_, out) -> out.afterPaying(COST_MICROS, () -> out.reply(OK, MEDIA_TYPE, render())));
+  }
+
+  private byte[] render() {
+    Text text = new Text();
+    addStatus(text, validator.status());
+    for (Count count : Count.values()) {
+      text.counter(nameOf(count), count.meaning(), validator.metrics().of(count));
+    }
+    for (Stage stage : Stage.values()) {
+      text.histogram(nameOf(stage) + "_seconds", stage.meaning(), validator.metrics().of(stage));
+    }
+    addHttp(text);
+    addRuntime(text);
+    return text.lines.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static void addStatus(Text text, ValidatorStatus status) {
+    text.gauge("ready", "1 if this validator serves", status.phase() == Phase.READY ? 1 : 0);
+    text.gauge("executed_height", "the last cut executed", status.executedHeight());
+    text.gauge("certified_height", "the last cut certified", status.height());
+    text.gauge("age_seconds", "since the last certified cut", seconds(status.ageMs() * 1000));
+    text.gauge("pending", "admitted deployments with no receipt yet", status.mempool());
+    text.gauge("history_bytes", "receipts and checkpoints on disk", status.history().bytes());
+    text.gauge("snapshot_height", "of the newest snapshot", status.snapshotHeight());
+    text.gauge("held_back_lanes", "lanes left out for misconduct", status.heldBackLanes().size());
+    Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));
+  }
+
+  private static void addConsensus(Text text, Status consensus) {
+    text.gauge("view", "the current view of consensus", consensus.view());
+    text.gauge("final_height", "the last final cut", consensus.finalHeight());
+    new TreeMap<>(consensus.counters())
+        .forEach((name, value) -> text.counter("consensus_" + name, name.replace('_', ' '), value));
+  }
+
+  private void addHttp(Text text) {
+    text.declare("http_requests_total", "counter", "requests, by route");
+    router
+        .requestCounts()
+        .forEach((name, n) -> text.sample("http_requests_total", "route", name, n));
+    text.declare("http_connections", "gauge", "open connections, by what they are doing");
+    for (Crowd.Phase phase : Crowd.Phase.values()) {
+      text.sample("http_connections", "phase", Json.word(phase), crowd.connections(phase));
+    }
+    text.counter("http_dropped", "connections closed as slow, or to make room", crowd.dropped());
+    text.gauge("http_buffered_bytes", "of bodies and unsent answers", crowd.bufferedBytes());
+  }
+
+  private static void addRuntime(Text text) {
+    Runtime runtime = Runtime.getRuntime();
+    text.gauge(
+        "heap_bytes", "of the Java heap in use", runtime.totalMemory() - runtime.freeMemory());
+    long collectingMs =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    text.counter("gc_seconds", "spent collecting garbage", seconds(collectingMs * 1000));
+  }
+
+  private static String nameOf(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String seconds(long micros) {
+    return BigDecimal.valueOf(micros, 6).stripTrailingZeros().toPlainString();
+  }
+
+  /** Names, help and labels all come from the code, so none needs escaping. */
+  private static final class Text {
+    private static final String PREFIX = "tollgate_";
+
+    final StringBuilder lines = new StringBuilder();
+
+    void gauge(String name, String help, Object value) {
+      declare(name, "gauge", help);
+      sample(name, value);
+    }
+
+    void counter(String name, String help, Object value) {
+      declare(name + "_total", "counter", help);
+      sample(name + "_total", value);
+    }
+
+    void histogram(String name, String help, Histogram histogram) {
+      declare(name, "histogram", help);
+      for (int i = 0; i < Histogram.BOUNDS_MICROS.size(); i++) {
+        String bound = seconds(Histogram.BOUNDS_MICROS.get(i));
+        sample(name + "_bucket", "le", bound, histogram.countUpTo(i));
+      }
+      sample(name + "_bucket", "le", "+Inf", histogram.count());
+      sample(name + "_sum", seconds(histogram.sumMicros()));
+      sample(name + "_count", histogram.count());
+    }
+
+    void declare(String name, String type, String help) {
+      lines.append("# HELP " + PREFIX).append(name).append(' ').append(help).append('\n');
+      lines.append("# TYPE " + PREFIX).append(name).append(' ').append(type).append('\n');
+    }
+
+    void sample(String name, String label, String labelValue, Object value) {
+      sample(name + "{" + label + "=\"" + labelValue + "\"}", value);
+    }
+
+    private void sample(String name, Object value) {
+      lines.append(PREFIX).append(name).append(' ').append(value).append('\n');
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package tollgate.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tollgate.api.http.Exchange;
+import tollgate.api.http.Request;
+import tollgate.api.http.Router;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Checkpoint;
+import tollgate.schema.Cuts;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.Problem;
+import tollgate.schema.Shapes;
+import tollgate.validator.Trail;
+import tollgate.validator.Validator;
+import tollgate.validator.history.CutRecord;
+
+/** Reads what has been certified: receipts by id, checkpoints, and whole cuts. */
+final class ReceiptRoutes {
+  /** A client that has heard of a height from one validator may find the next just short of it. */
+  private static final long CATCH_UP_MS = 2_000;
+
+  private static final long CATCH_UP_HEIGHTS = 40;
+  private static final int CUTS_USUAL = 20;
+  private static final long LOOKUP_MICROS = 100;
+  private static final long PAGE_MICROS = 5_000;
+
+  private final Validator validator;
+  private final Watchers watchers;
+
+  ReceiptRoutes(Validator validator, Watchers watchers) {
+    this.validator = validator;
+    this.watchers = watchers;
+  }
+
+  void addTo(Router router) {
+    router
+        .get("/v1/deployments/{id}", this::deployment)
+        .get("/v1/checkpoints/{height}", this::checkpoint)
+        .get("/v1/cuts", this::cuts);
+  }
+
+  private void deployment(Request request, Exchange exchange) {
+    Hash id = request.hash("id");
+    long waitMs = Replies.waitMs(request);
+    Consumer<Trail> reply = trail -> replyWith(trail, request, exchange);
+    find(
+        id,
+        exchange,
+        trail -> {
+          if (waitMs == 0 || hasFinal(trail)) {
+            reply.accept(trail);
+            return;
+          }
+          exchange.setTimer(waitMs, () -> find(id, exchange, reply));
+          Consumer<CertifiedReceipt> onFinal =
+              proof -> replyWith(proof, List.of(), request, exchange);
+          exchange.onFinish(validator.receipts().await(id, exchange.guard(onFinal))::cancel);
+        });
+  }
+
+  private void find(Hash id, Exchange exchange, Consumer<Trail> then) {
+    exchange.afterPaying(
+        LOOKUP_MICROS, () -> validator.receipts().find(id, Replies.given(exchange, then)));
+  }
+
+  private static boolean hasFinal(Trail trail) {
+    return trail.receipts().stream().anyMatch(each -> each.receipt().status().isFinal());
+  }
+
+  private static void replyWith(Trail trail, Request request, Exchange exchange) {
+    List<CertifiedReceipt> receipts = trail.receipts();
+    if (!receipts.isEmpty()) {
+      replyWith(receipts.getFirst(), receipts.subList(1, receipts.size()), request, exchange);
+    } else if (trail.isPending()) {
+      exchange.fail(
+          new Problem(ErrorCode.UNKNOWN, "pending", "it was admitted, but has no receipt yet"));
+    } else {
+      exchange.fail(
+          ErrorCode.UNKNOWN,
+          "this validator has no receipt with that id; it may be yet to come, or have been pruned");
+    }
+  }
+
+  private static void replyWith(
+      CertifiedReceipt receipt, List<CertifiedReceipt> later, Request request, Exchange exchange) {
+    Replies.reply(
+        request,
+        exchange,
+        receipt::encode,
+        () -> {
+          Map<String, @Nullable Object> json = Shapes.of(receipt);
+          json.put("followUps", later.isEmpty() ? null : later.stream().map(Shapes::of).toList());
+          return json;
+        });
+  }
+
+  private void checkpoint(Request request, Exchange exchange) {
+    long height =
+        request.get(
+            "height",
+            text ->
+                text.equals("latest")
+                    ? validator.status().height()
+                    : Request.parseNumber(text, Long.MAX_VALUE));
+    Consumer<CertifiedCheckpoint> reply =
+        proof -> Replies.reply(request, exchange, proof::encode, () -> Shapes.of(proof));
+    onceReached(height, exchange, LOOKUP_MICROS, () -> certify(height, exchange, reply));
+  }
+
+  private void certify(long height, Exchange exchange, Consumer<CertifiedCheckpoint> then) {
+    Consumer<Optional<CertifiedCheckpoint>> onFound =
+        found -> found.ifPresentOrElse(then, () -> exchange.fail(lacking(height)));
+    validator.receipts().checkpoint(height, Replies.given(exchange, onFound));
+  }
+
+  private void cuts(Request request, Exchange exchange) {
+    long from = request.get("from", text -> Request.parseNumber(text, Long.MAX_VALUE));
+    int limit = (int) request.number("limit", CUTS_USUAL, Cuts.HEIGHTS_MAX);
+    if (from == 0 || limit == 0) {
+      throw new MalformedException("from and limit are at least 1");
+    }
+    Consumer<List<CutRecord>> onFound =
+        records -> {
+          if (records.isEmpty() || records.getFirst().height() != from) {
+            exchange.fail(lacking(from));
+          } else {
+            certify(
+                records.getLast().height(),
+                exchange,
+                top -> reply(records, top, request, exchange));
+          }
+        };
+    onceReached(
+        from,
+        exchange,
+        PAGE_MICROS,
+        () -> validator.receipts().cuts(from, limit, Replies.given(exchange, onFound)));
+  }
+
+  private static void reply(
+      List<CutRecord> records, CertifiedCheckpoint top, Request request, Exchange exchange) {
+    List<Checkpoint> chain = new ArrayList<>();
+    records.forEach(each -> chain.add(each.previous()));
+    chain.addAll(top.chain());
+    Cuts cuts =
+        new Cuts(
+            records.stream().map(CutRecord::receipts).toList(),
+            new CertifiedCheckpoint(chain, top.votes()));
+    Replies.reply(
+        request,
+        exchange,
+        cuts::encode,
+        () ->
+            Json.object(
+                "cuts", records.stream().map(ReceiptRoutes::toJson).toList(),
+                "nextHeight", cuts.nextHeight()));
+  }
+
+  private static Object toJson(CutRecord record) {
+    return Json.object(
+        "checkpoint", Shapes.of(record.checkpoint()),
+        "receipts", record.receipts().stream().map(Shapes::of).toList());
+  }
+
+  /** Reads once a height is certified, or once it is plain that it will not be soon. */
+  private void onceReached(long height, Exchange exchange, long costMicros, Runnable read) {
+    long shortBy = height - validator.status().height();
+    if (shortBy <= 0 || shortBy > CATCH_UP_HEIGHTS || !validator.isReady()) {
+      exchange.afterPaying(costMicros, read);
+      return;
+    }
+    Alarm alarm = new Alarm(exchange);
+    alarm.await(CATCH_UP_MS, () -> exchange.afterPaying(costMicros, read));
+    watchers.watchCuts(
+        exchange,
+        cut -> {
+          if (cut.record().height() >= height) {
+            alarm.ring();
+          }
+        });
+  }
+
+  private Problem lacking(long height) {
+    long low = validator.status().history().low();
+    return height < low
+        ? Replies.pruned(low)
+        : new Problem(ErrorCode.BEHIND, "this validator has yet to certify height " + height);
+  }
+}

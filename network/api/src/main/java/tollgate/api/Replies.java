@@ -1,0 +1,61 @@
+package tollgate.api;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import tollgate.api.http.Exchange;
+import tollgate.api.http.Request;
+import tollgate.codec.Encoder;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Unavailable;
+
+/** What all routes do alike. */
+final class Replies {
+  static final long WAIT_MS_MAX = 60_000;
+
+  private Replies() {}
+
+  static long waitMs(Request request) {
+    return request.number("waitMs", 0, WAIT_MS_MAX);
+  }
+
+  /** Answers in the binary encoding to a client that asks for it, and otherwise in JSON. */
+  static void reply(
+      Request request, Exchange exchange, UnaryOperator<Encoder> binary, Supplier<Object> json) {
+    if (request.wantsBinary()) {
+      exchange.replyBinary(binary.apply(new Encoder(1024)).toArray());
+    } else {
+      exchange.replyJson(json.get());
+    }
+  }
+
+  /** A callback that goes on with what the validator gives, and reports what it withholds. */
+  static <T> Consumer<Answer<T>> given(Exchange exchange, Consumer<T> proceed) {
+    return exchange.guard(
+        answer -> {
+          switch (answer) {
+            case Answer.Given<T>(T value) -> proceed.accept(value);
+            case Answer.Withheld<T>(Unavailable why) ->
+                exchange.fail(problemOf(why, ErrorCode.BUSY));
+          }
+        });
+  }
+
+  static Problem problemOf(Unavailable why, ErrorCode otherwise) {
+    ErrorCode code =
+        switch (why.reason()) {
+          case BEHIND, STALE -> ErrorCode.NOT_READY;
+          case PROGRAM_NEEDED -> ErrorCode.NEEDS_PROGRAM;
+          default -> otherwise;
+        };
+    return new Problem(code, why.code(), why.message());
+  }
+
+  static Problem pruned(long retainedFromHeight) {
+    return new Problem(
+        ErrorCode.PRUNED,
+        "this validator keeps heights from " + retainedFromHeight + " on; ask one that archives");
+  }
+}

@@ -1,0 +1,129 @@
+package tollgate.api;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tollgate.api.http.Exchange;
+import tollgate.api.http.Router;
+import tollgate.protocol.Checkpoint;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.MediaType;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+import tollgate.schema.Status;
+import tollgate.validator.CertifiedCut;
+import tollgate.validator.Phase;
+import tollgate.validator.Validator;
+import tollgate.validator.ValidatorStatus;
+
+/** What a validator says of itself and its network, once or live. None of it is proved. */
+final class StatusRoutes {
+  private static final int OK = 200;
+
+  private final Validator validator;
+  private final NetworkFile network;
+  private final Watchers watchers;
+
+  StatusRoutes(Validator validator, NetworkFile network, Watchers watchers) {
+    this.validator = validator;
+    this.network = network;
+    this.watchers = watchers;
+  }
+
+  void addTo(Router router) {
+    router
+        .get("/v1/health", (_, exchange) -> exchange.replyJson(Json.object("ok", true)))
+        .get("/v1/ready", (_, exchange) -> ready(exchange))
+        .get("/v1/status", (_, exchange) -> status(exchange))
+        .get("/v1/network", (_, exchange) -> exchange.replyJson(network.toJson()))
+        .get("/v1/live", (_, exchange) -> new Feed(exchange).start());
+  }
+
+  private void ready(Exchange exchange) {
+    ValidatorStatus status = validator.status();
+    if (status.phase() == Phase.READY) {
+      exchange.replyJson(Json.object("ok", true));
+    } else {
+      exchange.fail(notReady(status));
+    }
+  }
+
+  /** A validator that is not ready says so in the code too, lest its height pass for current. */
+  private void status(Exchange exchange) {
+    Status status = summarize(validator.status());
+    int code = status.ready() ? OK : ErrorCode.NOT_READY.httpStatus();
+    exchange.reply(code, MediaType.JSON, Json.toBytes(status));
+  }
+
+  private Status summarize(ValidatorStatus status) {
+    Optional<Checkpoint> checkpoint = Optional.ofNullable(status.checkpoint());
+    return new Status(
+        network.networkId(),
+        status.index(),
+        network.validators().get(status.index()).member().region(),
+        Json.word(status.phase()),
+        status.phase() == Phase.READY,
+        status.height(),
+        checkpoint.map(Checkpoint::stateRoot),
+        status.ageMs(),
+        status.executedHeight(),
+        Math.max(0, status.history().low()),
+        status.mempool(),
+        status.phase() == Phase.READY ? Optional.empty() : Optional.of(notReady(status)));
+  }
+
+  private static Problem notReady(ValidatorStatus status) {
+    String phase = Json.word(status.phase());
+    return new Problem(ErrorCode.NOT_READY, phase, status.phase().meaning());
+  }
+
+  /** Cuts as they are certified. A client that is slower than they come misses some. */
+  private final class Feed {
+    private static final int BACKLOG_MAX = 100;
+
+    private final Exchange exchange;
+    private final Alarm alarm;
+    private EventText backlog = new EventText();
+    private int backlogSize;
+
+    Feed(Exchange exchange) {
+      this.exchange = exchange;
+      this.alarm = new Alarm(exchange);
+    }
+
+    void start() {
+      watchers.watchCuts(exchange, this::onCut);
+      flush();
+    }
+
+    private void onCut(CertifiedCut cut) {
+      if (backlogSize++ < BACKLOG_MAX) {
+        backlog.add("cut", toJson(cut), Long.toString(cut.record().height()));
+      }
+      alarm.ring();
+    }
+
+    private void flush() {
+      byte[] piece = backlog.mark(Long.toString(validator.status().height())).toBytes();
+      backlog = new EventText();
+      backlogSize = 0;
+      alarm.reset();
+      exchange.feed(piece, () -> alarm.await(EventText.HEARTBEAT_MS, this::flush));
+    }
+
+    private Object toJson(CertifiedCut cut) {
+      Checkpoint checkpoint = cut.record().checkpoint();
+      Map<String, Integer> receipts = new TreeMap<>();
+      cut.record().receipts().forEach(r -> receipts.merge(Json.word(r.status()), 1, Integer::sum));
+      return Json.object(
+          "height", checkpoint.height(),
+          "timeMs", checkpoint.timeMs(),
+          "ageMs", System.currentTimeMillis() - checkpoint.timeMs(),
+          "stateHash", checkpoint.stateRoot(),
+          "supply", checkpoint.supply(),
+          "receipts", receipts,
+          "lanes", cut.lanes());
+    }
+  }
+}

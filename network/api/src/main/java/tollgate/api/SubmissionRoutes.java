@@ -1,0 +1,109 @@
+package tollgate.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import tollgate.api.http.Exchange;
+import tollgate.api.http.Request;
+import tollgate.api.http.Router;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.schema.Answer;
+import tollgate.schema.Batch;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.MediaType;
+import tollgate.schema.Problem;
+import tollgate.schema.Shapes;
+import tollgate.validator.Validator;
+
+/** Takes deployments, one or many, and answers in the form that was asked for. */
+final class SubmissionRoutes {
+  private static final int ACCEPTED = 202;
+
+  private final Submissions submissions;
+
+  SubmissionRoutes(Validator validator, Executor loop) {
+    this.submissions = new Submissions(validator, loop);
+  }
+
+  /** One deployment's bytes, from a body of either type. */
+  static byte[] deploymentIn(Request request, Exchange exchange) {
+    byte[] body = exchange.takeBody();
+    return request.sendsBinary() ? body : JsonValue.parse(body).get("deployment").base64();
+  }
+
+  void addTo(Router router) {
+    router.post("/v1/deployments", this::submitOne).post("/v1/batches", this::submitMany);
+  }
+
+  private void submitOne(Request request, Exchange exchange) {
+    submissions.start(
+        request,
+        exchange,
+        List.of(deploymentIn(request, exchange)),
+        progress -> {
+          if (progress.isOver()) {
+            replyWith(progress.latest().getFirst(), progress, request, exchange);
+          }
+        });
+  }
+
+  private void submitMany(Request request, Exchange exchange) {
+    byte[] body = exchange.takeBody();
+    List<byte[]> deployments =
+        request.sendsBinary()
+            ? Batch.decodeRequest(body)
+            : JsonValue.parse(body).get("deployments").list(JsonValue::base64);
+    if (deployments.isEmpty() || deployments.size() > Batch.DEPLOYMENTS_MAX) {
+      throw new MalformedException("a batch has 1 to " + Batch.DEPLOYMENTS_MAX + " deployments");
+    }
+    boolean streams = request.wantsBinary();
+    submissions.start(
+        request,
+        exchange,
+        deployments,
+        progress -> {
+          if (streams) {
+            stream(progress, exchange);
+          } else if (progress.isOver()) {
+            List<Object> answers = new ArrayList<>();
+            progress.latest().forEach(answer -> answers.add(toJson(answer, progress)));
+            exchange.replyJson(Json.object("answers", answers));
+          }
+        });
+  }
+
+  private static void stream(Submissions.Progress progress, Exchange exchange) {
+    byte[] frame = Batch.encodeFrame(progress.news());
+    if (progress.isOver()) {
+      exchange.end(MediaType.BINARY, frame);
+    } else {
+      exchange.send(MediaType.BINARY, frame, () -> {});
+    }
+  }
+
+  private static void replyWith(
+      Answer answer, Submissions.Progress progress, Request request, Exchange exchange) {
+    switch (answer) {
+      case Answer.Rejected(_, Problem problem) -> exchange.fail(problem);
+      case Answer.Certified(_, CertifiedReceipt receipt) ->
+          Replies.reply(request, exchange, receipt::encode, () -> Shapes.of(receipt));
+      case Answer.Pending _ ->
+          exchange.reply(ACCEPTED, MediaType.JSON, Json.toBytes(toJson(answer, progress)));
+    }
+  }
+
+  private static Object toJson(Answer answer, Submissions.Progress progress) {
+    return switch (answer) {
+      case Answer.Rejected(_, Problem problem) -> problem.toJson();
+      case Answer.Certified(_, CertifiedReceipt receipt) -> Shapes.of(receipt);
+      case Answer.Pending(int index) -> pending(progress.ids().get(index));
+    };
+  }
+
+  private static Object pending(Hash id) {
+    return Json.object("id", id, "status", "pending");
+  }
+}

@@ -1,0 +1,105 @@
+package tollgate.api.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import tollgate.schema.Json;
+import tollgate.schema.MediaType;
+
+/** A server with a few toy routes, on channels in memory, under a clock that the test moves. */
+final class Bench {
+  final List<Exchange> waiting = new ArrayList<>();
+  final HttpServer server;
+  int submissionsRead;
+
+  private final MockTicker clock = Ticker.newMockTicker();
+  private final EmbeddedChannel loop = EmbeddedChannel.builder().ticker(clock).build();
+
+  Bench(Limits limits) {
+    Router router =
+        new Router()
+            .post("/good", (_, exchange) -> submit(exchange, true))
+            .post("/junk", (_, exchange) -> submit(exchange, false))
+            .get("/wait", (_, exchange) -> waiting.add(exchange))
+            .get("/large", (_, exchange) -> exchange.reply(200, MediaType.BINARY, new byte[30_000]))
+            .get("/bug", (_, _) -> List.of().getFirst())
+            .get("/echo/{text}", (in, out) -> out.replyJson(in.get("text", text -> text)));
+    server = new HttpServer(router, limits, loop.eventLoop());
+  }
+
+  Socket connect() {
+    Socket socket = new Socket();
+    server.accept(socket.channel);
+    return socket;
+  }
+
+  void advanceMs(long ms) {
+    clock.advance(ms, TimeUnit.MILLISECONDS);
+    loop.runPendingTasks();
+  }
+
+  static String head(String path, int bodyBytes) {
+    return "POST " + path + " HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
+  }
+
+  private void submit(Exchange exchange, boolean isUseful) {
+    submissionsRead++;
+    int bytes = exchange.takeBody().length;
+    exchange.book(bytes, isUseful);
+    exchange.replyJson(Json.object("bytes", bytes));
+  }
+
+  static final class Socket {
+    final EmbeddedChannel channel = new EmbeddedChannel();
+
+    Socket send(String text) {
+      if (channel.isOpen()) {
+        channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1));
+      }
+      return this;
+    }
+
+    Socket get(String path) {
+      return send("GET " + path + " HTTP/1.1\r\n\r\n");
+    }
+
+    Socket post(String path, int bodyBytes) {
+      return send(head(path, bodyBytes) + "x".repeat(bodyBytes));
+    }
+
+    /** From now on, no write completes. */
+    Socket stopReading() {
+      channel
+          .pipeline()
+          .addFirst(
+              new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void write(ChannelHandlerContext context, Object data, ChannelPromise done) {
+                  ReferenceCountUtil.release(data);
+                }
+              });
+      return this;
+    }
+
+    String received() {
+      StringBuilder text = new StringBuilder();
+      for (ByteBuf next = channel.readOutbound(); next != null; next = channel.readOutbound()) {
+        text.append(next.toString(UTF_8));
+        next.release();
+      }
+      return text.toString();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package tollgate.api.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.api.http.Bench.Socket;
+
+/** Two percent of a second pays for about 27 wasted requests of 64 KiB. */
+class FloodTest {
+  private static final int LARGE = 64 << 10;
+
+  private final Bench bench = new Bench(Limits.DEFAULT);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 200})
+  void moreConnectionsBuyNoMoreWaste(int connections) {
+    List<Socket> flood = startFlood(connections);
+    keepFlooding(flood, 2_000);
+    assertThat(bench.submissionsRead).isBetween(40, 110);
+  }
+
+  @Test
+  void reconnectingBuysNoMoreWaste() {
+    for (int ms = 0; ms < 2_000; ms++) {
+      bench.connect().post("/junk", LARGE).channel.close();
+      bench.advanceMs(1);
+    }
+    assertThat(bench.submissionsRead).isBetween(40, 110);
+    assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void honestConnectionsAreServedAtOnceDuringAFlood() {
+    keepFlooding(startFlood(200), 100);
+    Socket honest = bench.connect();
+    for (int i = 0; i < 100; i++) {
+      assertThat(honest.post("/good", 500).received()).contains("200 OK");
+    }
+    assertThat(honest.post("/good", LARGE).received()).contains("200 OK");
+    assertThat(honest.post("/junk", 500).received()).contains("200 OK");
+    assertThat(honest.get("/echo/read").received()).contains("200 OK");
+  }
+
+  @Test
+  void aSmallMistakeOvertakesAQueueOfLargeJunk() {
+    List<Socket> flood = startFlood(200);
+    Socket clumsy = bench.connect();
+    for (int i = 0; i < 3; i++) {
+      assertThat(clumsy.post("/junk", 0).received()).contains("200 OK");
+    }
+    assertThat(clumsy.post("/junk", 0).received()).isEmpty();
+    keepFlooding(flood, 60);
+    assertThat(clumsy.received()).contains("200 OK");
+  }
+
+  @Test
+  void readsTakeAtMostTheirShare() {
+    Socket reader = bench.connect().get("/echo/a");
+    int answers = 0;
+    for (int ms = 0; ms < 1_000; ms++) {
+      for (; !reader.received().isEmpty(); answers++) {
+        reader.get("/echo/a");
+      }
+      bench.advanceMs(1);
+    }
+    assertThat(answers).isBetween(2_400, 2_800);
+  }
+
+  private List<Socket> startFlood(int connections) {
+    return Stream.generate(() -> bench.connect().post("/junk", LARGE)).limit(connections).toList();
+  }
+
+  private void keepFlooding(List<Socket> flood, int durationMs) {
+    for (int ms = 0; ms < durationMs; ms++) {
+      bench.advanceMs(1);
+      flood.stream()
+          .filter(each -> !each.received().isEmpty())
+          .forEach(s -> s.post("/junk", LARGE));
+    }
+  }
+}

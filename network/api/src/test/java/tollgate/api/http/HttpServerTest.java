@@ -1,0 +1,114 @@
+package tollgate.api.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tollgate.api.http.Bench.Socket;
+
+class HttpServerTest {
+  private static final Limits SMALL = new Limits(4, 40_000, 100_000, 10_000, 60_000, 2, 25);
+
+  private final Bench bench = new Bench(SMALL);
+
+  @Test
+  void namesWhatIsWrongWithARequest() {
+    assertThat(bench.connect().get("/nowhere").received()).contains("404", "no-such-path");
+    assertThat(bench.connect().get("/good").received()).contains("405", "allow: POST");
+    assertThat(bench.connect().get("/echo/%zz").received()).contains("400", "percent");
+    Socket garbled = bench.connect().send("\0\1 not http\r\n\r\n");
+    assertThat(garbled.received()).contains("400", "bad-request");
+    assertThat(garbled.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aPathParameterMayHoldAnyText() {
+    assertThat(bench.connect().get("/echo/bid%2F%E8%B2%A8+1").received()).endsWith("\"bid/貨+1\"");
+  }
+
+  @Test
+  void aBugFailsOneRequestOnly() {
+    Socket socket = bench.connect();
+    assertThat(socket.get("/bug").received()).contains("500", "internal");
+    assertThat(socket.get("/echo/on").received()).contains("200");
+  }
+
+  @Test
+  void aBodyOverTheLimitIsRefusedUnread() {
+    assertThat(bench.connect().post("/good", 40_000).received()).contains("\"bytes\":40000");
+    Socket announced = bench.connect().send(Bench.head("/good", 40_001));
+    assertThat(announced.received()).contains("413", "too-large");
+    assertThat(announced.channel.isOpen()).isFalse();
+
+    Socket chunked =
+        bench.connect().send("POST /good HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    chunked.send("9c41\r\n" + "x".repeat(40_001) + "\r\n0\r\n\r\n");
+    bench.advanceMs(100);
+    assertThat(chunked.received()).contains("413");
+    assertThat(bench.submissionsRead).isEqualTo(1);
+    assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrderAndNotReadAhead() {
+    Socket socket =
+        bench.connect().send("GET /wait HTTP/1.1\r\n\r\nGET /echo/2nd HTTP/1.1\r\n\r\n");
+    assertThat(socket.received()).isEmpty();
+    assertThat(socket.channel.config().isAutoRead()).isFalse();
+
+    bench.waiting.getFirst().replyJson("1st");
+    assertThat(socket.received()).containsSubsequence("1st", "2nd");
+    assertThat(socket.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void aClientThatLeavesEndsItsWait() {
+    Socket socket = bench.connect().get("/wait");
+    AtomicBoolean cleanedUp = new AtomicBoolean();
+    bench.waiting.getFirst().onFinish(() -> cleanedUp.set(true));
+    socket.channel.close();
+    assertThat(cleanedUp).isTrue();
+    assertThat(bench.server.crowd().connections(Crowd.Phase.SERVED)).isZero();
+  }
+
+  @Test
+  void atTheCeilingTheSlowestSenderMakesRoomAndAWaiterStays() {
+    Socket waiter = bench.connect().get("/wait");
+    Socket idle = bench.connect();
+    Socket dawdler = bench.connect().send(Bench.head("/good", 10));
+    bench.connect();
+    assertThat(dawdler.channel.isOpen()).isTrue();
+
+    bench.connect();
+    assertThat(dawdler.channel.isOpen()).isFalse();
+    assertThat(idle.channel.isOpen()).isTrue();
+    bench.connect();
+    assertThat(idle.channel.isOpen()).isFalse();
+    assertThat(waiter.channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void slowSendersAndReadersRunOutOfTime() {
+    Socket sender = bench.connect().send(Bench.head("/good", 10));
+    Socket reader = bench.connect().stopReading().get("/large");
+    Socket idle = bench.connect();
+    bench.advanceMs(9_000);
+    assertThat(List.of(sender, reader, idle)).allMatch(each -> each.channel.isOpen());
+    bench.advanceMs(3_000);
+    assertThat(List.of(sender, reader)).noneMatch(each -> each.channel.isOpen());
+    assertThat(idle.channel.isOpen()).isTrue();
+    bench.advanceMs(50_000);
+    assertThat(idle.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void unreadAnswersStayWithinTheMemoryLimit() {
+    List<Socket> readers =
+        Stream.generate(() -> bench.connect().stopReading().get("/large")).limit(4).toList();
+    assertThat(readers.getFirst().channel.isOpen()).isFalse();
+    assertThat(readers.getLast().channel.isOpen()).isTrue();
+    assertThat(bench.server.crowd().bufferedBytes()).isBetween(30_000L, 100_000L);
+  }
+}

@@ -1,0 +1,57 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.client.Subject;
+import tollgate.codec.Hash;
+import tollgate.schema.History;
+
+@Command(
+    name = "events",
+    description = "Follows a purse or name as receipts come. With --json, one object to a line.")
+final class EventsCommand implements Action {
+  private static final long WAIT_MS = 10_000;
+
+  @Mixin About about;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description = "A receipt's cursor, or a height: 0 for all that is kept. Default: now.")
+  String cursor = "now";
+
+  @Option(names = "--count", paramLabel = "N", description = "Stop after this many receipts.")
+  long count = Long.MAX_VALUE;
+
+  @Mixin Target target;
+
+  @Override
+  public int run(Console console) throws IOException {
+    Hash address = about.address();
+    Subject subject = about.subject(address);
+    try (var _ = target) {
+      Session session = target.session();
+      // The first page does not wait, so that "now" is fixed before any failover.
+      for (long waitMs = 0; count > 0; waitMs = WAIT_MS) {
+        History page =
+            Session.await(
+                session.client().news(subject, cursor, waitMs), waitMs + session.timeoutMs());
+        for (History.Item item : page.items()) {
+          String text = about.summarize(item.receipt().receipt(), address);
+          if (!console.stream(item.toJson(), text) || --count == 0) {
+            return OK;
+          }
+        }
+        cursor = page.cursor();
+        if (waitMs == 0) {
+          console.progress("following from cursor " + cursor);
+        }
+      }
+    }
+    return OK;
+  }
+}

@@ -1,0 +1,62 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Subject;
+import tollgate.codec.Hash;
+import tollgate.schema.History;
+
+@Command(name = "history", description = "Lists the receipts about a purse or name, newest first.")
+final class HistoryCommand implements Action {
+  private static final int LIMIT_MAX = 10_000;
+
+  @Mixin About about;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Default: 20.")
+  int limit = 20;
+
+  @Option(names = "--cursor", description = "Go on from where an earlier call stopped.")
+  String cursor = "";
+
+  @Mixin Target target;
+
+  @Override
+  public int run(Console console) throws IOException {
+    if (limit < 1 || limit > LIMIT_MAX) {
+      throw Failure.usage("--limit goes from 1 to " + LIMIT_MAX);
+    }
+    Hash address = about.address();
+    try (var _ = target) {
+      History all = gather(target.session(), about.subject(address));
+      StringJoiner lines = new StringJoiner("\n").setEmptyValue("no receipts");
+      all.items().forEach(item -> lines.add(about.summarize(item.receipt().receipt(), address)));
+      if (all.more()) {
+        lines.add("For older ones, add: --cursor " + all.cursor());
+      } else if (all.retainedFromHeight() > 1) {
+        lines.add("The validator keeps nothing below height " + all.retainedFromHeight() + ".");
+      }
+      console.result(all.toJson(), lines.toString());
+    }
+    return OK;
+  }
+
+  private History gather(Session session, Subject subject) {
+    List<History.Item> items = new ArrayList<>();
+    History page = new History(items, cursor, true, 0);
+    while (page.more() && items.size() < limit) {
+      String from = page.cursor();
+      int wanted = Math.min(limit - items.size(), History.ITEMS_MAX);
+      page = session.read(validator -> validator.history(subject, from, wanted));
+      items.addAll(page.items());
+    }
+    return new History(items, page.cursor(), page.more(), page.retainedFromHeight());
+  }
+}

@@ -1,0 +1,55 @@
+package tollgate.cli.user;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Policy;
+import tollgate.protocol.Purse;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+
+/** A purse's policy and label. It holds no secret, but the purse cannot be spent without it. */
+final class PurseFile {
+  static final String FORMAT = "tollgate-purse";
+
+  private static final int VERSION = 1;
+
+  private PurseFile() {}
+
+  static Map<String, @Nullable Object> toJson(Purse purse) {
+    return Json.object(
+        "format", FORMAT,
+        "version", VERSION,
+        "address", purse.address(),
+        "label", purse.label(),
+        "threshold", purse.policy().threshold(),
+        "keys", purse.policy().keys(),
+        "program", purse.policy().program());
+  }
+
+  static Purse fromJson(JsonValue json) {
+    json.checkFormat(FORMAT, VERSION);
+    Policy policy =
+        Policy.of(
+            Math.clamp(json.get("threshold").nat(), 0, Integer.MAX_VALUE),
+            json.get("keys").list(key -> key.textAs(PublicKey::fromHex)));
+    Purse purse =
+        new Purse(
+            json.find("program").map(JsonValue::hash).map(policy::onlyFor).orElse(policy),
+            json.get("label").text());
+    if (!purse.address().equals(json.get("address").hash())) {
+      throw json.get("address").complaint("does not follow from the rest, so the file was changed");
+    }
+    return purse;
+  }
+
+  static String describe(Purse purse) {
+    Policy policy = purse.policy();
+    Hash program = policy.program();
+    int keys = policy.keys().size();
+    return (keys == 1 ? "one owner" : policy.threshold() + " of " + keys + " keys")
+        + (purse.label().isEmpty() ? "" : ", label \"" + purse.label() + "\"")
+        + (program == null ? "" : ", only for program " + program);
+  }
+}

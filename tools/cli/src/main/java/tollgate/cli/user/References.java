@@ -1,0 +1,97 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tollgate.cli.Failure;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Purse;
+import tollgate.schema.JsonValue;
+
+/**
+ * The ways to name a key or a purse on the command line: a file, 64 hexadecimal digits, or {@code
+ * dev:N} for a development user. Wherever a purse is wanted, a key stands for its main purse.
+ */
+final class References {
+  static final String KEY_HELP = "A key file, or dev:N.";
+  static final String PURSE_HELP = "A purse file, a key file, or dev:N.";
+  static final String ADDRESS_HELP = "An address, a purse file, a key file, or dev:N.";
+
+  private static final Pattern HEX = Pattern.compile("\\p{XDigit}{64}");
+  private static final Pattern DEVELOPER = Pattern.compile("dev:(\\d{1,5})");
+
+  private References() {}
+
+  static SigningKey key(String reference) throws IOException {
+    Optional<SigningKey> development = developmentKey(reference);
+    return development.isPresent() ? development.get() : KeyFile.read(file(reference, KEY_HELP));
+  }
+
+  static PublicKey publicKey(String reference) throws IOException {
+    return HEX.matcher(reference).matches()
+        ? PublicKey.fromHex(reference)
+        : key(reference).publicKey();
+  }
+
+  static Purse purse(String reference) throws IOException {
+    if (HEX.matcher(reference).matches()) {
+      throw Failure.usage("an address does not say who may spend it. Expected: " + PURSE_HELP);
+    }
+    Optional<SigningKey> owner = ownerOf(reference);
+    return owner.isPresent()
+        ? Purse.of(owner.get().publicKey())
+        : JsonValue.read(Path.of(reference), PurseFile::fromJson);
+  }
+
+  /** The key behind a purse, if the purse is named by its key. */
+  static Optional<SigningKey> ownerOf(String reference) throws IOException {
+    boolean isKey =
+        developmentKey(reference).isPresent()
+            || JsonValue.read(file(reference, ADDRESS_HELP), json -> json.get("format").text())
+                .equals(KeyFile.FORMAT);
+    return isKey ? Optional.of(key(reference)) : Optional.empty();
+  }
+
+  static Hash address(String reference) throws IOException {
+    return HEX.matcher(reference).matches() ? Hash.fromHex(reference) : purse(reference).address();
+  }
+
+  static boolean isDevelopment(String reference) {
+    return DEVELOPER.matcher(reference).matches();
+  }
+
+  static Hash id(String text) {
+    try {
+      return Hash.fromHex(text);
+    } catch (MalformedException e) {
+      throw Failure.usage("\"" + text + "\" is not an id, which has 64 hexadecimal digits");
+    }
+  }
+
+  private static Optional<SigningKey> developmentKey(String reference) {
+    Matcher matcher = DEVELOPER.matcher(reference);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    int user = Integer.parseInt(matcher.group(1));
+    if (user >= DevelopmentPurses.USERS_MAX) {
+      throw Failure.usage("development users go up to dev:" + (DevelopmentPurses.USERS_MAX - 1));
+    }
+    return Optional.of(DevelopmentPurses.key(user));
+  }
+
+  private static Path file(String reference, String help) {
+    Path file = Path.of(reference);
+    if (!Files.exists(file)) {
+      throw Failure.of("no-such-file", reference + " does not exist. Expected: " + help);
+    }
+    return file;
+  }
+}

@@ -1,0 +1,53 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.cli.ReceiptText;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
+import tollgate.schema.Shapes;
+
+/** The last step of every command that sends a deployment. */
+final class Sending {
+  @Mixin Target target;
+
+  @Option(
+      names = "--dry-run",
+      description = "Show what would happen now, by one validator's word, and change nothing.")
+  boolean isDryRun;
+
+  int send(Deployment deployment, Console console) throws IOException {
+    if (isDryRun) {
+      Receipt receipt = target.session().read(validator -> validator.dryRun(deployment));
+      console.result(Shapes.ofDryRun(receipt), "dry run: would be " + ReceiptText.of(receipt));
+      return exitCode(receipt);
+    }
+    if (!deployment.awaitedSigners().isEmpty()) {
+      throw Failure.of(
+              "missing-signature", "key " + deployment.awaitedSigners().getFirst() + " must sign")
+          .explained("Give it with --key. Or write a file with --out, for: tollgate sign");
+    }
+    console.progress("sending " + deployment.id());
+    return report(target.session().submit(deployment), console);
+  }
+
+  static int report(CertifiedReceipt proof, Console console) {
+    String votes = proof.certified().votes().count() + " validators, and verified here";
+    console.result(
+        Shapes.of(proof),
+        ReceiptText.of(proof.receipt()) + "\n" + ReceiptText.row("certified", "by " + votes));
+    return exitCode(proof.receipt());
+  }
+
+  private static int exitCode(Receipt receipt) {
+    return switch (receipt.status()) {
+      case EXECUTED, RUNNING, FOLLOW_UP -> Action.OK;
+      case REFUSED, FAULTED -> Action.BAD_RESULT;
+    };
+  }
+}

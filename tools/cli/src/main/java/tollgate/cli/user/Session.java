@@ -1,0 +1,92 @@
+package tollgate.cli.user;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import tollgate.cli.Failure;
+import tollgate.client.ApiException;
+import tollgate.client.Client;
+import tollgate.client.Fate;
+import tollgate.client.Options;
+import tollgate.client.ValidatorApi;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+
+/** A client that blocks, and turns whatever goes wrong into advice. */
+final class Session implements AutoCloseable {
+  private final Client client;
+  private final long timeoutMs;
+
+  Session(NetworkFile network, Options options) {
+    this.client = Client.open(network, options);
+    this.timeoutMs = options.patienceMs();
+  }
+
+  Client client() {
+    return client;
+  }
+
+  long timeoutMs() {
+    return timeoutMs;
+  }
+
+  <T> T read(Function<ValidatorApi, CompletableFuture<T>> question) {
+    return await(client.read(question), timeoutMs);
+  }
+
+  static <T> T await(CompletableFuture<T> answer, long limitMs) {
+    try {
+      return answer.orTimeout(limitMs, TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException e) {
+      throw failureOf(
+          e.getCause() instanceof TimeoutException
+              ? new Problem(ErrorCode.UNREACHABLE, "no answer in " + limitMs + " ms")
+              : ApiException.problemOf(e));
+    }
+  }
+
+  CertifiedReceipt submit(Deployment deployment) {
+    return receiptOf(deployment, client.submit(deployment).join().fate());
+  }
+
+  static CertifiedReceipt receiptOf(Deployment deployment, Fate fate) {
+    Failure failure;
+    switch (fate) {
+      case Fate.Final(CertifiedReceipt proof) -> {
+        return proof;
+      }
+      case Fate.Invalid(Problem problem) -> failure = failureOf(problem);
+      case Fate.Expired _ ->
+          failure =
+              Failure.of(
+                  "expired", "its window has closed. It never ran, so it is safe to make another");
+      case Fate.Unknown(Problem last) ->
+          failure =
+              Failure.of("no-receipt", "no receipt came, and it may yet run: " + advise(last))
+                  .with("reason", last.reason())
+                  .explained("Before you send it anew, run: tollgate receipt " + deployment.id());
+    }
+    throw failure.with("id", deployment.id());
+  }
+
+  static Failure failureOf(Problem problem) {
+    return Failure.of(Json.word(problem.code()), advise(problem)).with("reason", problem.reason());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static String advise(Problem problem) {
+    return problem.code() == ErrorCode.UNREACHABLE
+        ? "no validator answers (" + problem.message() + "). Is the network up?"
+        : problem.message();
+  }
+}

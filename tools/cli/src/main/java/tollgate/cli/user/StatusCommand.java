@@ -1,0 +1,62 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.client.Client;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+
+@Command(name = "status", description = "Asks every validator how it is. Fails if none is ready.")
+final class StatusCommand implements Action {
+  private static final long TIMEOUT_MS = 3_000;
+
+  @Mixin Target target;
+
+  private record Row(
+      int index, String region, String api, String phase, boolean ready, long height) {}
+
+  @Override
+  public int run(Console console) throws IOException {
+    try (var _ = target) {
+      Client client = target.session().client();
+      List<CompletableFuture<Row>> asked =
+          IntStream.range(0, client.network().validators().size())
+              .filter(index -> target.validator == null || target.validator == index)
+              .mapToObj(index -> ask(client, index))
+              .toList();
+      List<Row> rows = asked.stream().map(CompletableFuture::join).toList();
+      long ready = rows.stream().filter(Row::ready).count();
+      StringJoiner lines = new StringJoiner("\n");
+      lines.add(ready + " of " + rows.size() + " ready in network " + client.network().networkId());
+      for (Row row : rows) {
+        lines.add(
+            "%4s  %-10s %-12s height %-9s %s"
+                .formatted(row.index(), row.region(), row.phase(), row.height(), row.api()));
+      }
+      console.result(
+          Json.object("networkId", client.network().networkId(), "validators", rows),
+          lines.toString());
+      return ready > 0 ? OK : BAD_RESULT;
+    }
+  }
+
+  private static CompletableFuture<Row> ask(Client client, int index) {
+    NetworkFile.Seat seat = client.network().validators().get(index);
+    String region = seat.member().region();
+    String api = seat.api().toString();
+    return client
+        .validator(index)
+        .status()
+        .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .thenApply(said -> new Row(index, region, api, said.phase(), said.ready(), said.height()))
+        .exceptionally(_ -> new Row(index, region, api, "unreachable", false, 0));
+  }
+}

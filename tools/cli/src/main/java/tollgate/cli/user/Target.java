@@ -1,0 +1,89 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tollgate.cli.Failure;
+import tollgate.client.Options;
+import tollgate.schema.NetworkFile;
+
+/** The options that say which network a command is for, and how to reach it. */
+final class Target implements AutoCloseable {
+  private static final String VARIABLE = "TOLLGATE_NETWORK";
+  private static final double TIMEOUT_SECONDS_MAX = 86_400;
+
+  @Option(
+      names = {"--dir", "--network"},
+      paramLabel = "PATH",
+      description = "A devnet's folder or a network file. Default: the variable " + VARIABLE + ".")
+  @Nullable Path path;
+
+  @Option(names = "--validator", paramLabel = "I", description = "Use this validator alone.")
+  @Nullable Integer validator;
+
+  @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 30.")
+  double timeoutSeconds = 30;
+
+  @Option(names = "--ca", paramLabel = "PEM", description = "The authorities to trust for https.")
+  @Nullable Path authorities;
+
+  private @Nullable NetworkFile network;
+  private @Nullable Session session;
+
+  NetworkFile network() throws IOException {
+    if (network == null) {
+      network = NetworkFile.read(locate());
+    }
+    return network;
+  }
+
+  /** Opened on first use, so that work that needs no validator starts no thread. */
+  Session session() throws IOException {
+    if (session == null) {
+      session = new Session(network(), options());
+    }
+    return session;
+  }
+
+  @Override
+  public void close() {
+    if (session != null) {
+      session.close();
+    }
+  }
+
+  private Path locate() {
+    String fallback = System.getenv(VARIABLE);
+    Path chosen = path == null && fallback != null ? Path.of(fallback) : path;
+    if (chosen == null) {
+      throw Failure.usage("say which network: --dir FOLDER, --network FILE, or set " + VARIABLE);
+    }
+    if (!Files.exists(Files.isDirectory(chosen) ? chosen.resolve(NetworkFile.NAME) : chosen)) {
+      throw Failure.of(
+          "no-network",
+          "there is no network at " + chosen + ". Start one: tollgate devnet up --dir " + chosen);
+    }
+    return chosen;
+  }
+
+  private Options options() throws IOException {
+    if (!(timeoutSeconds > 0 && timeoutSeconds <= TIMEOUT_SECONDS_MAX)) {
+      throw Failure.usage("--timeout takes a number of seconds above 0, and at most a day");
+    }
+    Options options = Options.DEFAULT.withPatienceMs(Math.round(timeoutSeconds * 1000));
+    if (validator != null) {
+      int size = network().validators().size();
+      if (validator < 0 || validator >= size) {
+        throw Failure.usage("this network has validators 0 to " + (size - 1));
+      }
+      options = options.withOnly(List.of(validator));
+    }
+    if (authorities != null) {
+      options = options.withAuthorities(authorities.toRealPath());
+    }
+    return options;
+  }
+}

@@ -1,0 +1,77 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.cli.ReceiptText;
+import tollgate.codec.Decoder;
+import tollgate.crypto.Committee;
+import tollgate.protocol.CertifiedBalance;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.Shapes;
+
+@Command(
+    name = "verify",
+    description = "Checks a saved receipt, balance or checkpoint against a network file. Offline.")
+final class VerifyCommand implements Action {
+  @Parameters(paramLabel = "FILE", description = "What --json or the API printed.")
+  Path file;
+
+  @Mixin Target target;
+
+  private record Claim(boolean holds, Map<String, @Nullable Object> json, String text) {}
+
+  @Override
+  public int run(Console console) throws IOException {
+    Committee committee = target.network().newCommittee();
+    JsonValue saved = JsonValue.read(file, Function.identity());
+    Claim claim = claimOf(saved, committee);
+    if (!claim.holds()) {
+      throw Failure.of("not-certified", "this network's committee did not certify " + file);
+    }
+    // Whoever opens the file reads its fields, and not its proof.
+    for (var field : JsonValue.parse(Json.toText(claim.json())).fields().entrySet()) {
+      Object stated = saved.find(field.getKey()).map(JsonValue::plain).orElse(null);
+      if (!Objects.equals(stated, field.getValue().plain())) {
+        throw Failure.of("altered", "\"" + field.getKey() + "\" is not what the proof says");
+      }
+    }
+    claim.json().put("verified", true);
+    console.result(claim.json(), "verified: " + claim.text());
+    return OK;
+  }
+
+  private static Claim claimOf(JsonValue saved, Committee committee) {
+    byte[] bytes = saved.get("proof").base64();
+    if (saved.find("status").isPresent()) {
+      CertifiedReceipt proof = Decoder.whole(bytes, CertifiedReceipt::decode);
+      return new Claim(proof.isValid(committee), Shapes.of(proof), ReceiptText.of(proof.receipt()));
+    }
+    if (saved.find("balance").isPresent()) {
+      CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);
+      String text =
+          "%s held %d at height %d"
+              .formatted(
+                  proof.proof().address(),
+                  proof.proof().balance(),
+                  proof.certified().checkpoint().height());
+      return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+    }
+    CertifiedCheckpoint proof = Decoder.whole(bytes, CertifiedCheckpoint::decode);
+    String text =
+        "state " + proof.checkpoint().stateRoot() + " at height " + proof.checkpoint().height();
+    return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+  }
+}
