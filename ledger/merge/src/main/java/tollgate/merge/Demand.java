@@ -57,6 +57,10 @@ public final class Demand {
     return amounts;
   }
 
+  long firstAndLastWords() {
+    return words[0] + words[words.length - 1];
+  }
+
   private void add(int index, Amount amount) {
     int at = WORDS * index;
     words[at] = amount.purse().w0();

@@ -48,6 +48,15 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     return cells[cellFor(key, spread(key))] != 0;
   }
 
+  public void prefetchCell(Hash key, Prefetch prefetch) {
+    prefetch.add(cells, spread(key) & (cells.length - 1));
+  }
+
+  /** For the key that its cell stands for, once that cell has arrived. */
+  void prefetchKey(Hash key, Prefetch prefetch) {
+    prefetch.add(words, 4 * Math.max((int) cells[spread(key) & (cells.length - 1)] - 1, 0));
+  }
+
   /** Numbers the key, and says whether it is new. */
   public boolean isFirstSight(Hash key) {
     int next = size;

@@ -30,6 +30,7 @@ public final class Merge<C extends Claim> {
   private final Standing<C> standing;
   private final Ruling[] rulings;
   private final Tensor tensor;
+  private final Lookahead<C> lookahead;
   private final long[] balances;
   // What is left after this cut's reserves. It is kept up only where it can matter.
   private final long[] available;
@@ -45,6 +46,7 @@ public final class Merge<C extends Claim> {
     this.standing = standing;
     this.rulings = new Ruling[order.size()];
     this.tensor = new Tensor(order.size());
+    this.lookahead = new Lookahead<>(order);
     addUpDemands(timeMs);
     this.balances = standing.balances(tensor.purses());
     this.available = balances.clone();
@@ -66,6 +68,9 @@ public final class Merge<C extends Claim> {
   private void addUpDemands(long timeMs) {
     HashIndex ids = new HashIndex(order.size());
     for (int position = 0; position < rulings.length; position++) {
+      if (position % Lookahead.BATCH == 0) {
+        lookahead.lookups(position, batchEnd(position), ids, tensor.purses(), standing);
+      }
       C claim = order.get(position);
       if (!ids.isFirstSight(claim.id()) || standing.isJudged(claim)) {
         rulings[position] = DUPLICATE;
@@ -81,6 +86,9 @@ public final class Merge<C extends Claim> {
 
   private List<Ruling> walk() {
     for (int position = 0; position < rulings.length; position++) {
+      if (position % Lookahead.BATCH == 0) {
+        lookahead.claims(position, batchEnd(position));
+      }
       if (rulings[position] == null) {
         C claim = order.get(position);
         rulings[position] = rule(claim, tensor.firstPart(position), tensor.firstPart(position + 1));
@@ -90,6 +98,10 @@ public final class Merge<C extends Claim> {
       }
     }
     return Arrays.asList(rulings);
+  }
+
+  private int batchEnd(int start) {
+    return Math.min(start + Lookahead.BATCH, rulings.length);
   }
 
   private Ruling rule(C claim, int firstPart, int endPart) {

@@ -7,6 +7,9 @@ import tollgate.codec.Hash;
 public interface Standing<C extends Claim> {
   boolean isJudged(C claim);
 
+  /** A hint that {@link #isJudged} will soon be asked. */
+  default void prefetchJudged(C claim, Prefetch prefetch) {}
+
   /** Asked once for the whole cut, so that the reads can overlap. */
   long[] balances(List<Hash> purses);
 

@@ -55,6 +55,7 @@ final class CutRun {
   }
 
   Applied after(Checkpoint previous) {
+    books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
         MergeOrder.of(books.delayed().candidatesAt(cut.height()), takeInLanes(), cut.height());
     List<Ruling> rulings = Merge.judge(order, cut.timeMs(), new CutStanding(books, cut.timeMs()));
@@ -200,7 +201,7 @@ final class CutRun {
         books.store().put(RecordKind.MACHINE, change.key(), value);
       }
     }
-    books.judged().endCut(cut.height(), cut.timeMs());
+    books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }
 

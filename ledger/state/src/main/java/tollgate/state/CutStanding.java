@@ -12,6 +12,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
+import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.merge.Standing;
 import tollgate.protocol.Import;
@@ -37,6 +38,11 @@ final class CutStanding implements Standing<Candidate> {
   @Override
   public boolean isJudged(Candidate candidate) {
     return books.judged().contains(candidate.id(), candidate.untilMs());
+  }
+
+  @Override
+  public void prefetchJudged(Candidate candidate, Prefetch prefetch) {
+    books.judged().prefetch(candidate.id(), candidate.untilMs(), prefetch);
   }
 
   @Override

@@ -1,13 +1,14 @@
 package tollgate.state;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
 import tollgate.merge.HashIndex;
+import tollgate.merge.Prefetch;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -22,10 +23,13 @@ import tollgate.state.store.Store;
 public final class JudgedIds {
   static final long SHELF_MS = 4096;
 
+  // More than the longest window and its grace can span.
+  private static final int RING_SIZE = 256;
+
   private final Store store;
-  // Few, and never iterated in a way that reaches a result.
-  private final Map<Long, Shelf> shelves = new HashMap<>();
-  private final List<Shelf> changed = new ArrayList<>();
+  private final List<Shelf> shelves = new ArrayList<>();
+  private final @Nullable Shelf[] byNumber = new Shelf[RING_SIZE];
+  private long firstNeeded;
 
   private static final class Shelf {
     final long number;
@@ -46,63 +50,80 @@ public final class JudgedIds {
     this.store = store;
   }
 
+  /** Forgets the ids that neither this cut nor a later one can judge. */
+  public void beginCut(long timeMs) {
+    firstNeeded = Math.floorDiv(timeMs - Window.GRACE_MS, SHELF_MS);
+    for (Shelf shelf : shelves) {
+      if (shelf.number < firstNeeded) {
+        byNumber[slot(shelf.number)] = null;
+        shelf.recordHeights.forEach(
+            height -> store.remove(RecordKind.JUDGED_IDS, shelf.recordKey(height)));
+      }
+    }
+    shelves.removeIf(shelf -> shelf.number < firstNeeded);
+  }
+
   public boolean contains(Hash id, long untilMs) {
-    Shelf shelf = shelves.get(untilMs / SHELF_MS);
+    Shelf shelf = byNumber[slot(untilMs / SHELF_MS)];
     return shelf != null && shelf.ids.has(id);
+  }
+
+  public void prefetch(Hash id, long untilMs, Prefetch prefetch) {
+    Shelf shelf = byNumber[slot(untilMs / SHELF_MS)];
+    if (shelf != null) {
+      shelf.ids.prefetchCell(id, prefetch);
+    }
   }
 
   /** Looks on every shelf. */
   boolean contains(Hash id) {
-    for (Shelf shelf : shelves.values()) {
-      if (shelf.ids.has(id)) {
-        return true;
-      }
-    }
-    return false;
+    return shelves.stream().anyMatch(shelf -> shelf.ids.has(id));
   }
 
   public void add(Hash id, long untilMs) {
-    Shelf shelf = shelves.computeIfAbsent(untilMs / SHELF_MS, Shelf::new);
-    if (shelf.savedCount == shelf.ids.size()) {
-      changed.add(shelf);
+    // After a long halt, a delayed deployment can be refused when its copies are already stale.
+    if (untilMs / SHELF_MS >= firstNeeded) {
+      shelf(untilMs / SHELF_MS).ids.number(id);
     }
-    shelf.ids.number(id);
   }
 
   int size() {
-    return shelves.values().stream().mapToInt(shelf -> shelf.ids.size()).sum();
+    return shelves.stream().mapToInt(shelf -> shelf.ids.size()).sum();
   }
 
-  /** Writes down this cut's ids, and forgets those that no later cut can judge. */
-  public void endCut(long height, long timeMs) {
-    for (Shelf shelf : changed) {
-      List<Hash> added = shelf.ids.subList(shelf.savedCount, shelf.ids.size());
-      Encoder out = new Encoder(32 + added.size() * Hash.BYTES).nat(shelf.number).nat(height);
-      out.list(added, (id, next) -> next.hash(id));
-      store.put(RecordKind.JUDGED_IDS, shelf.recordKey(height), out.toArray());
-      shelf.recordHeights.add(height);
-      shelf.savedCount = shelf.ids.size();
-    }
-    long firstNeeded = Math.floorDiv(timeMs - Window.GRACE_MS, SHELF_MS);
-    for (Shelf shelf : List.copyOf(shelves.values())) {
-      if (shelf.number < firstNeeded) {
-        forget(shelf);
+  void endCut(long height) {
+    for (Shelf shelf : shelves) {
+      if (shelf.savedCount < shelf.ids.size()) {
+        List<Hash> added = shelf.ids.subList(shelf.savedCount, shelf.ids.size());
+        Encoder out = new Encoder(32 + added.size() * Hash.BYTES).nat(shelf.number).nat(height);
+        out.list(added, (id, next) -> next.hash(id));
+        store.put(RecordKind.JUDGED_IDS, shelf.recordKey(height), out.toArray());
+        shelf.recordHeights.add(height);
+        shelf.savedCount = shelf.ids.size();
       }
     }
-    changed.clear();
   }
 
   void restore(byte[] record) {
     Decoder in = new Decoder(record);
-    Shelf shelf = shelves.computeIfAbsent(in.nat(), Shelf::new);
+    Shelf shelf = shelf(in.nat());
     shelf.recordHeights.add(in.nat());
     in.list(in.remaining(), Decoder::hash).forEach(shelf.ids::number);
     shelf.savedCount = shelf.ids.size();
   }
 
-  private void forget(Shelf shelf) {
-    shelves.remove(shelf.number);
-    shelf.recordHeights.forEach(
-        height -> store.remove(RecordKind.JUDGED_IDS, shelf.recordKey(height)));
+  private Shelf shelf(long number) {
+    Shelf shelf = byNumber[slot(number)];
+    if (shelf == null) {
+      shelf = new Shelf(number);
+      byNumber[slot(number)] = shelf;
+      shelves.add(shelf);
+    }
+    Invariant.check(shelf.number == number, "open windows fit the ring of shelves");
+    return shelf;
+  }
+
+  private static int slot(long number) {
+    return (int) number & (RING_SIZE - 1);
   }
 }

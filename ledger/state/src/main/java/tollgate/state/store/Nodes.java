@@ -112,6 +112,16 @@ final class Nodes {
     page[Arena.offset(branch) + TAG_BYTE] = (byte) (StateTree.BRANCH_TAG + largeChildren);
   }
 
+  /** Starts fetching the cache lines of a typical leaf. */
+  long touchLeaf(int leaf) {
+    byte[] page = arena.page(-leaf);
+    long sum = 0;
+    for (int line = 0; line < 5; line++) {
+      sum += page[(Arena.offset(-leaf) + 64 * line) & (page.length - 1)];
+    }
+    return sum;
+  }
+
   /** The key's index in a leaf, or if it is absent, -1 minus the index that it would take. */
   int search(int leaf, Section section, Hash key) {
     int count = entryCount(leaf);

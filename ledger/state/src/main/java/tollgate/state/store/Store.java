@@ -16,7 +16,7 @@ import tollgate.protocol.StateTree;
 
 /** The writer's side of the store. One thread at a time may use it. */
 public final class Store {
-  private static final int READ_BATCH = 32;
+  private static final int READ_BATCH = 64;
 
   final Nodes nodes = new Nodes();
   final Blobs blobs = new Blobs();
@@ -26,6 +26,10 @@ public final class Store {
   // Views are closed on any thread, and their memory is taken back on this one.
   private final Queue<Long> closedPins = new ConcurrentLinkedQueue<>();
   private long purseTotal;
+
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
 
   /** The sum of all balances, kept up from the values that the tree really held. */
   public long purseTotal() {
@@ -52,6 +56,9 @@ public final class Store {
         keys[i] = StateTree.purseKey(addresses.get(start + i));
       }
       descend(keys, leaves, count);
+      for (int i = 0; i < count; i++) {
+        touched += nodes.touchLeaf(leaves[i]);
+      }
       for (int i = 0; i < count; i++) {
         int index = nodes.search(leaves[i], PURSES, keys[i]);
         balances[start + i] =

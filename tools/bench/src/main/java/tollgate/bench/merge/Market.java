@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
+import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.merge.Standing;
 import tollgate.protocol.Amount;
@@ -47,8 +48,9 @@ final class Market implements Standing<Market.Order> {
     this.random = new SplittableRandom(seed);
     store.creditAll(
         IntStream.range(0, purses)
-            .mapToObj(i -> new Amount(address(i), i % 8 == 1 ? 2_000 : 1_000_000_000))
+            .mapToObj(i -> new Amount(address(i), i % 8 == 1 ? 1_000 + i % 5_000 : 1_000_000_000))
             .toList());
+    judged.beginCut(NOW_MS);
     for (int i = 0; i < JUDGED_IDS; i++) {
       earlier.add(newOrder());
       judged.add(earlier.getLast().id(), earlier.getLast().untilMs());
@@ -77,6 +79,11 @@ final class Market implements Standing<Market.Order> {
   @Override
   public boolean isJudged(Order order) {
     return judged.contains(order.id(), order.untilMs());
+  }
+
+  @Override
+  public void prefetchJudged(Order order, Prefetch prefetch) {
+    judged.prefetch(order.id(), order.untilMs(), prefetch);
   }
 
   @Override

@@ -1,0 +1,48 @@
+package tollgate.merge;
+
+import java.util.List;
+
+/** Warms the cache for a batch of claims, and decides nothing. A large cut is bound by memory. */
+final class Lookahead<C extends Claim> {
+  static final int BATCH = 128;
+
+  private final List<C> order;
+  private final Prefetch prefetch = new Prefetch();
+
+  Lookahead(List<C> order) {
+    this.order = order;
+  }
+
+  void claims(int start, int end) {
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      sum += order.get(i).untilMs();
+    }
+    prefetch.keep(sum);
+  }
+
+  void lookups(int start, int end, HashIndex ids, HashIndex purses, Standing<C> standing) {
+    claims(start, end);
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      sum += order.get(i).id().w3() + order.get(i).demand().firstAndLastWords();
+    }
+    prefetch.keep(sum);
+    for (int i = start; i < end; i++) {
+      C claim = order.get(i);
+      ids.prefetchCell(claim.id(), prefetch);
+      standing.prefetchJudged(claim, prefetch);
+      for (int part = 0; part < claim.demand().size(); part++) {
+        purses.prefetchCell(claim.demand().purse(part), prefetch);
+      }
+    }
+    prefetch.flush();
+    for (int i = start; i < end; i++) {
+      Demand demand = order.get(i).demand();
+      for (int part = 0; part < demand.size(); part++) {
+        purses.prefetchKey(demand.purse(part), prefetch);
+      }
+    }
+    prefetch.flush();
+  }
+}
