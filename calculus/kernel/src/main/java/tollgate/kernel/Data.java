@@ -2,7 +2,6 @@ package tollgate.kernel;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -15,7 +14,25 @@ import tollgate.codec.Encoder;
 public sealed interface Data extends Comparable<Data> {
   Data NIL = new Nil();
 
-  record Nil() implements Data {}
+  /** Its only value is {@link #NIL}. */
+  final class Nil implements Data {
+    private Nil() {}
+
+    @Override
+    public String toString() {
+      return "Nil";
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Nil;
+    }
+  }
 
   record Bool(boolean value) implements Data {}
 
@@ -34,14 +51,14 @@ public sealed interface Data extends Comparable<Data> {
   /** A set. The constructor sorts its items and drops repeats. */
   record SetOf(List<Data> items) implements Data {
     public SetOf {
-      items = DataOrder.distinct(items, Comparator.naturalOrder());
+      items = DataOrder.distinct(items, DataOrder.ITEMS);
     }
   }
 
   /** A map. The constructor sorts its entries by key, and the last entry for a key wins. */
   record MapOf(List<Entry> entries) implements Data {
     public MapOf {
-      entries = DataOrder.distinct(entries, Comparator.comparing(Entry::key));
+      entries = DataOrder.distinct(entries, DataOrder.KEYS);
     }
   }
 

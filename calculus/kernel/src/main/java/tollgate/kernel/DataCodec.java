@@ -1,8 +1,6 @@
 package tollgate.kernel;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -83,7 +81,7 @@ final class DataCodec {
         if (open.items().size() < open.count()) {
           break;
         }
-        done = collection(open.kind(), Collections.unmodifiableList(open.items()));
+        done = collection(open.kind(), open.items());
         open = open.outer();
       }
       if (open == null && done != null) {
@@ -122,10 +120,10 @@ final class DataCodec {
 
   private static Data collection(Kind kind, List<Data> items) {
     return switch (kind) {
-      case LIST -> new Data.ListOf(items);
-      case TUPLE -> new Data.Tuple(items);
-      case SET -> new Data.SetOf(ascending(items, Comparator.naturalOrder()));
-      default -> new Data.MapOf(ascending(entries(items), Comparator.comparing(Data.Entry::key)));
+      case LIST -> new Data.ListOf(List.copyOf(items));
+      case TUPLE -> new Data.Tuple(List.copyOf(items));
+      case SET -> new Data.SetOf(DataOrder.ascending(items, DataOrder.ITEMS));
+      default -> new Data.MapOf(DataOrder.ascending(entries(items), DataOrder.KEYS));
     };
   }
 
@@ -137,13 +135,6 @@ final class DataCodec {
     for (int i = 0; i < items.size(); i += 2) {
       entries.add(new Data.Entry(items.get(i), items.get(i + 1)));
     }
-    return Collections.unmodifiableList(entries);
-  }
-
-  private static <T> List<T> ascending(List<T> items, Comparator<T> order) {
-    if (!DataOrder.isAscending(items, order)) {
-      throw new MalformedException("a set's items or a map's keys are not in ascending order");
-    }
-    return items;
+    return entries;
   }
 }

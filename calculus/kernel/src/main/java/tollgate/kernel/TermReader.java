@@ -176,7 +176,11 @@ final class TermReader {
   }
 
   private Body body() {
-    return new Body(in.list(Limits.SLOTS_MAX, _ -> slot()), proc());
+    Integer[] captures = new Integer[in.count(Limits.SLOTS_MAX)];
+    for (int i = 0; i < captures.length; i++) {
+      captures[i] = slot();
+    }
+    return new Body(List.of(captures), proc());
   }
 
   private int slot() {

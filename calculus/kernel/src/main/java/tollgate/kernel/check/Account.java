@@ -168,7 +168,7 @@ final class Account {
   void settle() {
     for (int i = CONSTANT; i < TERMS + count; i++) {
       if (need[i] > hand[i]) {
-        String unit = i == CONSTANT ? "" : " for each unit of a size";
+        String unit = i == CONSTANT ? "" : " for each unit of measure " + (i - TERMS + 1);
         throw new Refused(
             Cause.UNDERFUNDED,
             "this code needs " + need[i] + " tokens" + unit + ", but has " + hand[i] + " in hand");

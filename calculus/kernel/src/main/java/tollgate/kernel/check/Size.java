@@ -2,6 +2,7 @@ package tollgate.kernel.check;
 
 import static tollgate.kernel.Measure.NONE;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Limits;
 
@@ -19,8 +20,14 @@ record Size(int plus, int extra, int minus, long offset, boolean exact) {
   static final Size ZERO = new Size(NONE, NONE, NONE, 0, true);
   static final Size ITEMS_MAX = new Size(NONE, NONE, NONE, Limits.ITEMS_MAX, false);
 
+  /** Captures cost one byte each, too little to pay for an allocation. */
+  private static final Size[] INPUTS =
+      IntStream.range(0, Limits.SLOTS_MAX + Limits.JOIN_MAX * Limits.ARITY_MAX)
+          .mapToObj(input -> new Size(input, NONE, NONE, 0, true))
+          .toArray(Size[]::new);
+
   static Size ofInput(int input) {
-    return new Size(input, NONE, NONE, 0, true);
+    return INPUTS[input];
   }
 
   static @Nullable Size shift(@Nullable Size size, long by) {
@@ -52,7 +59,7 @@ record Size(int plus, int extra, int minus, long offset, boolean exact) {
     if (b == null || !b.exact || b.extra != NONE) {
       return null;
     }
-    return sum(a, new Size(b.minus, NONE, b.plus, -b.offset, true));
+    return sum(a, new Size(/* plus= */ b.minus, NONE, /* minus= */ b.plus, -b.offset, true));
   }
 
   boolean isConstant() {

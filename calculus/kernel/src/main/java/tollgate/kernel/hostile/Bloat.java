@@ -94,7 +94,7 @@ final class Bloat {
 
   /** Sets of sets that differ only in their last leaf, so that ordering them reads everything. */
   static Proc similarSets(int n) {
-    return groups(n, 2048, leaves -> drop(similar(leaves, 0)));
+    return groups(n, 1024, leaves -> drop(similar(leaves, 0)));
   }
 
   static Proc deepQuotes(int n) {
@@ -194,7 +194,7 @@ final class Bloat {
 
   private static Data similar(int leaves, int last) {
     if (leaves == 1) {
-      return new Data.Int(last);
+      return new Data.ListOf(List.of(Data.NIL, Data.NIL, new Data.Int(last)));
     }
     return new Data.SetOf(List.of(similar(leaves / 2, 0), similar(leaves - leaves / 2, last + 1)));
   }

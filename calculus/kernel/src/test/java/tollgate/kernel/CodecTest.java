@@ -1,0 +1,124 @@
+package tollgate.kernel;
+
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.check.Checker;
+
+class CodecTest {
+  @Test
+  void bytesHashesAndStepsAreThoseOfTheCommittedVectors() throws IOException {
+    Properties vectors = new Properties();
+    try (InputStream in = getClass().getResourceAsStream("/vectors.properties")) {
+      vectors.load(in);
+    }
+    byte[] program = ProgramCodec.encode(Samples.program());
+    assertThat(Bytes.wrap(encode(Samples.data()))).hasToString(vectors.getProperty("data"));
+    assertThat(Bytes.wrap(program)).hasToString(vectors.getProperty("program"));
+    assertThat(Checker.check(program).orThrow().hash()).hasToString(vectors.getProperty("hash"));
+    assertThat(
+            Arrays.stream(Op.values())
+                .map(op -> op + ":" + Steps.primitiveMax(op))
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(vectors.getProperty("primitives"));
+  }
+
+  @Test
+  void programsAndDataComeBackEqual() {
+    assertThat(ProgramCodec.decode(ProgramCodec.encode(Samples.program())))
+        .isEqualTo(Samples.program());
+    assertThat(decode(encode(Samples.data()))).isEqualTo(Samples.data());
+  }
+
+  @Test
+  void everyPrefixOfAProgramIsMalformed() {
+    byte[] whole = ProgramCodec.encode(Samples.program());
+    for (int length = 0; length < whole.length; length++) {
+      byte[] prefix = Arrays.copyOf(whole, length);
+      assertThatThrownBy(() -> ProgramCodec.decode(prefix)).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void anotherVersionIsNamed() {
+    byte[] bytes = ProgramCodec.encode(Samples.program());
+    bytes[0] = 2;
+    assertThatThrownBy(() -> ProgramCodec.decode(bytes)).hasMessageContaining("version 2");
+  }
+
+  @Test
+  void codeComparesWithoutPositions() {
+    assertThat(ProgramCodec.code(new Proc.Retire(Position.of(1, 2))))
+        .isEqualTo(ProgramCodec.code(new Proc.Retire(Position.of(3, 4))));
+  }
+
+  @Test
+  void setsAndMapsHaveOneForm() {
+    Data one = new Data.Int(1);
+    Data two = new Data.Int(2);
+    assertThat(new Data.SetOf(List.of(two, one, two)).items()).containsExactly(one, two);
+    assertThat(
+            new Data.MapOf(List.of(new Data.Entry(one, one), new Data.Entry(one, two))).entries())
+        .containsExactly(new Data.Entry(one, two));
+    for (String hex : List.of("080202040202", "080202020202", "0904020400020200")) {
+      assertThatThrownBy(() -> decode(Bytes.fromHex(hex).array())).hasMessageContaining("order");
+    }
+  }
+
+  /** The decoder works a blob's weight out from its encoding, whose length prefix varies. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 127, 128, 16383, 16384})
+  void aValueMayWeighExactlyTheLimit(int firstBytes) {
+    int restBytes = Limits.VALUE_BYTES_MAX - 3 * Limits.NODE_BYTES - firstBytes;
+    Data full = new Data.ListOf(List.of(blob(firstBytes), blob(restBytes)));
+    Data over = new Data.ListOf(List.of(blob(firstBytes), blob(restBytes + 1)));
+    assertThat(full.weightBytes()).isEqualTo(Limits.VALUE_BYTES_MAX);
+    assertThat(decode(encode(full))).isEqualTo(full);
+    assertThatThrownBy(() -> decode(encode(over))).hasMessageContaining("weighs");
+  }
+
+  @Test
+  void aValueMayBeExactlyAsDeepAsTheLimit() {
+    Data deepest = Data.NIL;
+    for (int depth = 1; depth < Limits.VALUE_DEPTH_MAX; depth++) {
+      deepest = new Data.ListOf(List.of(deepest));
+    }
+    byte[] over = encode(new Data.ListOf(List.of(deepest)));
+    assertThat(decode(encode(deepest))).isEqualTo(deepest);
+    assertThatThrownBy(() -> decode(over)).hasMessageContaining("nested");
+  }
+
+  @Test
+  void noCollectionWithinTheWeightHasMoreItemsThanProofsReserveFor() {
+    assertThat(new Data.ListOf(nCopies(Limits.ITEMS_MAX + 1, Data.NIL)).weightBytes())
+        .isGreaterThan(Limits.VALUE_BYTES_MAX);
+  }
+
+  private static Data blob(int length) {
+    return new Data.Blob(Bytes.wrap(new byte[length]));
+  }
+
+  private static byte[] encode(Data data) {
+    Encoder out = new Encoder();
+    data.write(out);
+    return out.toArray();
+  }
+
+  private static Data decode(byte[] bytes) {
+    return Decoder.whole(bytes, Data::read);
+  }
+}

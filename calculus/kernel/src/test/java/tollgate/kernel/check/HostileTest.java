@@ -1,0 +1,101 @@
+package tollgate.kernel.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Limits;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Samples;
+import tollgate.kernel.check.Refusal.Cause;
+import tollgate.kernel.hostile.Family;
+
+class HostileTest {
+  private static final int FUZZ_ROUNDS = Integer.getInteger("tollgate.fuzzRounds", 200_000);
+  private static final int SMALL_STACK_BYTES = 160 * 1024;
+  private static final int ALLOCATED_PER_BYTE_MAX = 160;
+
+  @ParameterizedTest
+  @EnumSource(Family.class)
+  void aFamilyFillsItsSizeAndGetsItsVerdict(Family family) {
+    for (int size : new int[] {Family.BYTES_MIN, 8192, Limits.PROGRAM_BYTES_MAX}) {
+      byte[] program = family.program(size, 1);
+      assertThat(program.length).isBetween(size * 9 / 10, size);
+      assertThat(Checker.check(program) instanceof VerifiedProgram).isEqualTo(family.isValid());
+      assertThat(Hash.of(Family.reseed(program, 2))).isNotEqualTo(Hash.of(program));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Family.class)
+  void checkingNeedsLittleStackAndMemoryInProportion(Family family) throws Exception {
+    byte[] program = family.program(Limits.PROGRAM_BYTES_MAX, 1);
+    Checker.check(program);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    FutureTask<Long> allocatedBytes =
+        new FutureTask<>(
+            () -> {
+              Checker.check(program);
+              return threads.getCurrentThreadAllocatedBytes();
+            });
+    Thread.ofPlatform().stackSize(SMALL_STACK_BYTES).start(allocatedBytes);
+    assertThat(allocatedBytes.get() / program.length).isLessThan(ALLOCATED_PER_BYTE_MAX);
+  }
+
+  /** Mutants that are accepted breed, so the search gets past the decoder and into the rules. */
+  @Test
+  void anyBytesGetAVerdictAndAnAcceptedProgramHasOneEncoding() {
+    Random random = new Random(1);
+    List<byte[]> pool = new ArrayList<>();
+    for (Family family : Family.values()) {
+      pool.add(family.program(Family.BYTES_MIN, 0));
+      pool.add(ProgramCodec.encode(Samples.program()));
+    }
+    Set<Cause> causes = EnumSet.noneOf(Cause.class);
+    for (int round = 0; round < FUZZ_ROUNDS; round++) {
+      int parent = random.nextInt(pool.size());
+      byte[] mutant = mutate(pool.get(parent), pool.get(random.nextInt(pool.size())), random);
+      switch (Checker.check(mutant)) {
+        case Refusal refusal -> causes.add(refusal.cause());
+        case VerifiedProgram accepted -> {
+          assertThat(Arrays.equals(ProgramCodec.encode(accepted.program()), mutant))
+              .as("round %d", round)
+              .isTrue();
+          pool.set(parent, mutant);
+        }
+      }
+    }
+    assertThat(causes)
+        .contains(Cause.MALFORMED, Cause.SCOPE, Cause.LINEARITY, Cause.SHAPE, Cause.UNDERFUNDED);
+  }
+
+  private static byte[] mutate(byte[] parent, byte[] other, Random random) {
+    byte[] bytes = parent.clone();
+    int at = random.nextInt(bytes.length);
+    switch (random.nextInt(4)) {
+      case 0 -> bytes[at] = (byte) random.nextInt(256);
+      case 1 -> bytes[at] = (byte) random.nextInt(32);
+      case 2 -> bytes[at] = (byte) (bytes[at] + (random.nextBoolean() ? 1 : -1));
+      default -> {
+        int from = random.nextInt(other.length);
+        int length = Math.min(random.nextInt(12), other.length - from);
+        int cut = Math.min(random.nextInt(12), parent.length - at);
+        bytes = Arrays.copyOf(parent, parent.length - cut + length);
+        System.arraycopy(other, from, bytes, at, length);
+        System.arraycopy(parent, at + cut, bytes, at + length, parent.length - at - cut);
+      }
+    }
+    return bytes;
+  }
+}
