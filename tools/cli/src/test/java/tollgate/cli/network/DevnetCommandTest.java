@@ -1,0 +1,91 @@
+package tollgate.cli.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.node.launch.Devnet;
+
+/** Real validator processes, on real sockets and disks. */
+class DevnetCommandTest {
+  @TempDir Path dir;
+
+  @AfterEach
+  void stopValidators() {
+    devnet("down");
+  }
+
+  @Test
+  void upStartsOnlyWhatIsMissingAndBringsBackALostDisk() throws Exception {
+    List<Object> before = pids(devnet("up"));
+    assertThat(before).hasSize(4).doesNotContainNull();
+    Devnet devnet = Devnet.open(dir);
+    assertThat(Call.of("format", "--config", devnet.validator(0).configFile(), "--json").errorCode())
+        .isEqualTo("data_locked");
+
+    devnet.wipe(3);
+    List<Object> after;
+    try (ServerSocket _ = occupy(devnet.validator(3).api().getPort())) {
+      after = pids(devnet("up"));
+    }
+    assertThat(after.subList(0, 3)).isEqualTo(before.subList(0, 3));
+    assertThat(after.get(3)).isNotEqualTo(before.get(3));
+    assertThat(states(devnet("status"))).containsOnly("ready");
+
+    devnet.validator(1).pause();
+    assertThat(states(devnet("down"))).containsOnly("stopped");
+    assertThat(Files.readString(devnet.validator(1).logFile())).endsWith("INFO stopped\n");
+  }
+
+  @Test
+  void aValidatorThatCannotStartIsReportedWithItsReason() throws IOException {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
+    Files.delete(devnet.validator(0).folder().resolve("validator.key"));
+    Call up = devnet("up");
+    assertThat(up.errorCode()).isEqualTo("validator_exited");
+    assertThat(up.out()).contains("validator.key");
+  }
+
+  @Test
+  void badCallsLeaveNothingBehind() {
+    assertThat(devnet("status").errorCode()).isEqualTo("no_devnet");
+    for (int size : List.of(0, Devnet.VALIDATORS_MAX + 1)) {
+      assertThat(Call.of("devnet", "up", "--dir", dir, "--validators", size).exitCode())
+          .isEqualTo(2);
+    }
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private Call devnet(String verb) {
+    return Call.of("devnet", verb, "--dir", dir, "--json");
+  }
+
+  private static ServerSocket occupy(int port) throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      try {
+        return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+      } catch (IOException stillHeld) {
+        Thread.sleep(50);
+      }
+    }
+    throw new IOException("port " + port + " was never released");
+  }
+
+  private static List<Object> pids(Call call) {
+    assertThat(call.exitCode()).as(call.out()).isZero();
+    return call.json().get("validators").list(row -> row.get("pid").plain());
+  }
+
+  static List<String> states(Call call) {
+    assertThat(call.exitCode()).as(call.out()).isZero();
+    return call.json().get("validators").list(row -> row.get("state").text());
+  }
+}

@@ -1,0 +1,137 @@
+package tollgate.cli.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.codec.Hash;
+import tollgate.node.genesis.FirstBalances;
+import tollgate.protocol.Amount;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.NetworkFile.Seat;
+
+class FoundingCommandsTest {
+  private static final String PURSE = "ab".repeat(32);
+
+  @TempDir Path dir;
+
+  @Test
+  void genesisNeedsOnlyCardsAndEachOperatorFormatsOnce() throws IOException {
+    Path own = dir.resolve("a");
+    Call made = genesis(own, card("a"), card("b"));
+    assertThat(made.json().get("supply").nat()).isEqualTo(1_500_000);
+    Path file = own.resolve(NetworkFile.NAME);
+    NetworkFile network = NetworkFile.read(file);
+    assertThat(FirstBalances.read(file, network.funding()).balances())
+        .containsExactly(new Amount(Hash.fromHex(PURSE), 1_500_000));
+
+    Object[] format = {"format", "--config", own.resolve("config.json"), "--json"};
+    assertThat(Call.of(format).exitCode()).isZero();
+    assertThat(Call.of(format).errorCode()).isEqualTo("already_formatted");
+    assertThat(genesis(own, own.resolve("card.json")).errorCode()).isEqualTo("exists");
+
+    Files.write(own.resolve(FirstBalances.NAME), new byte[1]);
+    assertThatThrownBy(() -> FirstBalances.read(file, network.funding()))
+        .hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aKeyOutsideTheCommitteeCannotRun() throws IOException {
+    card("stranger");
+    genesis(dir.resolve("stranger"), card("a"));
+    assertThat(Call.of("format", "--config", dir.resolve("stranger/config.json"), "--json").out())
+        .contains("not_a_member");
+  }
+
+  @Test
+  void genesisRefusesARepeatedCardAndABorrowedProof() throws IOException {
+    Path a = card("a");
+    Path b = card("b");
+    Path out = dir.resolve("out");
+    assertThat(genesis(out, a, a).out()).contains("repeats");
+    String proof = "\"possession\" : \"[0-9a-f]+\"";
+    String borrowed = Files.readString(a).replaceFirst("(?s).*(" + proof + ").*", "$1");
+    Files.writeString(b, Files.readString(b).replaceFirst(proof, borrowed));
+    assertThat(genesis(out, a, b).out()).contains("no valid proof");
+    assertThat(out).doesNotExist();
+  }
+
+  @Test
+  void anInventoryGivesEachHostItsOwnKeysAndPorts() throws IOException {
+    inventory("host,region,validators\r\nalpha,us-east,\r\nbravo,asia,1\r\n", 7400, 2);
+    assertThat(NetworkFile.read(dir.resolve("net")).validators())
+        .extracting(Seat::peer)
+        .containsExactly("alpha:7400", "alpha:7402", "bravo:7400");
+    try (Stream<Path> files = Files.list(dir.resolve("net/hosts/bravo"))) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .containsExactlyInAnyOrder("network.json", "validator-2.key");
+    }
+    assertThat(inventory("host,region\nalpha,asia\n", 7400, 1).errorCode()).isEqualTo("exists");
+    assertThat(inventory("host,region\n../up,asia\n", 7400, 1).out()).contains("line 2");
+  }
+
+  @Test
+  void aHostFormatsStartsAndStopsItsValidators() throws IOException {
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 1);
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    assertThat(host("format", "--data", data).exitCode()).isZero();
+    try {
+      Call start =
+          host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--ready");
+      assertThat(DevnetCommandTest.states(start)).containsExactly("ready");
+    } finally {
+      host("stop", "--logs", logs);
+    }
+    assertThat(DevnetCommandTest.states(host("status", "--logs", logs))).containsExactly("stopped");
+    assertThat(host("format", "--data", data).errorCode()).isEqualTo("already_formatted");
+  }
+
+  private Path card(String name) {
+    Path own = dir.resolve(name);
+    call(List.of("validator-key", "--dir", own, "--region", "europe"), "--peer", name + ":1", "--api", "https://" + name);
+    return own.resolve("card.json");
+  }
+
+  private Call genesis(Path out, Path... cards) throws IOException {
+    Path sheet = Files.writeString(dir.resolve("b.csv"), "purse;balance\n" + PURSE + ";1.500.000");
+    return call(List.of("genesis", "--balances", sheet, "--out", out), (Object[]) cards);
+  }
+
+  private Call inventory(String table, int basePort, int perHost) throws IOException {
+    Path file = Files.writeString(dir.resolve("hosts.csv"), table);
+    return call(
+        List.of("inventory", file, "--out", dir.resolve("net"), "--purses", 8),
+        "--base-port", basePort, "--per-host", perHost);
+  }
+
+  private Call host(String verb, Object... options) {
+    return call(List.of("host", verb, "--dir", dir.resolve("net/hosts/localhost")), options);
+  }
+
+  private static Call call(List<Object> command, Object... more) {
+    return Call.of(Stream.of(command, List.of(more), List.of("--json")).flatMap(List::stream).toArray());
+  }
+
+  private static int freePortPair() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    for (int attempt = 0; attempt < 100; attempt++) {
+      try (ServerSocket first = new ServerSocket(0, 1, loopback);
+          ServerSocket _ = new ServerSocket(first.getLocalPort() + 1, 1, loopback)) {
+        return first.getLocalPort();
+      } catch (IOException _) {
+        // Its neighbour is taken.
+      }
+    }
+    throw new IOException("no two free ports in a row");
+  }
+}
