@@ -1,16 +1,131 @@
 package tollgate.node;
 
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import tollgate.api.ApiServer;
+import tollgate.crypto.Committee;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.host.Network;
+import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
-import tollgate.node.host.SetupException;
+import tollgate.node.config.NodeFiles;
+import tollgate.node.config.ReferenceRegions;
+import tollgate.node.genesis.FirstBalances;
+import tollgate.node.host.DataFolder;
+import tollgate.node.host.ThreadLoop;
+import tollgate.node.link.DelayedNetwork;
+import tollgate.node.link.Mesh;
+import tollgate.node.link.PartitionedNetwork;
+import tollgate.node.link.Roster;
+import tollgate.protocol.Genesis;
+import tollgate.schema.NetworkFile;
+import tollgate.validator.Settings;
+import tollgate.validator.Validator;
+import tollgate.validator.history.Retention;
 
-/** Holds the place of the wiring until the validator and the HTTP server exist. */
+/** A running validator, wired to its threads, disk, links and HTTP server. */
 final class Node {
-  @SuppressWarnings("DoNotCallSuggester")
-  static Node start(NodeConfig config, Consumer<Throwable> halt) throws IOException {
-    throw new SetupException("unfinished", "the validator is not wired in yet");
+  private static final System.Logger LOG = System.getLogger("tollgate.node");
+  private static final long STOP_SECONDS_MAX = 5;
+
+  private final DataFolder data;
+  private final ThreadLoop loop;
+  private final Validator validator;
+  private final ApiServer api;
+
+  private Node(NodeFiles files, Consumer<Throwable> halt) throws IOException {
+    NodeConfig config = files.config();
+    NetworkFile network = files.network();
+    data = files.openData();
+    Genesis genesis = FirstBalances.read(config.network(), network.funding());
+    Committee committee = network.newCommittee();
+    loop = new ThreadLoop(halt);
+
+    List<InetSocketAddress> peers =
+        network.validators().stream().map(seat -> Addresses.parse(seat.peer())).toList();
+    Mesh mesh = new Mesh(loop, new Roster(committee, network.fingerprint(), peers), files.key());
+    InetSocketAddress peerAddress = config.listen().peers().orElse(peers.get(files.index()));
+    mesh.bind(Addresses.resolve(peerAddress));
+
+    Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
+    Settings settings =
+        Settings.STANDARD.withRetention(config.archive() ? Retention.ARCHIVE : Retention.STANDARD);
+    validator = new Validator(host, committee, files.key(), genesis, settings);
+    LOG.log(
+        Level.INFO,
+        "validator %d of %d in %s, network %s, data in %s"
+            .formatted(
+                files.index(),
+                committee.size(),
+                files.seat().member().region(),
+                network.networkId(),
+                config.data()));
+    loop.after(
+        0,
+        () -> {
+          validator.start();
+          mesh.start(validator);
+          new Pulse(loop, validator).start();
+        });
+    api = listenForClients(files);
+    LOG.log(
+        Level.INFO,
+        "peers on "
+            + Addresses.toText(peerAddress)
+            + ", API on "
+            + Addresses.toText(api.address()));
   }
 
-  void stop() throws IOException, InterruptedException {}
+  static Node start(NodeConfig config, Consumer<Throwable> halt) throws IOException {
+    return new Node(NodeFiles.read(config), halt);
+  }
+
+  /** Stops serving, lets the validator put its files in order, and releases everything. */
+  void stop() throws IOException, InterruptedException {
+    api.close();
+    CountDownLatch stopped = new CountDownLatch(1);
+    loop.after(0, () -> validator.stop(stopped::countDown));
+    if (!stopped.await(STOP_SECONDS_MAX, TimeUnit.SECONDS)) {
+      Logs.lastWords("WARNING", "the validator is still busy. Its next start will take longer");
+    }
+    loop.close();
+    data.close();
+  }
+
+  private ApiServer listenForClients(NodeFiles files) throws IOException {
+    NodeConfig.Listen listen = files.config().listen();
+    ApiServer.Options options =
+        new ApiServer.Options(
+            Addresses.resolve(listen.api().orElse(Addresses.of(files.seat().api()))),
+            listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())));
+    return ApiServer.start(
+        options, loop.eventLoop(), EpollServerSocketChannel.class, files.network(), validator);
+  }
+
+  /** The links, under whatever faults the config asks for. */
+  private static Network shaped(Mesh mesh, Loop loop, NodeFiles files) {
+    NodeConfig.Development development = files.config().development();
+    Network network =
+        development
+            .partitionFile()
+            .<Network>map(file -> new PartitionedNetwork(mesh, loop, file, files.index()))
+            .orElse(mesh);
+    if (!development.regionDelays()) {
+      return network;
+    }
+    String here = files.seat().member().region();
+    List<Long> delaysMicros =
+        files.network().members().stream()
+            .map(member -> ReferenceRegions.oneWayMicros(here, member.region()))
+            .toList();
+    return new DelayedNetwork(network, loop, delaysMicros);
+  }
 }

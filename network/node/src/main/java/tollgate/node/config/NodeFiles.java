@@ -7,6 +7,7 @@ import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.validator.Validator;
 
 /** A config with the files that it names, read and checked against each other. */
 public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key, int index) {
@@ -48,6 +49,7 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
             "already_formatted",
             config.data() + " is in use. Format only once, before a new network's first start.");
       }
+      Validator.format(data.disk());
     }
   }
 }

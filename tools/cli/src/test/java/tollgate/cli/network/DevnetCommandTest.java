@@ -28,7 +28,8 @@ class DevnetCommandTest {
     List<Object> before = pids(devnet("up"));
     assertThat(before).hasSize(4).doesNotContainNull();
     Devnet devnet = Devnet.open(dir);
-    assertThat(Call.of("format", "--config", devnet.validator(0).configFile(), "--json").errorCode())
+    assertThat(
+            Call.of("format", "--config", devnet.validator(0).configFile(), "--json").errorCode())
         .isEqualTo("data_locked");
 
     devnet.wipe(3);

@@ -98,7 +98,12 @@ class FoundingCommandsTest {
 
   private Path card(String name) {
     Path own = dir.resolve(name);
-    call(List.of("validator-key", "--dir", own, "--region", "europe"), "--peer", name + ":1", "--api", "https://" + name);
+    call(
+        List.of("validator-key", "--dir", own, "--region", "europe"),
+        "--peer",
+        name + ":1",
+        "--api",
+        "https://" + name);
     return own.resolve("card.json");
   }
 
@@ -111,7 +116,10 @@ class FoundingCommandsTest {
     Path file = Files.writeString(dir.resolve("hosts.csv"), table);
     return call(
         List.of("inventory", file, "--out", dir.resolve("net"), "--purses", 8),
-        "--base-port", basePort, "--per-host", perHost);
+        "--base-port",
+        basePort,
+        "--per-host",
+        perHost);
   }
 
   private Call host(String verb, Object... options) {
@@ -119,7 +127,8 @@ class FoundingCommandsTest {
   }
 
   private static Call call(List<Object> command, Object... more) {
-    return Call.of(Stream.of(command, List.of(more), List.of("--json")).flatMap(List::stream).toArray());
+    return Call.of(
+        Stream.of(command, List.of(more), List.of("--json")).flatMap(List::stream).toArray());
   }
 
   private static int freePortPair() throws IOException {
