@@ -26,5 +26,16 @@
       <artifactId>tollgate-machine</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-prover</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

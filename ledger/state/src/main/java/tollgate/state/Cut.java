@@ -19,7 +19,8 @@ public record Cut(long height, Hash hash, long timeMs, List<Lane> lanes) {
    * One checked deployment.
    *
    * @param attached the program that came with it, if one did. One that goes by hash alone is
-   *     looked up in the ledger, since what a validator happens to know must not change a result
+   *     looked up in the ledger and among this cut's attachments, since what a validator happens to
+   *     know must not change a result
    */
   public record Entry(Authorized authorized, @Nullable VerifiedProgram attached) {
     public Entry {

@@ -30,6 +30,7 @@ final class CutRun {
   private final Books books;
   private final Cut cut;
   private final Receipts writer;
+  private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
   private final List<Dropped> dropped = new ArrayList<>();
   private final List<Accepted> accepted = new ArrayList<>();
   private final Map<Hash, Call> awaitingProgress = new HashMap<>();
@@ -39,6 +40,13 @@ final class CutRun {
     this.books = books;
     this.cut = cut;
     this.writer = new Receipts(cut.height(), cut.timeMs());
+    for (Cut.Lane lane : cut.lanes()) {
+      for (Cut.Entry entry : lane.entries()) {
+        if (entry.attached() != null) {
+          attached.putIfAbsent(entry.attached().hash(), entry.attached());
+        }
+      }
+    }
   }
 
   static Accepted toAccepted(Call call) {
@@ -111,7 +119,8 @@ final class CutRun {
       return Dropped.Reason.STALE;
     }
     VerifiedProgram kept = books.programs().find(authorized.deployment().programHash());
-    VerifiedProgram program = kept != null ? kept : entry.attached();
+    VerifiedProgram program =
+        kept != null ? kept : attached.get(authorized.deployment().programHash());
     if (program == null) {
       Hash id = authorized.id();
       boolean isKnown =
@@ -128,10 +137,13 @@ final class CutRun {
 
   private void enact(Ruling ruling, Candidate candidate, int position) {
     Candidate.Origin origin = candidate.origin();
+    if (ruling != Ruling.Plain.DUPLICATE) {
+      books.programs().noteUse(candidate.call().program(), cut.timeMs());
+    }
     switch (ruling) {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
-        books.programs().noteUse(candidate.call().program(), cut.timeMs());
+
         accepted.add(toAccepted(candidate.call()));
         awaitingProgress.put(candidate.id(), candidate.call());
       }

@@ -8,7 +8,8 @@ public record Dropped(int lane, Authorized entry, Reason reason) {
     /** Its id has been judged, is delayed, or comes earlier in this cut. */
     DUPLICATE,
     /**
-     * It names its program by a hash that is not in the table. It may come again with the bytes.
+     * It names its program by a hash that is neither in the table nor attached in this cut. It may
+     * come again with the bytes.
      */
     UNKNOWN_PROGRAM,
     /** Its arguments, purses or imports do not fit its program. */

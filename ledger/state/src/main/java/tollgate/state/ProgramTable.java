@@ -12,7 +12,7 @@ import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /**
- * The programs of recently accepted deployments, which later ones may name by hash alone.
+ * The programs of recent deployments, which later ones may name by hash alone.
  *
  * <p>A program leaves only by going unused. A full table takes no more, so a flood of programs
  * cannot push out those in use; the newcomers just go on travelling with their bytes.

@@ -1,0 +1,111 @@
+package tollgate.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Votes;
+
+class CertifiedReceiptTest {
+  private static final Committee COMMITTEE =
+      FakeSignatures.committee(new Domain(Hash.ofText("network"), 0), 4, List.of("here"));
+  private static final Hash PREVIOUS_ROOT = Hash.ofText("earlier receipts");
+
+  private static List<Receipt> receipts(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new Receipt(
+                    Hash.ofText("id " + i),
+                    Receipt.Status.REFUSED,
+                    1,
+                    2,
+                    Hash.ZERO,
+                    3,
+                    0,
+                    Charge.NONE,
+                    Movements.NONE,
+                    Effects.NONE,
+                    new Refusal.ShortOfFunds(Hash.ZERO, 9, 4, 0)))
+        .toList();
+  }
+
+  private static Checkpoint checkpoint(long height, Hash parent, Hash receiptsRoot) {
+    return new Checkpoint(
+        height,
+        parent,
+        Hash.ZERO,
+        2,
+        Hash.ZERO,
+        receiptsRoot,
+        5,
+        Hash.ZERO,
+        new Supply(1, 1, 0, 0));
+  }
+
+  /** The third of five receipts, under the votes for the next height. */
+  private static CertifiedReceipt certifiedBy(int voterCount) {
+    ReceiptTree tree = ReceiptTree.of(PREVIOUS_ROOT, receipts(5));
+    Checkpoint own = checkpoint(1, Hash.ZERO, tree.root());
+    Checkpoint next = checkpoint(2, own.hash(), tree.root());
+    Hash statement = next.ballot().statement(COMMITTEE.domain());
+    List<Bytes> votes =
+        IntStream.range(0, voterCount)
+            .mapToObj(i -> FakeSignatures.signer(i).vote(statement))
+            .toList();
+    BitSet voters = new BitSet();
+    voters.set(0, voterCount);
+    Votes sum = new Votes(next.ballot(), voters, COMMITTEE.scheme().add(votes).orElseThrow());
+    return new CertifiedReceipt(
+        receipts(5).get(2), tree.path(2), new CertifiedCheckpoint(List.of(own, next), sum));
+  }
+
+  @Test
+  void everyReceiptOfEverySizeOfCutLeadsToTheRoot() {
+    assertThat(ReceiptTree.of(PREVIOUS_ROOT, List.of()).root()).isEqualTo(PREVIOUS_ROOT);
+    for (int count = 1; count < 35; count++) {
+      List<Receipt> receipts = receipts(count);
+      ReceiptTree tree = ReceiptTree.of(PREVIOUS_ROOT, receipts);
+      for (int i = 0; i < count; i++) {
+        assertThat(tree.path(i).rootAbove(ReceiptTree.leaf(receipts.get(i).toBytes())))
+            .isEqualTo(tree.root());
+      }
+      assertThat(ReceiptTree.of(Hash.ZERO, receipts).root()).isNotEqualTo(tree.root());
+    }
+  }
+
+  @Test
+  void needsAQuorum() {
+    assertThat(certifiedBy(3).isValid(COMMITTEE)).isTrue();
+    assertThat(certifiedBy(2).isValid(COMMITTEE)).isFalse();
+  }
+
+  @Test
+  void noChangedBitGoesUnnoticed() {
+    byte[] original = certifiedBy(3).encode(new Encoder()).toArray();
+    assertThat(isValid(original)).isTrue();
+    for (int bit = 0; bit < 8 * original.length; bit++) {
+      byte[] changed = original.clone();
+      changed[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThat(isValid(changed)).as("bit %d", bit).isFalse();
+    }
+  }
+
+  private static boolean isValid(byte[] bytes) {
+    try {
+      return Decoder.whole(bytes, CertifiedReceipt::decode).isValid(COMMITTEE);
+    } catch (MalformedException e) {
+      return false;
+    }
+  }
+}
