@@ -1,13 +1,14 @@
 package tollgate.machine;
 
 import tollgate.codec.Hash;
+import tollgate.machine.value.Fault;
 
 /**
  * Something that went wrong for a deployment, and where.
  *
  * @param program the hash of the program that the line and column are in
  */
-public record Notice(Kind kind, Reason reason, String detail, Hash program, int line, int column) {
+public record Notice(Kind kind, Fault.Reason reason, String detail, Hash program, int line, int column) {
 
   public enum Kind {
     /** An activation that the deployment set off published nothing. */
@@ -16,20 +17,5 @@ public record Notice(Kind kind, Reason reason, String detail, Hash program, int 
     BOUNCE,
     /** A receive of the deployment's was turned away, and its tokens went home. */
     DROP
-  }
-
-  /** Constants may only be appended: receipts hold their positions. */
-  public enum Reason {
-    WRONG_TYPE,
-    OVERFLOW,
-    DIVISION_BY_ZERO,
-    OUT_OF_RANGE,
-    SIZE_LIMIT,
-    WORK_LIMIT,
-    NO_RIGHT,
-    LABEL_TAKEN,
-    NO_CONTRACT,
-    CROWDED,
-    ABORTED
   }
 }

@@ -1,0 +1,50 @@
+package tollgate.machine.primitive;
+
+import tollgate.kernel.Limits;
+import tollgate.machine.value.Fault;
+
+/**
+ * Counts work in ticks, each about the time to visit one node of a value. Tokens pay for steps,
+ * which differ a thousandfold in work; ticks are what slices and cuts are budgeted in.
+ */
+public final class Meter {
+  /** The ticks of a simple step, which is the unit of a budget. */
+  public static final int STEP_TICKS = 8;
+
+  private long ticks;
+  private long limitTicks = Long.MAX_VALUE;
+
+  /** All the ticks charged so far. */
+  public long ticks() {
+    return ticks;
+  }
+
+  /** Lets {@link #charge} take so many more ticks. */
+  public void allow(long moreTicks) {
+    limitTicks = ticks + moreTicks;
+  }
+
+  /** Charges for work that is about to be done, or faults instead if that passes the limit. */
+  public void charge(long moreTicks) {
+    if (moreTicks > limitTicks - ticks) {
+      ticks = Math.max(ticks, limitTicks);
+      throw new Fault(Fault.Reason.WORK_LIMIT, "one activation may not do so much work");
+    }
+    ticks += moreTicks;
+  }
+
+  /** Charges for visiting each node of values that weigh so much. */
+  public void chargeWalk(long weightBytes) {
+    charge(weightBytes / Limits.NODE_BYTES);
+  }
+
+  /** Charges for comparing values that weigh so much in a search, or a sort, of so many. */
+  public void chargeOrdering(long weightBytes, long count) {
+    chargeWalk(2 * weightBytes * (Long.SIZE - Long.numberOfLeadingZeros(count)));
+  }
+
+  /** Counts work that cannot be refused. */
+  public void count(long moreTicks) {
+    ticks += moreTicks;
+  }
+}

@@ -1,0 +1,52 @@
+package tollgate.machine.value;
+
+import java.util.List;
+import tollgate.codec.Hash;
+
+/** A deployment as the writer of code. It is stored for as long as any of its code or names are. */
+public final class Author extends Shared {
+  private final long serial;
+  private final Hash id;
+  private final Code code;
+  private final List<Hash> signers;
+  private final List<String> labels;
+
+  /**
+   * Describes a deployment.
+   *
+   * @param serial the serial of its first run
+   * @param signers their addresses; the first is the deployer
+   * @param labels what it publishes
+   */
+  public Author(long serial, Hash id, Code code, List<Hash> signers, List<String> labels) {
+    this.serial = serial;
+    this.id = id;
+    this.code = code;
+    this.signers = signers;
+    this.labels = labels;
+  }
+
+  public long serial() {
+    return serial;
+  }
+
+  public Hash id() {
+    return id;
+  }
+
+  public Code code() {
+    return code;
+  }
+
+  public Hash deployer() {
+    return signers.getFirst();
+  }
+
+  public List<Hash> signers() {
+    return signers;
+  }
+
+  public List<String> labels() {
+    return labels;
+  }
+}

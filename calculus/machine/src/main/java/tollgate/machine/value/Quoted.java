@@ -1,0 +1,151 @@
+package tollgate.machine.value;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Proc;
+
+/**
+ * A process as a value.
+ *
+ * @param parts what equality, patterns and printing see, in order: sends, data, names and {@link
+ *     Opaque} code. A process that is one piece of data is that data, and never a {@code Quoted}
+ * @param closure what {@code *x} runs. A piece that a pattern took from a process has none
+ */
+public record Quoted(Rope parts, @Nullable Closure closure) implements Value {
+
+  /** A quote in a program, with the values that it captured. */
+  public record Closure(Author author, Expr.Quote quote, Rope captures) {}
+
+  /**
+   * A part that patterns cannot look inside.
+   *
+   * @param quote the index in the program of the quote that it is in
+   * @param ordinal how many opaque parts of that quote come before it
+   */
+  public record Opaque(Hash program, int quote, int ordinal, Rope captures) implements Value {
+    @Override
+    public Kind kind() {
+      return Kind.OPAQUE;
+    }
+
+    @Override
+    public long bytes() {
+      return Limits.NODE_BYTES + Hash.BYTES + captures.bytes();
+    }
+
+    @Override
+    public int depth() {
+      return Math.max(1, captures.depth());
+    }
+
+    @Override
+    public long newestRun() {
+      return captures.newestRun();
+    }
+  }
+
+  /** The value of a quote. */
+  public static Value of(Closure closure) {
+    Reading reading = new Reading(closure);
+    reading.read(closure.quote().body().proc());
+    reading.parts.sort(Order::compare);
+    return of(Rope.of(reading.parts), closure);
+  }
+
+  /** The process that has these parts, which are in order. */
+  public static Value of(Rope parts, @Nullable Closure closure) {
+    if (parts.isEmpty()) {
+      return NIL;
+    }
+    boolean isData = parts.size() == 1 && parts.get(0).kind().compareTo(Kind.PROCESS) < 0;
+    return isData ? parts.get(0) : new Quoted(parts, closure);
+  }
+
+  /** The parts of any value: Nil has none, and data is its own. */
+  public static Rope partsOf(Value value) {
+    return switch (value) {
+      case Quoted process -> process.parts;
+      case Nil _ -> Rope.EMPTY;
+      default -> Rope.of(value);
+    };
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.PROCESS;
+  }
+
+  @Override
+  public long bytes() {
+    return Limits.NODE_BYTES + Math.max(parts.bytes(), captures().bytes());
+  }
+
+  @Override
+  public int depth() {
+    return 1 + Math.max(parts.depth(), captures().depth());
+  }
+
+  @Override
+  public long newestRun() {
+    return Math.max(parts.newestRun(), captures().newestRun());
+  }
+
+  public Rope captures() {
+    return closure == null ? Rope.EMPTY : closure.captures();
+  }
+
+  /** Reads the parts off a quote's body, and faults as soon as they weigh too much. */
+  private static final class Reading {
+    private final Closure closure;
+    private final List<Value> parts = new ArrayList<>();
+    private long bytes;
+    private int opaqueParts;
+
+    Reading(Closure closure) {
+      this.closure = closure;
+    }
+
+    void read(Proc proc) {
+      switch (proc) {
+        case Proc.Par par -> par.parts().forEach(this::read);
+        case Proc.Eval eval when isAtom(eval.code()) -> partsOf(atom(eval.code())).forEach(this::add);
+        case Proc.Send send when isPlain(send) -> {
+          List<Value> items = new ArrayList<>(List.of(atom(send.channel())));
+          send.arguments().forEach(argument -> items.add(atom(argument)));
+          add(new Items(send.persistent() ? Kind.PERSISTENT_SEND : Kind.SEND, Rope.of(items)));
+        }
+        default -> {
+          Code code = closure.author().code();
+          int quote = code.program().indexOf(closure.quote());
+          add(new Opaque(code.program().hash(), quote, opaqueParts++, closure.captures()));
+        }
+      }
+    }
+
+    private void add(Value part) {
+      bytes += part.bytes();
+      Value.checkWeight(bytes);
+      parts.add(part);
+    }
+
+    private static boolean isPlain(Proc.Send send) {
+      return send.timeMs() == null
+          && isAtom(send.channel())
+          && send.arguments().stream().allMatch(Reading::isAtom);
+    }
+
+    private static boolean isAtom(Expr expr) {
+      return expr instanceof Expr.Var || expr instanceof Expr.Const;
+    }
+
+    private Value atom(Expr expr) {
+      return expr instanceof Expr.Var variable
+          ? closure.captures().get(variable.slot())
+          : closure.author().code().constant(((Expr.Const) expr).value());
+    }
+  }
+}

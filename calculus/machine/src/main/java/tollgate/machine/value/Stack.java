@@ -1,0 +1,95 @@
+package tollgate.machine.value;
+
+import tollgate.codec.Hash;
+import tollgate.kernel.Limits;
+
+/** Tokens, as a run-length list of {@link Tokens}. Joining and splitting take logarithmic time. */
+public record Stack(Rope runs) implements Value {
+  public static final Stack EMPTY = new Stack(Rope.EMPTY);
+
+  /**
+   * Tokens that are all alike.
+   *
+   * @param source the deployment that they were debited for, or {@link #REHOMED}
+   * @param home the purse that they go to if they are dropped
+   */
+  public record Tokens(Hash source, Hash home, long count) implements Value {
+    /** The source of tokens that were given a new home, and so count as paid. */
+    public static final Hash REHOMED = Hash.ZERO;
+
+    private Tokens withCount(long other) {
+      return new Tokens(source, home, other);
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.TOKENS;
+    }
+
+    @Override
+    public long bytes() {
+      return Limits.NODE_BYTES + 2 * Hash.BYTES;
+    }
+
+    @Override
+    public long tokens() {
+      return count;
+    }
+  }
+
+  /** The two sides of a split. */
+  public record Halves(Stack first, Stack rest) {}
+
+  public static Stack of(Hash source, Hash home, long count) {
+    return count == 0 ? EMPTY : new Stack(Rope.of(new Tokens(source, home, count)));
+  }
+
+  public Tokens run(int index) {
+    return (Tokens) runs.get(index);
+  }
+
+  public Stack join(Stack after) {
+    if (runs.isEmpty() || after.runs.isEmpty()) {
+      return runs.isEmpty() ? after : this;
+    }
+    Tokens last = run(runs.size() - 1);
+    Tokens next = after.run(0);
+    if (!last.source.equals(next.source) || !last.home.equals(next.home)) {
+      return new Stack(runs.concat(after.runs));
+    }
+    Rope merged = after.runs.splice(0, 1, next.withCount(last.count + next.count));
+    return new Stack(runs.slice(0, runs.size() - 1).concat(merged));
+  }
+
+  /** Splits off the first so many tokens, which it must hold. */
+  public Halves split(long count) {
+    if (count == 0 || count == tokens()) {
+      return count == 0 ? new Halves(EMPTY, this) : new Halves(this, EMPTY);
+    }
+    int whole = runs.itemsWithin(count);
+    Rope first = runs.slice(0, whole);
+    Rope rest = runs.slice(whole, runs.size());
+    long missing = count - first.tokens();
+    if (missing > 0) {
+      Tokens cut = run(whole);
+      first = first.concat(Rope.of(cut.withCount(missing)));
+      rest = rest.splice(0, 1, cut.withCount(cut.count - missing));
+    }
+    return new Halves(new Stack(first), new Stack(rest));
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.STACK;
+  }
+
+  @Override
+  public long bytes() {
+    return Limits.NODE_BYTES + runs.bytes();
+  }
+
+  @Override
+  public long tokens() {
+    return runs.tokens();
+  }
+}
