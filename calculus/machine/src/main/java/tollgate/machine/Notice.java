@@ -8,7 +8,8 @@ import tollgate.machine.value.Fault;
  *
  * @param program the hash of the program that the line and column are in
  */
-public record Notice(Kind kind, Fault.Reason reason, String detail, Hash program, int line, int column) {
+public record Notice(
+    Kind kind, Fault.Reason reason, String detail, Hash program, int line, int column) {
 
   public enum Kind {
     /** An activation that the deployment set off published nothing. */

@@ -7,7 +7,7 @@ import tollgate.codec.Hash;
 /**
  * What one cut did.
  *
- * @param progress one entry for each run that moved, in the order in which they first did
+ * @param progress one entry for each deployment that moved, in the order in which they first did
  * @param changes the records that differ from the cut before, each key at most once
  * @param pairings a running hash of which messages met which continuations, since genesis
  */

@@ -9,6 +9,7 @@ import tollgate.codec.Hash;
  * @param charge the fate so far of the deployment's own tokens; all zero in phase {@code LATER}
  * @param credits what these steps put into purses, each purse once: deposits, and tokens gone home
  * @param output what these steps sent to {@code rho:io:stdout}, as Rholang prints it
+ * @param errorOutput likewise for {@code rho:io:stderr}
  */
 public record Progress(
     Hash deployment,
@@ -17,6 +18,7 @@ public record Progress(
     Charge charge,
     List<Credit> credits,
     List<String> output,
+    List<String> errorOutput,
     List<Event> events,
     List<Notice> notices) {
 
@@ -41,6 +43,10 @@ public record Progress(
 
   public record Credit(Hash purse, long amount) {}
 
-  /** A value that a program announced to whoever follows an address, printed as output is. */
+  /**
+   * A value that a program announced, printed as output is.
+   *
+   * @param topic a purse's address, or the {@link Publication#topic} of a published name
+   */
   public record Event(Hash topic, String text) {}
 }

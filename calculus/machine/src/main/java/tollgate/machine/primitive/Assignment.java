@@ -25,7 +25,9 @@ final class Assignment {
     Arrays.fill(itemOf, NO_ITEM);
   }
 
-  /** Each item's member, or null if there is no way. Earlier items get earlier members if they can. */
+  /**
+   * Each item's member, or null if there is no way. Earlier items get earlier members if they can.
+   */
   static int @Nullable [] of(int items, int members, Fit fit, Meter meter) {
     meter.charge(Meter.STEP_TICKS + members / Meter.STEP_TICKS);
     Assignment assignment = new Assignment(items, members, meter);

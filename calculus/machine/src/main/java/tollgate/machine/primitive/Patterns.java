@@ -145,14 +145,17 @@ public final class Patterns {
     }
     meter.charge(4L * Meter.STEP_TICKS * chosen.length);
     Arrays.sort(chosen);
-    Value left = form == Pattern.Form.PAR ? new Value.Items(Kind.SET, Quoted.partsOf(value)) : value;
+    Value left =
+        form == Pattern.Form.PAR ? new Value.Items(Kind.SET, Quoted.partsOf(value)) : value;
     for (int i = chosen.length - 1; i >= 0; i--) {
       left = Tables.without(left, chosen[i]);
     }
     return form == Pattern.Form.PAR ? Quoted.of(((Value.Items) left).items(), null) : left;
   }
 
-  /** In a process pattern with no rest, the last item that could match several parts is the rest. */
+  /**
+   * In a process pattern with no rest, the last item that could match several parts is the rest.
+   */
   private Pattern.Compound withRest(Pattern.Compound pattern) {
     List<Pattern> items = pattern.items();
     meter.charge(items.size());

@@ -1,7 +1,5 @@
 package tollgate.machine.value;
 
-import tollgate.kernel.Position;
-
 /** Ends an activation, which then publishes nothing. Programs cause these, so it has no trace. */
 public final class Fault extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -24,16 +22,10 @@ public final class Fault extends RuntimeException {
   }
 
   private final Reason reason;
-  private final int at;
 
   public Fault(Reason reason, String detail) {
-    this(reason, detail, Position.NONE);
-  }
-
-  private Fault(Reason reason, String detail, int at) {
     super(detail, null, false, false);
     this.reason = reason;
-    this.at = at;
   }
 
   public static Fault expected(String what, Value found) {
@@ -46,16 +38,6 @@ public final class Fault extends RuntimeException {
 
   public String detail() {
     return String.valueOf(getMessage());
-  }
-
-  /** Where it happened, as a {@link Position}. */
-  public int at() {
-    return at;
-  }
-
-  /** This fault at a place, unless it has one already. */
-  public Fault placed(int position) {
-    return at == Position.NONE ? new Fault(reason, detail(), position) : this;
   }
 
   public boolean isCatchable() {

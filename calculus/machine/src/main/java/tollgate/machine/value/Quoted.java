@@ -2,6 +2,7 @@ package tollgate.machine.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
@@ -48,10 +49,16 @@ public record Quoted(Rope parts, @Nullable Closure closure) implements Value {
     }
   }
 
-  /** The value of a quote. */
-  public static Value of(Closure closure) {
-    Reading reading = new Reading(closure);
+  /**
+   * The value of a quote.
+   *
+   * @param charge told of the work ahead, in nodes to visit
+   */
+  public static Value of(Closure closure, LongConsumer charge) {
+    Reading reading = new Reading(closure, charge);
     reading.read(closure.quote().body().proc());
+    int comparisons = Integer.SIZE - Integer.numberOfLeadingZeros(reading.parts.size() / 2);
+    charge.accept(comparisons * reading.bytes / Limits.NODE_BYTES);
     reading.parts.sort(Order::compare);
     return of(Rope.of(reading.parts), closure);
   }
@@ -101,18 +108,22 @@ public record Quoted(Rope parts, @Nullable Closure closure) implements Value {
   /** Reads the parts off a quote's body, and faults as soon as they weigh too much. */
   private static final class Reading {
     private final Closure closure;
+    private final LongConsumer charge;
     private final List<Value> parts = new ArrayList<>();
     private long bytes;
     private int opaqueParts;
 
-    Reading(Closure closure) {
+    Reading(Closure closure, LongConsumer charge) {
       this.closure = closure;
+      this.charge = charge;
     }
 
     void read(Proc proc) {
+      charge.accept(proc instanceof Proc.Send send ? 4L + send.arguments().size() : 1);
       switch (proc) {
         case Proc.Par par -> par.parts().forEach(this::read);
-        case Proc.Eval eval when isAtom(eval.code()) -> partsOf(atom(eval.code())).forEach(this::add);
+        case Proc.Eval eval when isAtom(eval.code()) ->
+            partsOf(atom(eval.code())).forEach(this::add);
         case Proc.Send send when isPlain(send) -> {
           List<Value> items = new ArrayList<>(List.of(atom(send.channel())));
           send.arguments().forEach(argument -> items.add(atom(argument)));

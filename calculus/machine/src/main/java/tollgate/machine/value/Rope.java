@@ -111,7 +111,8 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     if (this instanceof Leaf first && after instanceof Leaf second) {
       return size + after.size <= LEAF_ITEMS_MAX ? first.merge(second) : new Branch(this, after);
     }
-    // A lone leaf always goes down to its neighbour, so that adding one item at a time fills leaves.
+    // A lone leaf always goes down to its neighbour, so that adding one item at a time fills
+    // leaves.
     if (this instanceof Branch branch && (height > after.height + 1 || after.height == 0)) {
       return balance(branch.left, branch.right.concat(after));
     }

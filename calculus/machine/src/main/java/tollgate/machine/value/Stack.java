@@ -1,5 +1,7 @@
 package tollgate.machine.value;
 
+import java.util.ArrayList;
+import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 
@@ -42,6 +44,20 @@ public record Stack(Rope runs) implements Value {
 
   public static Stack of(Hash source, Hash home, long count) {
     return count == 0 ? EMPTY : new Stack(Rope.of(new Tokens(source, home, count)));
+  }
+
+  /** The stacks among some values. */
+  public static List<Stack> among(Rope values) {
+    if (values.tokens() == 0) {
+      return List.of();
+    }
+    List<Stack> stacks = new ArrayList<>();
+    for (Value value : values) {
+      if (value instanceof Stack stack) {
+        stacks.add(stack);
+      }
+    }
+    return stacks;
   }
 
   public Tokens run(int index) {

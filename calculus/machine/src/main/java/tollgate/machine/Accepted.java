@@ -1,0 +1,22 @@
+package tollgate.machine;
+
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.Instance;
+
+/**
+ * A deployment whose {@link Instance#demand} has been debited.
+ *
+ * @param imports one for each import in the program's header, from {@link Machine#published}
+ * @param signers their addresses. The first is the deployer, under whom it publishes
+ */
+public record Accepted(Hash id, Instance instance, List<Publication> imports, List<Hash> signers) {
+  public Accepted {
+    if (signers.isEmpty()) {
+      throw new IllegalArgumentException("a deployment needs a signer");
+    }
+    if (imports.size() != instance.program().program().header().imports().size()) {
+      throw new IllegalArgumentException("the imports are not those that the program asks for");
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package tollgate.machine;
+
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Primitives;
+import tollgate.machine.state.State;
+
+/** What the parts of the machine share while they run one cut. */
+final class Cut {
+  private final State state;
+  private final long height;
+  private final long timeMs;
+  private final Meter meter = new Meter();
+  private final Primitives primitives = new Primitives(meter);
+  private final Books books;
+  private final Queues queues;
+
+  Cut(State state, long height, long timeMs) {
+    this.state = state;
+    this.height = height;
+    this.timeMs = timeMs;
+    this.books = new Books(state, meter);
+    this.queues = new Queues(state);
+  }
+
+  State state() {
+    return state;
+  }
+
+  long height() {
+    return height;
+  }
+
+  long timeMs() {
+    return timeMs;
+  }
+
+  Meter meter() {
+    return meter;
+  }
+
+  Primitives primitives() {
+    return primitives;
+  }
+
+  Books books() {
+    return books;
+  }
+
+  Queues queues() {
+    return queues;
+  }
+}

@@ -1,0 +1,43 @@
+package tollgate.machine;
+
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.kernel.Node;
+import tollgate.kernel.Proc;
+import tollgate.machine.state.Port;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.Value;
+
+/** Something that an activation will do if it does not fault. */
+sealed interface Effect {
+  /** The tokens that leave the hand with it. */
+  default long fuel() {
+    return 0;
+  }
+
+  /** The time is meaningful only if the term has one. */
+  record Send(Proc.Send term, Port port, Rope fields, long fuel, long timeMs) implements Effect {}
+
+  record Park(Proc.Receive term, List<Port> ports, Rope captures, long fuel, long deadlineMs)
+      implements Effect {}
+
+  /** A new activation, whose hand is the fuel and then the funds. */
+  record Start(Author author, Node site, Rope captures, long fuel, Stack funds) implements Effect {}
+
+  record Deposit(Stack stack, Hash purse) implements Effect {}
+
+  record Drop(Stack stack) implements Effect {}
+
+  record Rehome(Stack stack, Hash home) implements Effect {}
+
+  record Emit(List<Hash> topics, String text) implements Effect {}
+
+  record Publish(String label, Name name) implements Effect {}
+
+  record Register(String uri, Value value) implements Effect {}
+
+  record Retire() implements Effect {}
+}

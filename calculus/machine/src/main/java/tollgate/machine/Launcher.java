@@ -1,0 +1,81 @@
+package tollgate.machine;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.Account;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.Task;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Code;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.Value;
+
+/** Turns an accepted deployment into a run with one task: its root activation. */
+final class Launcher {
+  private static final int CODES_MAX = 64;
+
+  /** The programs used last. Forgetting one changes no result. */
+  private final LinkedHashMap<Hash, Code> codes = new LinkedHashMap<>(CODES_MAX, 0.75f, true);
+
+  void launch(Accepted deployment, Cut cut) {
+    Instance instance = deployment.instance();
+    Hash id = deployment.id();
+    long serial = cut.state().takeSerial();
+    Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(instance.demand()));
+    Code code = codeOf(instance.program());
+    Author author = new Author(serial, id, code, deployment.signers(), instance.labels());
+    run.addNames(instance.labels().size());
+    cut.state().add(run);
+    cut.books().turnTo(run);
+    cut.books().debit(instance.demand());
+
+    Stack hand = Stack.of(id, instance.purses().getFirst(), instance.fuel());
+    Rope frame = rootFrame(deployment, author);
+    var root = code.program().sites().getFirst();
+    cut.queues()
+        .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
+  }
+
+  private Code codeOf(VerifiedProgram program) {
+    Code code = codes.computeIfAbsent(program.hash(), _ -> new Code(program));
+    if (codes.size() > CODES_MAX) {
+      codes.pollFirstEntry();
+    }
+    return code;
+  }
+
+  private static Rope rootFrame(Accepted deployment, Author author) {
+    Instance instance = deployment.instance();
+    Header header = author.code().program().program().header();
+    List<Hash> purses = instance.purses();
+    Value[] frame = new Value[header.slots()];
+    int slot = 0;
+    for (var argument : instance.arguments()) {
+      frame[slot++] = Value.of(argument);
+    }
+    for (Hash purse : purses) {
+      frame[slot++] = Value.of(purse);
+    }
+    for (Publication imported : deployment.imports()) {
+      frame[slot++] = imported.sendOnly();
+    }
+    for (int i = 0; i < header.publications().size(); i++) {
+      var type = header.publications().get(i).type();
+      frame[slot++] = new Name(author.id(), author.serial(), i, author, type, true);
+    }
+    for (Header.Open open : header.opens()) {
+      frame[slot++] = author.code().constant(open.name());
+    }
+    for (int i = 0; i < header.draws().size(); i++) {
+      Hash purse = purses.get(header.draws().get(i).purse());
+      frame[slot++] = Stack.of(author.id(), purse, instance.drawAmount(i));
+    }
+    return Rope.of(frame);
+  }
+}

@@ -1,0 +1,170 @@
+package tollgate.machine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.Header;
+import tollgate.kernel.Limits;
+import tollgate.machine.state.Account;
+import tollgate.machine.state.Channel;
+import tollgate.machine.state.Counters;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Term;
+import tollgate.machine.value.Value;
+
+/** Runs accepted deployments a cut at a time. One thread at a time may use it. */
+public final class Machine {
+  private final Budget budget;
+  private final State state;
+  private final Launcher launcher = new Launcher();
+  private final Map<Hash, Long> heldByPurse;
+
+  /** Worked out when first asked for after a cut. */
+  private @Nullable Map<Hash, Long> heldByRunning;
+
+  public Machine(Budget budget) {
+    this(budget, new State());
+  }
+
+  private Machine(Budget budget, State state) {
+    this.budget = budget;
+    this.state = state;
+    this.heldByPurse = new HashMap<>(Census.of(state.terms()).heldByPurse());
+  }
+
+  /**
+   * Rebuilds a machine from the values of all its records, in any order.
+   *
+   * @throws tollgate.codec.MalformedException if they are not the records of one state
+   */
+  public static Machine restore(Budget budget, Iterable<byte[]> records) {
+    return new Machine(budget, State.restore(records));
+  }
+
+  /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
+  public Outcome run(long height, long timeMs, List<Accepted> accepted) {
+    Cut cut = new Cut(state, height, timeMs);
+    Scheduler scheduler = new Scheduler(cut, budget);
+    scheduler.fireTimers();
+    for (Accepted deployment : accepted) {
+      launcher.launch(deployment, cut);
+      scheduler.serveNewcomer();
+    }
+    scheduler.serveCarried();
+    return commit(cut.books());
+  }
+
+  /** Runs one deployment alone, for as much as a cut could give it, and then undoes it. */
+  public Progress dryRun(long height, long timeMs, Accepted deployment) {
+    try {
+      Cut cut = new Cut(state, height, timeMs);
+      launcher.launch(deployment, cut);
+      new Scheduler(cut, budget).serveAlone();
+      return cut.books().progress().getFirst();
+    } finally {
+      state.undo();
+    }
+  }
+
+  public Optional<Publication> published(Hash publisher, String label) {
+    return Optional.ofNullable(state.directory().published(publisher, label))
+        .map(found -> new Publication(found.name()));
+  }
+
+  /** Whether a deployment retired within the last ten minutes, a deployment's longest life. */
+  public boolean hasRetired(Hash deployment) {
+    return state.directory().retired(deployment) != null;
+  }
+
+  /** Whether something waits on an open name under another shape than this declaration's. */
+  public boolean conflicts(Header.Open declared) {
+    Hash name = Port.Id.of(Value.of(declared.name()), 0).name();
+    for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
+      Channel channel = state.space().channel(new Port(new Port.Id(name, arity), null, null));
+      if (channel != null && !channel.port().shape().equals(declared.type().shape(arity))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The tasks in the carry queue. */
+  public int carried() {
+    return state.agenda().tasks();
+  }
+
+  /** Whether the carry queue is so long that acceptance must wait. */
+  public boolean isOverloaded() {
+    return carried() > budget.carriedMax();
+  }
+
+  /** When the earliest timer or deadline is due. */
+  public OptionalLong nextTimerMs() {
+    return state.space().nextDueMs();
+  }
+
+  /** The tokens in terms whose home is a purse. */
+  public long held(Hash purse) {
+    return heldByPurse.getOrDefault(purse, 0L);
+  }
+
+  /** Those of them that deployments still running were debited, and so may soon give back. */
+  public long heldByRunning(Hash purse) {
+    if (heldByRunning == null) {
+      Map<Hash, Long> totals = new HashMap<>();
+      for (Run run : state.agenda().firstRuns()) {
+        Account account = run.account();
+        if (account != null) {
+          account.forEachHeld((home, count) -> totals.merge(home, count, Long::sum));
+        }
+      }
+      heldByRunning = totals;
+    }
+    return heldByRunning.getOrDefault(purse, 0L);
+  }
+
+  /** Where a purse's held tokens are, oldest term first. */
+  public List<Holding> holdings(Hash purse, int countMax) {
+    List<Holding> holdings = new ArrayList<>();
+    long missing = held(purse);
+    for (Term term : missing == 0 ? List.<Term>of() : state.mayHold(purse)) {
+      if (missing == 0 || holdings.size() >= countMax) {
+        break;
+      }
+      long amount = Holding.count(purse, term.stacks());
+      if (amount > 0) {
+        holdings.add(Holding.of(amount, term, state.agenda()));
+        missing -= amount;
+      }
+    }
+    return holdings;
+  }
+
+  public Outcome.Totals totals() {
+    Counters counters = state.counters();
+    return new Outcome.Totals(state.heldTokens(), counters.spent(), counters.reductions());
+  }
+
+  /** Counts everything again, in time linear in the state. */
+  public Census census() {
+    return Census.of(state.terms());
+  }
+
+  private Outcome commit(Books books) {
+    List<Progress> progress = books.progress();
+    Counters counters = books.close(heldByPurse);
+    Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
+    heldByRunning = null;
+    List<Outcome.Change> changes = new ArrayList<>();
+    state.commit(counters).forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
+    return new Outcome(progress, changes, totals(), counters.pairings());
+  }
+}

@@ -1,0 +1,41 @@
+package tollgate.machine;
+
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Value;
+
+/** A published name, as a deployment imports it. */
+public final class Publication {
+  private final Name name;
+
+  Publication(Name name) {
+    this.name = name;
+  }
+
+  /** The topic of the events of the deployment that published a name. */
+  public static Hash topic(Hash publisher, String label) {
+    return new Encoder().hash(publisher).text(label).digest();
+  }
+
+  /** The deployment that published it, which an import pins. */
+  public Hash deployment() {
+    return name.owner().id();
+  }
+
+  /** That deployment's program. */
+  public VerifiedProgram program() {
+    return name.owner().code().program();
+  }
+
+  public ChannelType type() {
+    return name.type();
+  }
+
+  Value sendOnly() {
+    return Bundle.of(name, true, false);
+  }
+}

@@ -1,0 +1,57 @@
+package tollgate.machine.state;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tollgate.codec.Hash;
+import tollgate.machine.value.Stack;
+
+/**
+ * Which terms hold each purse's tokens. A stack that many purses paid into, such as the toll of an
+ * auction's state, changes hands at every bid, so its term is filed once, under no purse.
+ */
+final class Holders {
+  private static final int FILED_RUNS_MAX = 8;
+  private static final Hash MANY_PURSES = Hash.ZERO;
+
+  private final Map<Hash, TreeMap<Long, Term>> byPurse = new HashMap<>();
+
+  Collection<Term> of(Hash purse) {
+    TreeMap<Long, Term> terms = new TreeMap<>();
+    for (Hash key : List.of(purse, MANY_PURSES)) {
+      terms.putAll(byPurse.getOrDefault(key, new TreeMap<>()));
+    }
+    return terms.values();
+  }
+
+  void add(Term term) {
+    forEachPurse(
+        term,
+        purse -> byPurse.computeIfAbsent(purse, _ -> new TreeMap<>()).put(term.serial(), term));
+  }
+
+  void remove(Term term) {
+    forEachPurse(
+        term,
+        purse ->
+            byPurse.computeIfPresent(
+                purse,
+                (_, terms) -> {
+                  terms.remove(term.serial());
+                  return terms.isEmpty() ? null : terms;
+                }));
+  }
+
+  private static void forEachPurse(Term term, Consumer<Hash> action) {
+    for (Stack stack : term.tokens() == 0 ? List.<Stack>of() : term.stacks()) {
+      if (stack.runs().size() > FILED_RUNS_MAX) {
+        action.accept(MANY_PURSES);
+      } else {
+        stack.runs().forEach(run -> action.accept(((Stack.Tokens) run).home()));
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package tollgate.machine.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.Value;
+
+/** One thing in the machine's state. Of two terms, the one with the lower serial is older. */
+public sealed interface Term
+    permits Message,
+        Continuation,
+        Task,
+        Run,
+        Term.Timer,
+        Term.Turn,
+        Term.Published,
+        Term.Retired,
+        Term.Registered,
+        Term.Exposed {
+  /** The run of a term that belongs to none. */
+  long NO_RUN = 0;
+
+  long serial();
+
+  /** The serial of the run that made it. */
+  default long run() {
+    return NO_RUN;
+  }
+
+  /** The values that it holds, stacks among them. */
+  default Rope values() {
+    return Rope.EMPTY;
+  }
+
+  /** Its toll or its reserve. */
+  default Stack fuel() {
+    return Stack.EMPTY;
+  }
+
+  /** The channels that it waits on, or is on its way to. */
+  default List<Port> ports() {
+    return List.of();
+  }
+
+  default long tokens() {
+    return fuel().tokens() + values().tokens();
+  }
+
+  /** Every stack that it holds. */
+  default List<Stack> stacks() {
+    List<Stack> stacks = new ArrayList<>(List.of(fuel()));
+    stacks.addAll(Stack.among(values()));
+    return stacks;
+  }
+
+  /** A message that arrives in the first cut at or after a time. */
+  record Timer(long dueMs, Message message) implements Term {
+    @Override
+    public long serial() {
+      return message.serial();
+    }
+
+    @Override
+    public long run() {
+      return message.run();
+    }
+
+    @Override
+    public Rope values() {
+      return message.values();
+    }
+
+    @Override
+    public Stack fuel() {
+      return message.fuel();
+    }
+
+    @Override
+    public List<Port> ports() {
+      return message.ports();
+    }
+  }
+
+  /** An author's place in the carry queue. */
+  record Turn(long serial, long author) implements Term {}
+
+  /** A name published under its owner's deployer's address. */
+  record Published(long serial, String label, Name name) implements Term {
+    @Override
+    public long run() {
+      return name.run();
+    }
+
+    @Override
+    public Rope values() {
+      return Rope.of(name);
+    }
+  }
+
+  /**
+   * The memory, for a while, that a deployment retired.
+   *
+   * @param byRun the run in which it did
+   */
+  record Retired(long serial, Hash deployment, long byRun, long untilMs) implements Term {}
+
+  /** A value in the registry. */
+  record Registered(long serial, long run, String uri, Value value) implements Term {
+    @Override
+    public Rope values() {
+      return Rope.of(value);
+    }
+  }
+
+  /** Values that another run took from a run that has not ended. The names in them have escaped. */
+  record Exposed(long serial, long run, Rope values) implements Term {}
+}

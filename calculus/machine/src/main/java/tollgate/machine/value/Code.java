@@ -1,0 +1,96 @@
+package tollgate.machine.value;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Header;
+import tollgate.kernel.Node;
+import tollgate.kernel.Proc;
+import tollgate.kernel.check.VerifiedProgram;
+
+/** A program, with what the machine works out about it once and keeps. */
+public final class Code extends Shared {
+  private final VerifiedProgram program;
+  private final IdentityHashMap<Data, Value> constants = new IdentityHashMap<>();
+  private final TreeMap<Value, ChannelType> declaredOpens = new TreeMap<>(Order::compare);
+  private final List<ChannelType> types = new ArrayList<>();
+  private final IdentityHashMap<ChannelType, Integer> typeIndexes = new IdentityHashMap<>();
+
+  public Code(VerifiedProgram program) {
+    this.program = program;
+    Header header = program.program().header();
+    header.opens().forEach(open -> declaredOpens.put(constant(open.name()), open.type()));
+    header.publications().forEach(publication -> addType(publication.type()));
+    program.sites().forEach(site -> addTypes(bodyOf(site)));
+  }
+
+  public VerifiedProgram program() {
+    return program;
+  }
+
+  /** The process that one of the program's {@link VerifiedProgram#sites} runs. */
+  public Proc bodyOf(Node site) {
+    return switch (site) {
+      case Proc.Receive receive -> receive.body().proc();
+      case Expr.Quote quote -> quote.body().proc();
+      case Proc.Fund fund -> fund.body().proc();
+      default -> program.program().body();
+    };
+  }
+
+  /** The value of a literal in this program. A literal costs no step, so it is built only once. */
+  public Value constant(Data literal) {
+    return literal instanceof Data.Int(long number)
+        ? new Value.Int(number)
+        : constants.computeIfAbsent(literal, Value::of);
+  }
+
+  /** The type that the header declares for an open name, if it does. */
+  public @Nullable ChannelType declaredType(Value openName) {
+    return declaredOpens.get(openName);
+  }
+
+  /** The index of the type of a name that this program made, which is how a name stores it. */
+  public int indexOfType(ChannelType type) {
+    return Objects.requireNonNull(typeIndexes.get(type), "not a type of this program");
+  }
+
+  public ChannelType type(int index) {
+    return types.get(index);
+  }
+
+  private void addType(ChannelType type) {
+    if (typeIndexes.putIfAbsent(type, types.size()) == null) {
+      types.add(type);
+    }
+  }
+
+  /** Adds the types of the names that one site makes, and leaves other sites for their own turn. */
+  private void addTypes(Proc proc) {
+    List<Proc> inside =
+        switch (proc) {
+          case Proc.Par par -> par.parts();
+          case Proc.New fresh -> {
+            fresh.types().forEach(this::addType);
+            yield List.of(fresh.body());
+          }
+          case Proc.Receive receive ->
+              receive.deadline() == null ? List.of() : List.of(receive.deadline().otherwise());
+          case Proc.If branch -> List.of(branch.then(), branch.otherwise());
+          case Proc.Match match -> match.cases().stream().map(Proc.Case::body).toList();
+          case Proc.Fund fund -> List.of(fund.otherwise());
+          case Proc.Try attempt -> List.of(attempt.attempt(), attempt.otherwise());
+          case Proc.Split split -> List.of(split.enough(), split.tooFew());
+          case Proc.Send _, Proc.Eval _, Proc.Deposit _, Proc.Emit _, Proc.Retire _ -> List.of();
+        };
+    for (Proc part : inside) {
+      addTypes(part);
+    }
+  }
+}
