@@ -26,7 +26,7 @@ public final class Mesh implements Network {
 
   private static final long HANDSHAKE_MICROS_MAX = 15_000_000;
 
-  /** Two links to one peer that opened this close together are taken to have crossed. */
+  /** A link crossed with another if it opened no later than this after the other came up. */
   private static final long CROSSING_MICROS = 3_000_000;
 
   private final ThreadLoop loop;
@@ -37,6 +37,8 @@ public final class Mesh implements Network {
   private final Link.Shared shared;
   private final LinkReport report;
   private final @Nullable Link[] links;
+  private final long[] linkedMicros;
+  private final @Nullable Link[] retired;
   private final Set<Link> dialedHandshakes = new HashSet<>();
   private final Set<Link> acceptedHandshakes = new HashSet<>();
   private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
@@ -49,6 +51,8 @@ public final class Mesh implements Network {
     this.roster = roster;
     self = committee.indexOf(signer.identity()).orElseThrow();
     links = new Link[committee.size()];
+    linkedMicros = new long[committee.size()];
+    retired = new Link[committee.size()];
     sockets = new Sockets(loop);
     report = new LinkReport(loop, this, self, committee.size());
     Events events = new Events();
@@ -137,8 +141,18 @@ public final class Mesh implements Network {
   private boolean replaces(Link fresh, Link old) {
     boolean crossed =
         fresh.isDialed() != old.isDialed()
-            && fresh.openedMicros() - old.openedMicros() < CROSSING_MICROS;
+            && fresh.openedMicros() - linkedMicros[old.peer()] < CROSSING_MICROS;
     return !crossed || fresh.isDialed() == Dialer.isCaller(self, fresh.peer());
+  }
+
+  /** The peer may still be sending on a spare link, until it too sees the one that is kept. */
+  private void retire(Link spare) {
+    Link earlier = retired[spare.peer()];
+    retired[spare.peer()] = spare;
+    if (earlier != null) {
+      earlier.close("it was replaced");
+    }
+    loop.after(HANDSHAKE_MICROS_MAX, () -> spare.close("it was replaced"));
   }
 
   private final class Events implements Link.Owner, Dialer.Links {
@@ -178,11 +192,12 @@ public final class Mesh implements Network {
       Link spare = old == null || replaces(link, old) ? old : link;
       if (spare != link) {
         links[link.peer()] = link;
+        linkedMicros[link.peer()] = loop.nowMicros();
         report.onLinked();
       }
       endHandshake(link);
       if (spare != null) {
-        spare.close("another link to the same peer is up");
+        retire(spare);
       }
     }
 
@@ -201,10 +216,12 @@ public final class Mesh implements Network {
       if (peer == Link.NOBODY) {
         report.onTrouble("no link with " + link + ": " + reason);
         endHandshake(link);
+      } else if (retired[peer] == link) {
+        retired[peer] = null;
       } else if (links[peer] == link) {
         links[peer] = null;
         report.onTrouble("lost validator " + peer + ": " + reason);
-        dialer.onUnlinked(peer, loop.nowMicros() - link.openedMicros());
+        dialer.onUnlinked(peer, loop.nowMicros() - linkedMicros[peer]);
       }
     }
   }

@@ -11,8 +11,9 @@
  *
  * <p><b>Staying linked.</b> A validator that starts dials everyone, and whoever misses a link dials
  * again. A new link replaces the old one, which may be half dead; of two that crossed, both sides
- * keep the one that the pair's <em>caller</em> dialed. The kernel breaks a link whose bytes go
- * unacknowledged. There are no heartbeats.
+ * keep the one that the pair's <em>caller</em> dialed, and read the other a while longer, so that
+ * no frame is lost. The kernel breaks a link whose bytes go unacknowledged. There are no
+ * heartbeats.
  *
  * <p><b>Memory</b> is bounded for each link and for all together, in both directions: see {@link
  * tollgate.node.link.Outbox} and {@link tollgate.node.link.Inbox}.

@@ -47,26 +47,23 @@ class MeshTest {
   }
 
   @Test
-  void validatorsThatStartTogetherAllReachEachOther() throws Exception {
-    Roster roster = Station.roster(7);
-    List<Station> all = IntStream.range(0, 7).mapToObj(i -> station(roster, i)).toList();
+  void validatorsThatStartTogetherLoseNothingThoughTheirDialsCross() throws Exception {
+    int size = 7;
+    int framesEach = 200;
+    Roster roster = Station.roster(size);
+    List<Station> all = IntStream.range(0, size).mapToObj(i -> station(roster, i)).toList();
     all.forEach(Station::start);
-    for (int from = 0; from < all.size(); from++) {
-      for (int to = 0; to < all.size(); to++) {
+    for (int from = 0; from < size; from++) {
+      for (int to = 0; to < size; to++) {
         if (from != to) {
-          Station sender = all.get(from);
-          Station receiver = all.get(to);
-          Arrival expected = new Arrival(from, Bytes.ofText(from + " to " + to));
-          int peer = to;
-          Station.await(
-              () -> {
-                sender.send(peer, expected.frame().array());
-                return receiver.arrivals.contains(expected);
-              });
+          all.get(from).sendWhileLinked(to, framesEach);
         }
       }
     }
-    assertThat(all).noneMatch(station -> station.halt.isDone());
+    for (Station station : all) {
+      Station.await(() -> station.arrivals.size() == (size - 1) * framesEach);
+    }
+    assertThat(log).noneMatch(line -> line.contains("lost"));
   }
 
   @Test
@@ -186,7 +183,6 @@ class MeshTest {
         .hasMessageContaining(":" + taken.getPort());
   }
 
-  /** The honest member does not dial the other, so the refusal logged is of the other's dial. */
   private void expectRefusal(Roster roster, Roster others, int key, String reason)
       throws Exception {
     Station honest = station(roster, 0).start();
@@ -200,7 +196,7 @@ class MeshTest {
     assertThat(honest.arrivals).isEmpty();
   }
 
-  /** Only one side can dial, so no links cross and no frame is lost. */
+  /** Only one side can dial, so no links cross and frames keep their order. */
   private List<Station> linkedPair(Roster roster) throws Exception {
     Station first = station(roster, 0).start();
     Station second = keep(new Station(roster, key(1), elsewhere())).start();

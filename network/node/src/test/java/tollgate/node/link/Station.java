@@ -78,11 +78,24 @@ final class Station implements AutoCloseable {
     loop.after(0, () -> mesh.send(peer, frame));
   }
 
+  /** Sends a frame each millisecond, from the moment that there is a link. */
+  void sendWhileLinked(int peer, int count) {
+    loop.after(
+        1_000,
+        () -> {
+          int left = mesh.isLinked(peer) ? count - 1 : count;
+          mesh.send(peer, new byte[1]);
+          if (left > 0) {
+            sendWhileLinked(peer, left);
+          }
+        });
+  }
+
   void awaitLinked(int peer, boolean linked) throws Exception {
     await(() -> onLoop(() -> mesh.isLinked(peer)) == linked);
   }
 
-  /** Sends until a copy arrives, since a frame may be lost while links settle. */
+  /** Sends until a copy arrives, since there may be no link yet. */
   void reach(int peer, Station other) throws Exception {
     await(
         () -> {
