@@ -9,11 +9,17 @@ import tollgate.codec.Hash;
  * What the steps that a deployment set off had to say, whoever wrote their code.
  *
  * @param output what they sent to {@code rho:io:stdout}, as Rholang prints it
+ * @param errorOutput likewise for {@code rho:io:stderr}
  * @param names the published names that the deployment imported or published
  */
 public record Effects(
-    List<String> output, List<Event> events, List<Fault> faults, List<Name> names) {
-  public static final Effects NONE = new Effects(List.of(), List.of(), List.of(), List.of());
+    List<String> output,
+    List<String> errorOutput,
+    List<Event> events,
+    List<Fault> faults,
+    List<Name> names) {
+  public static final Effects NONE =
+      new Effects(List.of(), List.of(), List.of(), List.of(), List.of());
 
   private static final Fault.Kind[] FAULT_KINDS = Fault.Kind.values();
 
@@ -39,6 +45,7 @@ public record Effects(
   static Effects decode(Decoder in) {
     return new Effects(
         in.list(in.remaining(), Effects::text),
+        in.list(in.remaining(), Effects::text),
         in.list(in.remaining(), next -> new Event(next.hash(), text(next))),
         in.list(in.remaining(), Effects::decodeFault),
         in.list(in.remaining(), Name::decode));
@@ -46,6 +53,7 @@ public record Effects(
 
   Encoder encode(Encoder out) {
     return out.list(output, (line, next) -> next.text(line))
+        .list(errorOutput, (line, next) -> next.text(line))
         .list(events, (event, next) -> next.hash(event.topic()).text(event.value()))
         .list(faults, Effects::encodeFault)
         .list(names, Name::encode);

@@ -1,5 +1,14 @@
 package tollgate.state;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tollgate.machine.Accepted;
+import tollgate.machine.Machine;
+import tollgate.machine.Publication;
+import tollgate.protocol.Call;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
 import tollgate.state.store.Store;
 
 /**
@@ -21,5 +30,18 @@ record Books(
         new DelayedQueue(store),
         new CarriedRuns(store),
         new ProgramTable(store));
+  }
+
+  Optional<Publication> published(Name name) {
+    return machine.published(name.publisher(), name.label());
+  }
+
+  /** For a call whose imports the merge has found. */
+  Accepted toAccepted(Call call) {
+    List<Publication> imports = new ArrayList<>(call.intent().imports().size());
+    for (Import wanted : call.intent().imports()) {
+      imports.add(published(wanted.name()).orElseThrow());
+    }
+    return new Accepted(call.id(), call.instance(), imports, call.parties().signers());
   }
 }

@@ -32,18 +32,27 @@ final class CarriedRuns {
 
   /** Both cuts' output and faults, up to the limits, and the later one's events. */
   static Effects joined(Effects earlier, Effects later) {
-    List<String> output = new ArrayList<>(earlier.output());
-    long chars = output.stream().mapToLong(line -> LINE_OVERHEAD_CHARS + line.length()).sum();
-    for (String line : later.output()) {
-      if (!output.isEmpty() && output.getLast().equals(OUTPUT_CUT_SHORT)) {
+    List<Effects.Fault> faults = new ArrayList<>(earlier.faults());
+    later.faults().stream().limit(Math.max(0, FAULTS_MAX - faults.size())).forEach(faults::add);
+    return new Effects(
+        joined(earlier.output(), later.output()),
+        joined(earlier.errorOutput(), later.errorOutput()),
+        later.events(),
+        faults,
+        earlier.names());
+  }
+
+  private static List<String> joined(List<String> earlier, List<String> later) {
+    List<String> lines = new ArrayList<>(earlier);
+    long chars = lines.stream().mapToLong(line -> LINE_OVERHEAD_CHARS + line.length()).sum();
+    for (String line : later) {
+      if (!lines.isEmpty() && lines.getLast().equals(OUTPUT_CUT_SHORT)) {
         break;
       }
       chars += LINE_OVERHEAD_CHARS + line.length();
-      output.add(chars <= OUTPUT_CHARS_MAX ? line : OUTPUT_CUT_SHORT);
+      lines.add(chars <= OUTPUT_CHARS_MAX ? line : OUTPUT_CUT_SHORT);
     }
-    List<Effects.Fault> faults = new ArrayList<>(earlier.faults());
-    later.faults().stream().limit(Math.max(0, FAULTS_MAX - faults.size())).forEach(faults::add);
-    return new Effects(output, later.events(), faults, earlier.names());
+    return lines;
   }
 
   boolean contains(Hash id) {
@@ -73,7 +82,7 @@ final class CarriedRuns {
         soFar.reductions(),
         soFar.charge(),
         soFar.movements(),
-        new Effects(List.of(), all.events(), List.of(), all.names()),
+        new Effects(List.of(), List.of(), all.events(), List.of(), all.names()),
         null);
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Accepted;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
@@ -47,19 +48,6 @@ final class CutRun {
         }
       }
     }
-  }
-
-  static Accepted toAccepted(Call call) {
-    return new Accepted(
-        call.id(),
-        call.instance(),
-        call.intent().imports().stream()
-            .map(
-                wanted ->
-                    new Accepted.Import(
-                        wanted.name().publisher(), wanted.name().label(), wanted.pin()))
-            .toList(),
-        call.parties().signers());
   }
 
   Applied after(Checkpoint previous) {
@@ -144,7 +132,7 @@ final class CutRun {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
 
-        accepted.add(toAccepted(candidate.call()));
+        accepted.add(books.toAccepted(candidate.call()));
         awaitingProgress.put(candidate.id(), candidate.call());
       }
       case Ruling.Refuse refuse -> {

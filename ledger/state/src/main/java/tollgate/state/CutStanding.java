@@ -12,6 +12,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
+import tollgate.machine.Publication;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.merge.Standing;
@@ -85,8 +86,7 @@ final class CutStanding implements Standing<Candidate> {
   }
 
   private Ruling examine(Import wanted, ChannelType assumed, Candidate importer) {
-    Optional<Publication> found =
-        books.machine().published(wanted.name().publisher(), wanted.name().label());
+    Optional<Publication> found = books.published(wanted.name());
     if (found.isPresent() && found.get().deployment().equals(wanted.pin())) {
       return allowsSends(found.get().type(), assumed)
           ? ACCEPT

@@ -1,10 +1,14 @@
 package tollgate.state;
 
+import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.Census;
+import tollgate.machine.Holding;
+import tollgate.machine.Machine;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.BalanceProof;
@@ -91,14 +95,23 @@ public final class Ledger {
 
   public Optional<PublishedName> published(Name name) {
     return books
-        .machine()
-        .published(name.publisher(), name.label())
+        .published(name)
         .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
   }
 
   /** The tokens in terms whose home is this purse. */
   public long held(Hash address) {
     return books.machine().held(address);
+  }
+
+  /** Where those tokens are, oldest first. */
+  public List<Holding> holdings(Hash address, int countMax) {
+    return books.machine().holdings(address, countMax);
+  }
+
+  /** Counts the machine's terms again, in time linear in their number. */
+  public Census census() {
+    return books.machine().census();
   }
 
   public Sizes sizes() {
@@ -130,6 +143,6 @@ public final class Ledger {
       }
     }
     return writer.started(
-        call, books.machine().dryRun(writer.height(), writer.timeMs(), CutRun.toAccepted(call)));
+        call, books.machine().dryRun(writer.height(), writer.timeMs(), books.toAccepted(call)));
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
+import tollgate.machine.value.Fault;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Charge;
@@ -21,12 +22,12 @@ import tollgate.protocol.Refusal;
 /** Writes the receipts of one cut from what the merge and the machine report. */
 record Receipts(long height, long timeMs) {
   private static final List<String> FAULT_CODES =
-      Arrays.stream(Notice.Reason.values())
+      Arrays.stream(Fault.Reason.values())
           .map(reason -> reason.name().toLowerCase(Locale.ROOT).replace('_', '-'))
           .toList();
 
   Receipt refused(Call call, Refusal refusal) {
-    Effects effects = new Effects(List.of(), List.of(), List.of(), call.names());
+    Effects effects = new Effects(List.of(), List.of(), List.of(), List.of(), call.names());
     return new Receipt(
         call.id(),
         Status.REFUSED,
@@ -112,6 +113,7 @@ record Receipts(long height, long timeMs) {
   private static Effects effects(Progress progress, List<Name> names) {
     return new Effects(
         progress.output(),
+        progress.errorOutput(),
         map(progress.events(), event -> new Effects.Event(event.topic(), event.text())),
         map(progress.notices(), Receipts::fault),
         names);

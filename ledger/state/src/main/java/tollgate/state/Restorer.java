@@ -7,6 +7,7 @@ import tollgate.codec.Invariant;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.Machine;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.StoreLoader;

@@ -227,6 +227,7 @@ class VectorsTest {
     Effects effects =
         new Effects(
             List.of("\"won\"", "(1, \"é\")"),
+            List.of("\"late\""),
             List.of(new Effects.Event(purse, "\"outbid\"")),
             List.of(
                 new Effects.Fault(

@@ -1,5 +1,7 @@
 package tollgate.bench.merge;
 
+import static tollgate.bench.Stopwatch.msSince;
+
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,10 +113,6 @@ public final class MergeBench {
 
   private static List<Order> order(List<List<Order>> cut) {
     return MergeOrder.of(List.of(), cut, 1);
-  }
-
-  private static double msSince(long startNanos) {
-    return Math.round((System.nanoTime() - startNanos) / 1e3) / 1e3;
   }
 
   private static int touchedPurses(List<List<Order>> cut) {
