@@ -8,6 +8,8 @@ import tollgate.syntax.Token.Kind;
 
 /** Parses the heads of receives, contracts and lets. */
 final class BindParser {
+  private static final int COST_DIGITS_MAX = 12;
+
   private final Cursor cursor;
   private final ExpressionParser expressions;
 
@@ -76,12 +78,22 @@ final class BindParser {
   }
 
   /** A sort's name. Some, such as {@code Int}, are reserved words and some are not. */
-  static String sort(Cursor cursor) {
+  static Proc.SortName sort(Cursor cursor) {
     Token token = cursor.peek();
     boolean isWord = token.kind() == Kind.IDENTIFIER || token.kind() == Kind.SYMBOL;
     if (!isWord || !Character.isUpperCase(token.text().charAt(0))) {
       throw cursor.expected("a sort, such as Nat or Stack");
     }
-    return cursor.next().text();
+    String name = cursor.next().text();
+    if (!name.equals("Proc")) {
+      return new Proc.SortName(name, 0);
+    }
+    cursor.expect("<");
+    if (cursor.peek().text().length() > COST_DIGITS_MAX) {
+      throw cursor.expected("a cost of at most " + COST_DIGITS_MAX + " digits");
+    }
+    long cost = Long.parseLong(cursor.expect(Kind.INTEGER, "the most that the code may cost"));
+    cursor.expect(">");
+    return new Proc.SortName(name, cost);
   }
 }

@@ -31,7 +31,10 @@ public sealed interface Proc {
   record SimpleType(Position at, String name) implements Proc {}
 
   /** {@code @x: Stack}: a pattern for a message's field, with the field's sort. */
-  record Sorted(Position at, Proc pattern, String sort) implements Proc {}
+  record Sorted(Position at, Proc pattern, SortName sort) implements Proc {}
+
+  /** {@code Nat}, or {@code Proc<cost>}. */
+  record SortName(String name, long cost) {}
 
   /** A list, tuple, set or map. A map's elements are its keys and values in turn. */
   record Collection(Position at, Kind kind, List<Proc> elements, @Nullable Proc rest)

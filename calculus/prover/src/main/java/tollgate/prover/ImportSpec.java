@@ -1,0 +1,13 @@
+package tollgate.prover;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Header;
+
+/**
+ * An {@code import} as the source has it.
+ *
+ * @param suffixParameter the parameter whose argument ends the label, or {@link
+ *     Header.Publication#NO_SUFFIX}
+ * @param file the publisher's source, if it names one
+ */
+public record ImportSpec(String name, String label, int suffixParameter, @Nullable String file) {}

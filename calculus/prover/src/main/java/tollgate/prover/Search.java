@@ -1,0 +1,194 @@
+package tollgate.prover;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refusal;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
+import tollgate.prover.flow.CallerFaults;
+import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Routes;
+import tollgate.prover.flow.Sorts;
+import tollgate.prover.lower.Lowering;
+import tollgate.prover.lower.Rewrites;
+import tollgate.prover.toll.Tolls;
+import tollgate.syntax.Source;
+
+/**
+ * Looks for a proof of one source: first as it is written, then with the methods of its objects
+ * kept apart, and last with its private contracts unrolled over their constant arguments.
+ */
+final class Search {
+  /** Gives an import's type, or objects at that position. */
+  interface ImportTypes {
+    ChannelType of(ImportSpec spec, int at);
+  }
+
+  /** A deployment has room for its arguments and signatures beside a program of this size. */
+  private static final int BYTES_WITH_SOURCE_MAX = Limits.PROGRAM_BYTES_MAX / 2;
+
+  private final Source source;
+  private final String text;
+  private final Options options;
+  private final Rewrites rewrites = new Rewrites();
+  private final List<ImportSpec> imports = new ArrayList<>();
+  private final Map<Integer, ChannelType> importTypes = new LinkedHashMap<>();
+  private Draft draft;
+  private Flow flow;
+
+  Search(Source source, String text, Options options, ImportTypes types) {
+    this.source = source;
+    this.text = text;
+    this.options = options;
+    lower();
+    for (Draft.Import each : draft.imports()) {
+      String name = draft.variables().name(each.variable());
+      imports.add(new ImportSpec(name, each.label().text(), each.label().suffixParameter(), each.file()));
+      importTypes.put(each.variable(), types.of(imports.getLast(), draft.variables().at(each.variable())));
+    }
+  }
+
+  Proof run() {
+    Found found = find();
+    if (!options.allowsFaults()) {
+      CallerFaults.check(flow, found.routes());
+    }
+    return found.proof();
+  }
+
+  private record Found(Proof proof, Routes routes) {}
+
+  private Found find() {
+    try {
+      return find(false);
+    } catch (Objection _) {
+      try {
+        return find(true);
+      } catch (Objection objection) {
+        return unrolled(objection);
+      }
+    }
+  }
+
+  /** If this fails too, the objection to the program as written is the one that its author can use. */
+  private Found unrolled(Objection objection) {
+    if (!objection.code().equals("unbounded")) {
+      throw objection;
+    }
+    Terms.forEachProc(
+        draft.body(),
+        proc -> {
+          if (proc instanceof Proc.Receive receive
+              && receive.persistent()
+              && receive.binds().getFirst().channel() instanceof Expr.Var name) {
+            rewrites.unroll(draft.variables().at(name.slot()));
+          }
+        });
+    try {
+      lower();
+      return find(true);
+    } catch (Objection _) {
+      throw objection;
+    }
+  }
+
+  /** Lowers the source, and again until each {@code ...@rest} has the arities that reach it. */
+  private void lower() {
+    boolean hasNews = true;
+    while (hasNews) {
+      hasNews = false;
+      draft = Lowering.lower(source, rewrites);
+      flow = Flow.of(draft);
+      for (Map.Entry<Proc.Bind, Draft.Variadic> entry : draft.variadic().entrySet()) {
+        for (int arity : flow.arities(entry.getKey()).tailSet(entry.getValue().arityMin())) {
+          hasNews |= rewrites.addArity(entry.getValue().at(), arity);
+        }
+      }
+    }
+  }
+
+  private Found find(boolean separating) {
+    Set<Integer> naturalLoops = new TreeSet<>();
+    while (true) {
+      Routes routes = Routes.of(flow, separating);
+      Sorts.assign(flow, routes, importTypes, options.imports().openNames());
+      Tolls tolls = new Tolls(draft, flow, routes, naturalLoops);
+      if (lift(tolls.captures())) {
+        lower();
+        continue;
+      }
+      switch (tolls.solve()) {
+        case Tolls.Solution solution -> {
+          Program program = new Assembly(draft, flow, routes, solution).program(importTypes, options.imports());
+          return new Found(new Proof(check(program), imports, solution::explain), routes);
+        }
+        case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
+          if (!naturalLoops.addAll(loops)) {
+            throw objection;
+          }
+        }
+      }
+    }
+  }
+
+  private boolean lift(Set<Tolls.Capture> captures) {
+    boolean hasNews = false;
+    for (Tolls.Capture capture : captures) {
+      hasNews |= rewrites.lift(draft.variables().at(capture.name()), draft.variables().at(capture.variable()));
+    }
+    return hasNews;
+  }
+
+  private VerifiedProgram check(Program program) {
+    return switch (Checker.check(encode(program))) {
+      case VerifiedProgram verified -> verified;
+      case Refusal refusal -> throw objection(refusal);
+    };
+  }
+
+  private byte[] encode(Program bare) {
+    if (options.attachesSource()) {
+      String plain = text.replace("\uFEFF", "").replace("\r\n", "\n");
+      byte[] bytes = ProgramCodec.encode(new Program(bare.header(), bare.fuel(), bare.body(), plain));
+      if (bytes.length <= BYTES_WITH_SOURCE_MAX) {
+        return bytes;
+      }
+    }
+    return ProgramCodec.encode(bare);
+  }
+
+  private static Objection objection(Refusal refusal) {
+    return switch (refusal.cause()) {
+      case LINEARITY ->
+          new Objection(
+              "stack-misuse",
+              refusal.at(),
+              refusal.message(),
+              "A stack is used at most once on a path, travels only as a whole field of a message,"
+                  + " and reaches a contract only in a message.");
+      case MALFORMED, LIMIT, OVERFLOW ->
+          new Objection("too-large", refusal.at(), refusal.message(), "Split the program up.");
+      default ->
+          new Objection(
+              "checker-refused",
+              refusal.at(),
+              "the checker refused the proof that was found: " + refusal.message(),
+              "Try one `if` for each test that bounds a loop, in place of `and` or `or`.");
+    };
+  }
+}

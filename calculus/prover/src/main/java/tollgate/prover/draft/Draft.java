@@ -1,0 +1,39 @@
+package tollgate.prover.draft;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Header;
+import tollgate.kernel.Proc;
+
+/**
+ * A program without its proof. Its header's entries are variables, in the kernel's order.
+ *
+ * @param variadic the binds written with {@code ...@rest}, with the number of fields before that
+ */
+public record Draft(
+    Variables variables,
+    List<Integer> parameters,
+    List<Integer> purses,
+    List<Import> imports,
+    List<Publication> publications,
+    List<Draw> draws,
+    Map<Proc.Bind, Variadic> variadic,
+    Proc body) {
+
+  /** A label, and the index of the parameter that ends it or {@code NO_SUFFIX}. */
+  public record Label(String text, int suffixParameter) {}
+
+  public record Import(int variable, Label label, @Nullable String file) {}
+
+  public record Publication(int variable, Label label) {}
+
+  /**
+   * A draw on the purse with that index.
+   *
+   * @param amount absent if it is whatever the funding slot on this stack needs
+   */
+  public record Draw(int variable, int purse, Header.@Nullable Amount amount) {}
+
+  public record Variadic(int at, int arityMin) {}
+}

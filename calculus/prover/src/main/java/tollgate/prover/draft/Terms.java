@@ -1,0 +1,150 @@
+package tollgate.prover.draft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+
+/** The shape of the kernel's trees, for passes that treat most kinds of term alike. */
+public final class Terms {
+  private Terms() {}
+
+  /** The expressions that a process evaluates itself, in order. */
+  public static List<Expr> operands(Proc proc) {
+    return switch (proc) {
+      case Proc.Send send -> {
+        List<Expr> all = new ArrayList<>(List.of(send.channel()));
+        all.addAll(send.arguments());
+        if (send.timeMs() != null) {
+          all.add(send.timeMs());
+        }
+        yield all;
+      }
+      case Proc.Receive receive -> {
+        List<Expr> all = new ArrayList<>();
+        receive.binds().forEach(bind -> all.add(bind.channel()));
+        if (receive.deadline() != null) {
+          all.add(receive.deadline().timeMs());
+        }
+        yield all;
+      }
+      case Proc.If branch -> List.of(branch.condition());
+      case Proc.Match match -> List.of(match.target());
+      case Proc.Eval eval -> List.of(eval.code());
+      case Proc.Split split -> List.of(split.stack(), split.amount());
+      case Proc.Deposit deposit -> List.of(deposit.stack(), deposit.address());
+      case Proc.Emit emit -> List.of(emit.audience(), emit.value());
+      case Proc.Fund fund -> List.of(new Expr.Var(fund.stack()));
+      case Proc.Par _, Proc.New _, Proc.Try _, Proc.Retire _ -> List.of();
+    };
+  }
+
+  /** The processes directly inside one, whether they run in its activation or later. */
+  public static List<Proc> children(Proc proc) {
+    return switch (proc) {
+      case Proc.Par par -> par.parts();
+      case Proc.New fresh -> List.of(fresh.body());
+      case Proc.Receive receive ->
+          receive.deadline() == null
+              ? List.of(receive.body().proc())
+              : List.of(receive.body().proc(), receive.deadline().otherwise());
+      case Proc.If branch -> List.of(branch.then(), branch.otherwise());
+      case Proc.Match match -> match.cases().stream().map(Proc.Case::body).toList();
+      case Proc.Fund fund -> List.of(fund.body().proc(), fund.otherwise());
+      case Proc.Try attempt -> List.of(attempt.attempt(), attempt.otherwise());
+      case Proc.Split split -> List.of(split.enough(), split.tooFew());
+      case Proc.Send _, Proc.Eval _, Proc.Deposit _, Proc.Emit _, Proc.Retire _ -> List.of();
+    };
+  }
+
+  /** Visits an expression's parts, the innermost first. It does not enter quotes. */
+  public static void forEachPart(Expr expr, Consumer<Expr> visitor) {
+    if (expr instanceof Expr.Apply apply) {
+      apply.operands().forEach(operand -> forEachPart(operand, visitor));
+    } else if (expr instanceof Expr.Matches matches) {
+      forEachPart(matches.target(), visitor);
+    }
+    visitor.accept(expr);
+  }
+
+  /** Visits a process and every process inside it, those in quotes too, the outermost first. */
+  public static void forEachProc(Proc proc, Consumer<Proc> visitor) {
+    visitor.accept(proc);
+    for (Expr operand : operands(proc)) {
+      forEachPart(
+          operand,
+          part -> {
+            if (part instanceof Expr.Quote quote) {
+              forEachProc(quote.body().proc(), visitor);
+            }
+          });
+    }
+    children(proc).forEach(child -> forEachProc(child, visitor));
+  }
+
+  /** Visits each variable that a process or anything inside it reads, once for each mention. */
+  public static void forEachUse(Proc root, IntConsumer visitor) {
+    forEachProc(
+        root,
+        proc -> {
+          for (Expr operand : operands(proc)) {
+            forEachPart(operand, part -> uses(part, visitor));
+          }
+          patterns(proc).forEach(pattern -> forEachUse(pattern, visitor));
+        });
+  }
+
+  private static void uses(Expr expr, IntConsumer visitor) {
+    if (expr instanceof Expr.Var variable) {
+      visitor.accept(variable.slot());
+    } else if (expr instanceof Expr.Matches matches) {
+      forEachUse(matches.pattern(), visitor);
+    }
+  }
+
+  public static void forEachUse(Pattern pattern, IntConsumer visitor) {
+    if (pattern instanceof Pattern.Same same) {
+      visitor.accept(same.slot());
+    }
+    children(pattern).forEach(child -> forEachUse(child, visitor));
+  }
+
+  public static List<Pattern> patterns(Proc proc) {
+    List<Pattern> all = new ArrayList<>();
+    if (proc instanceof Proc.Receive receive) {
+      receive.binds().forEach(bind -> all.addAll(bind.patterns()));
+    } else if (proc instanceof Proc.Match match) {
+      match.cases().forEach(each -> all.add(each.pattern()));
+    }
+    return all;
+  }
+
+  public static List<Pattern> children(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Compound compound -> {
+        List<Pattern> all = new ArrayList<>(compound.items());
+        if (compound.rest() != null) {
+          all.add(compound.rest());
+        }
+        yield all;
+      }
+      case Pattern.And both -> List.of(both.left(), both.right());
+      case Pattern.Or either -> List.of(either.left(), either.right());
+      case Pattern.Not not -> List.of(not.negated());
+      default -> List.of();
+    };
+  }
+
+  /** The variables that a pattern binds to the whole value. */
+  public static List<Integer> wholeBinders(Pattern pattern) {
+    if (pattern instanceof Pattern.And both) {
+      List<Integer> all = new ArrayList<>(wholeBinders(both.left()));
+      all.addAll(wholeBinders(both.right()));
+      return all;
+    }
+    return pattern instanceof Pattern.Bind bind ? List.of(bind.slot()) : List.of();
+  }
+}

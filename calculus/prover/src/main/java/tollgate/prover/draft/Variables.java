@@ -1,0 +1,42 @@
+package tollgate.prover.draft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tollgate.kernel.Sort;
+
+/** The variables of a draft, by number. */
+public final class Variables {
+  private record Variable(String name, int at) {}
+
+  private final List<Variable> all = new ArrayList<>();
+  private final Map<Integer, Sort> declared = new HashMap<>();
+
+  public int add(String name, int at) {
+    all.add(new Variable(name, at));
+    return all.size() - 1;
+  }
+
+  public int count() {
+    return all.size();
+  }
+
+  public String name(int variable) {
+    return all.get(variable).name();
+  }
+
+  /** Where it is bound. Unlike its number, this is the same each time that a source is lowered. */
+  public int at(int variable) {
+    return all.get(variable).at();
+  }
+
+  /** Records a sort that the author stated, or that a use implies. The first one stays. */
+  public void declare(int variable, Sort sort) {
+    declared.putIfAbsent(variable, sort);
+  }
+
+  public Sort declared(int variable) {
+    return declared.getOrDefault(variable, Sort.Basic.ANY);
+  }
+}

@@ -1,0 +1,269 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Terms;
+
+/** The values that each expression of a draft may have, found by going over it until none is new. */
+public final class Flow {
+  /** A bind, with its place in the list of all of them. */
+  record Listener(int site, Proc.Receive receive, Proc.Bind bind) {}
+
+  final Draft draft;
+  final List<Proc> procs = new ArrayList<>();
+  final List<Proc.Send> sends = new ArrayList<>();
+  final List<Listener> listeners = new ArrayList<>();
+  final Set<Value> published = new HashSet<>();
+
+  /** What other deployments may get hold of. */
+  final Set<Value> escaped = new LinkedHashSet<>();
+
+  private final Store store;
+  private final Matching matching;
+  private final Operations operations;
+  private final Map<Expr, Set<Value>> results = new IdentityHashMap<>();
+  private final Map<Expr.Quote, Value.Code> codes = new IdentityHashMap<>();
+  private final Map<Value, List<Proc.Send>> sendsOnNames = new HashMap<>();
+  private final Map<Value, List<Proc.Send>> sendsOnOpenNames = new LinkedHashMap<>();
+
+  private Flow(Draft draft) {
+    this.draft = draft;
+    this.store = new Store(draft.variables().count());
+    this.matching = new Matching(store, draft.variables());
+    this.operations = new Operations(store);
+  }
+
+  public static Flow of(Draft draft) {
+    Flow flow = new Flow(draft);
+    flow.seed();
+    Terms.forEachProc(draft.body(), flow::collect);
+    do {
+      flow.round();
+    } while (flow.store.hasGrown());
+    return flow;
+  }
+
+  private void seed() {
+    for (List<Integer> inputs : List.of(draft.parameters(), draft.purses())) {
+      for (int input : inputs) {
+        store.variable(input).add(new Value.Computed(Kind.of(draft.variables().declared(input))));
+      }
+    }
+    draft.imports().forEach(each -> escaped.add(name(each.variable())));
+    draft.publications().forEach(each -> published.add(name(each.variable())));
+  }
+
+  private Value name(int variable) {
+    Value name = new Value.Name(variable);
+    store.variable(variable).add(name);
+    return name;
+  }
+
+  private void collect(Proc proc) {
+    procs.add(proc);
+    switch (proc) {
+      case Proc.New fresh -> name(fresh.slot());
+      case Proc.Send send -> sends.add(send);
+      case Proc.Receive receive ->
+          receive.binds().forEach(it -> listeners.add(new Listener(listeners.size(), receive, it)));
+      default -> {}
+    }
+  }
+
+  private void round() {
+    for (Proc proc : procs) {
+      Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::evaluate));
+      if (proc instanceof Proc.Match match) {
+        match.cases().forEach(each -> matching.bind(each.pattern(), values(match.target())));
+      }
+    }
+    sendsOnNames.clear();
+    sendsOnOpenNames.clear();
+    sends.forEach(this::post);
+    listeners.forEach(this::deliver);
+    store.add(escaped, operations.registered);
+    for (Value value : List.copyOf(escaped)) {
+      if (value instanceof Value.Collection collection) {
+        store.add(escaped, collection.keys);
+        store.add(escaped, collection.items);
+      } else if (value instanceof Value.Code code) {
+        store.add(escaped, code.contents);
+      }
+    }
+  }
+
+  private void evaluate(Expr expr) {
+    Set<Value> values =
+        switch (expr) {
+          case Expr.Var _ -> Set.of();
+          case Expr.Const constant -> Set.of(new Value.Constant(constant.value()));
+          case Expr.Apply apply -> operations.apply(apply, operandValues(apply));
+          case Expr.Matches _ -> Set.of(new Value.Computed(Kind.BOOL));
+          case Expr.Quote quote -> Set.of(code(quote));
+        };
+    if (!values.isEmpty()) {
+      store.add(results.computeIfAbsent(expr, _ -> new LinkedHashSet<>()), values);
+    }
+  }
+
+  private Value code(Expr.Quote quote) {
+    Value.Code code = codes.computeIfAbsent(quote, Value.Code::new);
+    Terms.forEachProc(
+        quote.body().proc(),
+        proc -> Terms.operands(proc).forEach(it -> store.add(code.contents, values(it))));
+    for (Value value : List.copyOf(code.contents)) {
+      if (value instanceof Value.Code inner) {
+        store.add(code.contents, inner.contents);
+      }
+    }
+    return code;
+  }
+
+  private void post(Proc.Send send) {
+    for (Value channel : values(send.channel())) {
+      (hasIdentity(channel) ? sendsOnNames : sendsOnOpenNames)
+          .computeIfAbsent(channel, _ -> new ArrayList<>())
+          .add(send);
+      if (isShared(channel)) {
+        send.arguments().forEach(argument -> store.add(escaped, values(argument)));
+      }
+    }
+  }
+
+  private void deliver(Listener listener) {
+    List<Pattern> patterns = listener.bind().patterns();
+    for (Proc.Send send : senders(listener.bind())) {
+      if (reaches(send, listener.bind())) {
+        for (int i = 0; i < patterns.size(); i++) {
+          matching.bind(patterns.get(i), values(send.arguments().get(i)));
+        }
+      }
+    }
+    for (Value channel : List.copyOf(values(listener.bind().channel()))) {
+      boolean isCaller = published.contains(channel) || isFromCaller(channel);
+      for (int i = 0; i < patterns.size() && (isCaller || isShared(channel)); i++) {
+        Value.Origin origin = new Value.Origin(listener.site(), i, isCaller);
+        matching.bind(patterns.get(i), Set.of(new Value.Foreign(Kind.ANY, origin, true)));
+      }
+    }
+  }
+
+  static boolean isFromCaller(Value value) {
+    return value instanceof Value.Foreign foreign && foreign.origin().isCaller();
+  }
+
+  /** Whether a channel is told from others by where it came from, and not by its contents. */
+  static boolean hasIdentity(Value channel) {
+    return channel.kind() == Kind.NAME
+        || (channel instanceof Value.Foreign && channel.kind() == Kind.ANY);
+  }
+
+  /** Whether other deployments may both send and listen on a channel. */
+  boolean isShared(Value channel) {
+    return channel instanceof Value.Name
+        ? escaped.contains(channel)
+        : channel != Value.Given.PRINTER;
+  }
+
+  /** The sends, of any arity, on a channel that may be this bind's. */
+  List<Proc.Send> senders(Proc.Bind bind) {
+    List<Proc.Send> found = new ArrayList<>();
+    for (Value channel : values(bind.channel())) {
+      if (hasIdentity(channel)) {
+        found.addAll(sendsOnNames.getOrDefault(channel, List.of()));
+      } else {
+        sendsOnOpenNames.forEach(
+            (other, some) -> found.addAll(Store.mayEqual(channel, other) ? some : List.of()));
+      }
+    }
+    return found;
+  }
+
+  /** Whether a send's fields may match a bind's patterns. */
+  boolean reaches(Proc.Send send, Proc.Bind bind) {
+    boolean reaches = send.arguments().size() == bind.patterns().size();
+    for (int i = 0; i < bind.patterns().size() && reaches; i++) {
+      Pattern pattern = bind.patterns().get(i);
+      reaches =
+          pattern instanceof Pattern.Bind
+              || pattern instanceof Pattern.Wildcard
+              || !matching.admitted(pattern, values(send.arguments().get(i))).isEmpty();
+    }
+    return reaches;
+  }
+
+  Set<Value> values(Expr expr) {
+    return expr instanceof Expr.Var variable
+        ? store.variable(variable.slot())
+        : results.getOrDefault(expr, Set.of());
+  }
+
+  List<Set<Value>> operandValues(Expr.Apply apply) {
+    List<Set<Value>> operands = new ArrayList<>();
+    apply.operands().forEach(operand -> operands.add(values(operand)));
+    return operands;
+  }
+
+  /** The primitive that an application stands for. */
+  public Op op(Expr.Apply apply) {
+    return Operations.resolve(apply.op(), operandValues(apply));
+  }
+
+  /** The program's own quotes that an expression may be. */
+  public List<Expr.Quote> quotes(Expr expr) {
+    return quotes(values(expr));
+  }
+
+  /** The quotes that other deployments may run. */
+  public List<Expr.Quote> escapedQuotes() {
+    return quotes(escaped);
+  }
+
+  private static List<Expr.Quote> quotes(Set<Value> values) {
+    List<Expr.Quote> quotes = new ArrayList<>();
+    for (Value value : values) {
+      if (value instanceof Value.Code code) {
+        quotes.add(code.quote);
+      }
+    }
+    return quotes;
+  }
+
+  /** The most that the fields which an expression may be allow their code to cost. */
+  public long declaredCost(Expr expr) {
+    long most = 0;
+    for (Value value : values(expr)) {
+      if (value instanceof Value.Foreign foreign && foreign.isWhole()) {
+        Proc.Bind bind = listeners.get(foreign.origin().site()).bind();
+        for (int variable : Terms.wholeBinders(bind.patterns().get(foreign.origin().field()))) {
+          if (draft.variables().declared(variable) instanceof Sort.Code(long cost)) {
+            most = Math.max(most, cost);
+          }
+        }
+      }
+    }
+    return most;
+  }
+
+  /** The arities of the sends on a bind's channel. */
+  public SortedSet<Integer> arities(Proc.Bind bind) {
+    SortedSet<Integer> arities = new TreeSet<>();
+    senders(bind).forEach(send -> arities.add(send.arguments().size()));
+    return arities;
+  }
+}

@@ -1,0 +1,249 @@
+package tollgate.prover.flow;
+
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Notation;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
+import tollgate.prover.draft.Variables;
+
+/** Gives each field of each route its sort: another deployment's, the author's, or by flow. */
+public final class Sorts {
+  private final Flow flow;
+  private final Routes routes;
+  private final Variables variables;
+  private final BitSet stacks = new BitSet();
+
+  private Sorts(Flow flow, Routes routes) {
+    this.flow = flow;
+    this.routes = routes;
+    this.variables = flow.draft.variables();
+  }
+
+  /**
+   * Fills in the routes.
+   *
+   * @param imports the type of each imported name's variable
+   * @param openNames the type of a literal open name, if it is in use
+   */
+  public static void assign(
+      Flow flow,
+      Routes routes,
+      Map<Integer, ChannelType> imports,
+      Function<Data, Optional<ChannelType>> openNames) {
+    Sorts sorts = new Sorts(flow, routes);
+    imports.forEach(sorts::adoptImport);
+    sorts.adoptOpenNames(openNames);
+    routes.all().forEach(sorts::adoptDeclarations);
+    sorts.findStacks();
+    routes.all().forEach(sorts::infer);
+  }
+
+  private void adoptImport(int variable, ChannelType type) {
+    for (Route route : routes.onName(variable)) {
+      if (type.shapes().stream().noneMatch(shape -> shape.arity() == route.arity())
+          && !type.shapes().isEmpty()) {
+        throw mismatch(
+            route,
+            "`%s` takes messages of %s fields, not %s"
+                .formatted(
+                    variables.name(variable),
+                    type.shapes().stream().map(Shape::arity).toList(),
+                    route.arity()),
+            "");
+      }
+      adopt(route, type.shape(route.arity()));
+    }
+  }
+
+  private void adoptOpenNames(Function<Data, Optional<ChannelType>> openNames) {
+    for (Route route : routes.all()) {
+      for (Value channel : route.channels) {
+        if (channel instanceof Value.Constant(Data name)) {
+          openNames.apply(name).ifPresent(type -> adopt(route, type.shape(route.arity())));
+        }
+      }
+    }
+  }
+
+  /** A name that goes in a guarded field must take what the other side will send on it. */
+  private void adopt(Route route, Shape shape) {
+    if (shape.equals(route.given)) {
+      return;
+    }
+    if (route.given != null) {
+      throw mismatch(
+          route,
+          "`" + route.name + "` may be either of two names whose types differ",
+          "Use a name of its own for each.");
+    }
+    route.given = shape;
+    for (int i = 0; i < shape.arity(); i++) {
+      route.sorts.set(i, shape.fields().get(i));
+      if (shape.fields().get(i) instanceof Sort.Chan(Shape reply)) {
+        for (Proc.Send send : route.sends) {
+          flow.values(send.arguments().get(i)).stream()
+              .flatMap(name -> routes.on(name).stream())
+              .filter(each -> each.arity() == reply.arity())
+              .forEach(each -> adopt(each, reply));
+        }
+      }
+    }
+  }
+
+  private void adoptDeclarations(Route route) {
+    for (Proc.Bind bind : route.binds()) {
+      for (int i = 0; i < route.arity(); i++) {
+        for (int variable : Terms.wholeBinders(bind.patterns().get(i))) {
+          settle(route, i, variables.declared(variable));
+        }
+      }
+    }
+  }
+
+  private void settle(Route route, int field, Sort sort) {
+    Sort known = route.sort(field);
+    if (sort == Sort.Basic.ANY || sort.equals(known)) {
+      return;
+    }
+    if (known != Sort.Basic.ANY || route.given != null) {
+      throw mismatch(
+          route,
+          "field %s of `%s` is both %s and %s"
+              .formatted(field + 1, route.name, Notation.of(known), Notation.of(sort)),
+          "Messages with the same number of fields on one name share their sorts.");
+    }
+    route.sorts.set(field, sort);
+  }
+
+  /** A stack makes a stack of each field that it goes in, and of each variable for that field. */
+  private void findStacks() {
+    for (int variable = 0; variable < variables.count(); variable++) {
+      stacks.set(variable, variables.declared(variable) == Sort.Basic.STACK);
+    }
+    for (int before = -1; before < stacks.cardinality(); ) {
+      before = stacks.cardinality();
+      for (Proc proc : flow.procs) {
+        if (proc instanceof Proc.Split split) {
+          stacks.set(split.slot(), split.slot() + 2);
+        } else if (proc instanceof Proc.Match match && isStack(match.target())) {
+          match.cases().forEach(each -> Terms.wholeBinders(each.pattern()).forEach(stacks::set));
+        }
+      }
+      routes.all().forEach(this::spreadStacks);
+    }
+  }
+
+  private void spreadStacks(Route route) {
+    for (int i = 0; i < route.arity(); i++) {
+      for (Proc.Send send : route.sends) {
+        settle(route, i, isStack(send.arguments().get(i)) ? Sort.Basic.STACK : Sort.Basic.ANY);
+      }
+      if (route.sort(i) == Sort.Basic.STACK) {
+        for (Proc.Bind bind : route.binds()) {
+          Terms.wholeBinders(bind.patterns().get(i)).forEach(stacks::set);
+        }
+        for (Proc.Send send : route.sends) {
+          requireStack(route, send, i);
+        }
+      } else {
+        for (Proc.Bind bind : route.binds()) {
+          if (Terms.wholeBinders(bind.patterns().get(i)).stream().anyMatch(stacks::get)) {
+            settle(route, i, Sort.Basic.STACK);
+          }
+        }
+      }
+    }
+  }
+
+  private void requireStack(Route route, Proc.Send send, int field) {
+    Expr argument = send.arguments().get(field);
+    if (argument instanceof Expr.Var variable
+        && flow.values(argument).stream().allMatch(Value.Foreign.class::isInstance)) {
+      stacks.set(variable.slot());
+    }
+    if (!isStack(argument)) {
+      throw new Objection(
+          "sort-mismatch",
+          send.at(),
+          "field " + (field + 1) + " of `" + route.name + "` takes a stack",
+          "Send `draw(purse, amount)`, or `()` for the empty stack.");
+    }
+  }
+
+  private boolean isStack(Expr expr) {
+    if (expr instanceof Expr.Apply(int _, Op op, List<Expr> _)) {
+      return op == Op.STACK_EMPTY || op == Op.STACK_JOIN || op == Op.STACK_REHOME;
+    }
+    return expr instanceof Expr.Var variable && stacks.get(variable.slot());
+  }
+
+  private void infer(Route route) {
+    boolean isOpen = route.channels.stream().anyMatch(it -> !Flow.hasIdentity(it)) || routes.mayPrint(route);
+    if (isOpen && route.sorts.contains(Sort.Basic.STACK)) {
+      throw mismatch(
+          route,
+          "a stack travels on `" + route.name + "`, where anyone may listen",
+          "Use a name from `new`, and publish it if others must send on it.");
+    }
+    for (int i = 0; i < route.arity() && route.given == null && !route.listeners.isEmpty(); i++) {
+      if (route.sort(i) == Sort.Basic.ANY) {
+        inferFromValues(route, i);
+        route.replies.set(i, reply(route, i));
+      }
+    }
+  }
+
+  /** Only the sorts that help to bound a size are worth a test in every send. */
+  private void inferFromValues(Route route, int field) {
+    Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+    for (Proc.Send send : route.sends) {
+      flow.values(send.arguments().get(field)).forEach(value -> kinds.add(value.kind().widened()));
+    }
+    for (Sort.Basic sort : List.of(Sort.Basic.LIST, Sort.Basic.SET, Sort.Basic.MAP)) {
+      if (kinds.equals(Set.of(Kind.of(sort))) && routes.isClosed(route)) {
+        route.sorts.set(field, sort);
+      }
+    }
+    kinds.remove(Kind.ANY);
+    route.mayCount.set(field, kinds.equals(Set.of(Kind.INT)));
+  }
+
+  /** The one route that every receive of a published route answers a field's name on. */
+  private @Nullable Route reply(Route route, int field) {
+    Route only = null;
+    for (Flow.Listener listener : route.listeners) {
+      Value.Origin origin = new Value.Origin(listener.site(), field, true);
+      List<Route> found = routes.on(new Value.Foreign(Kind.ANY, origin, true));
+      if (found.size() != 1 || (only != null && !only.equals(found.getFirst()))) {
+        return null;
+      }
+      only = found.getFirst();
+    }
+    boolean isPlainReply =
+        only != null
+            && only.listeners.isEmpty()
+            && only.given == null
+            && only.channels.stream().allMatch(Value.Foreign.class::isInstance);
+    return isPlainReply ? only : null;
+  }
+
+  private static Objection mismatch(Route route, String message, String advice) {
+    int at =
+        route.sends.isEmpty() ? route.receives().getFirst().at() : route.sends.getFirst().at();
+    return new Objection("sort-mismatch", at, message, advice);
+  }
+}

@@ -1,0 +1,98 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+
+/** Stands for some of the values that a program may handle. Stacks are left out. */
+sealed interface Value {
+  Kind kind();
+
+  record Constant(Data data) implements Value {
+    @Override
+    public Kind kind() {
+      return Kind.of(data);
+    }
+  }
+
+  /** Ground data that is not known before the run. */
+  record Computed(Kind kind) implements Value {}
+
+  /**
+   * What came from another deployment, or was made from that.
+   *
+   * @param isWhole whether it is the very field that came
+   */
+  record Foreign(Kind kind, Origin origin, boolean isWhole) implements Value {}
+
+  /**
+   * A field of a receive that other deployments can reach.
+   *
+   * @param site the number of the bind
+   * @param isCaller whether it comes through a published name
+   */
+  record Origin(int site, int field, boolean isCaller) {
+    static final Origin REGISTRY = new Origin(-1, 0, false);
+  }
+
+  /** Every name that one {@code new}, import or publication stands for. */
+  record Name(int variable) implements Value {
+    @Override
+    public Kind kind() {
+      return Kind.NAME;
+    }
+  }
+
+  /** A name that the machine provides. It has the plain type. */
+  enum Given implements Value {
+    PRINTER,
+    DEPLOYER_ID;
+
+    @Override
+    public Kind kind() {
+      return Kind.NAME;
+    }
+  }
+
+  /** Every process that one quote makes. */
+  final class Code implements Value {
+    final Expr.Quote quote;
+
+    /** All that its terms mention, which is all that a pattern could take out of it. */
+    final Set<Value> contents = new LinkedHashSet<>();
+
+    Code(Expr.Quote quote) {
+      this.quote = quote;
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.CODE;
+    }
+  }
+
+  /** Every collection of one kind that one term makes. */
+  final class Collection implements Value {
+    private final Kind kind;
+
+    /** The items one by one, if it is a list or tuple written out. Otherwise it is empty. */
+    final List<Set<Value>> positions = new ArrayList<>();
+
+    final Set<Value> keys = new LinkedHashSet<>();
+
+    /** Its items, or a map's values. */
+    final Set<Value> items = new LinkedHashSet<>();
+
+    Collection(Kind kind) {
+      this.kind = kind;
+    }
+
+    @Override
+    public Kind kind() {
+      return kind;
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package tollgate.prover.lower;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
+
+/**
+ * Works out the few primitives that literals and loop counters are made of. All else, and all that
+ * would fault, is left for the machine.
+ */
+final class Constants {
+  private Constants() {}
+
+  static Expr fold(int at, Op op, List<Expr> operands) {
+    List<Data> values = new ArrayList<>();
+    for (Expr operand : operands) {
+      if (operand instanceof Expr.Const constant) {
+        values.add(constant.value());
+      }
+    }
+    Data result = values.size() == operands.size() ? compute(op, values) : null;
+    return result == null ? new Expr.Apply(at, op, operands) : new Expr.Const(result);
+  }
+
+  private static @Nullable Data compute(Op op, List<Data> values) {
+    return switch (op) {
+      case LIST, TUPLE, SET, MAP -> collection(op, values);
+      case EQUAL -> new Data.Bool(values.get(0).equals(values.get(1)));
+      case NOT_EQUAL -> new Data.Bool(!values.get(0).equals(values.get(1)));
+      case NOT -> values.get(0) instanceof Data.Bool(boolean it) ? new Data.Bool(!it) : null;
+      case AND, OR ->
+          values.get(0) instanceof Data.Bool(boolean a)
+                  && values.get(1) instanceof Data.Bool(boolean b)
+              ? new Data.Bool(op == Op.AND ? a && b : a || b)
+              : null;
+      case LENGTH -> values.get(0) instanceof Data.ListOf list ? new Data.Int(list.size()) : null;
+      case HEX_TO_BYTES -> values.get(0) instanceof Data.Text(String hex) ? blob(hex) : null;
+      default ->
+          values.size() == 2
+                  && values.get(0) instanceof Data.Int(long a)
+                  && values.get(1) instanceof Data.Int(long b)
+              ? arithmetic(op, a, b)
+              : null;
+    };
+  }
+
+  private static @Nullable Data collection(Op op, List<Data> values) {
+    Data result =
+        switch (op) {
+          case LIST -> new Data.ListOf(values);
+          case TUPLE -> new Data.Tuple(values);
+          case SET -> new Data.SetOf(values);
+          default -> {
+            List<Data.Entry> entries = new ArrayList<>();
+            for (int i = 0; i < values.size(); i += 2) {
+              entries.add(new Data.Entry(values.get(i), values.get(i + 1)));
+            }
+            yield new Data.MapOf(entries);
+          }
+        };
+    boolean fits =
+        result.weightBytes() <= Limits.VALUE_BYTES_MAX && depth(result) <= Limits.VALUE_DEPTH_MAX;
+    return fits ? result : null;
+  }
+
+  private static int depth(Data data) {
+    int deepest = 0;
+    for (Data child : data.children()) {
+      deepest = Math.max(deepest, depth(child));
+    }
+    return deepest + 1;
+  }
+
+  private static @Nullable Data blob(String hex) {
+    try {
+      return new Data.Blob(Bytes.fromHex(hex));
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable Data arithmetic(Op op, long a, long b) {
+    return switch (op) {
+      case ADD -> exactly(Math::addExact, a, b);
+      case SUBTRACT -> exactly(Math::subtractExact, a, b);
+      case MULTIPLY -> exactly(Math::multiplyExact, a, b);
+      case DIVIDE -> exactly(Math::divideExact, a, b);
+      case REMAINDER -> b > 0 ? new Data.Int(a % b) : null;
+      case LESS -> new Data.Bool(a < b);
+      case LESS_OR_EQUAL -> new Data.Bool(a <= b);
+      case GREATER -> new Data.Bool(a > b);
+      case GREATER_OR_EQUAL -> new Data.Bool(a >= b);
+      default -> null;
+    };
+  }
+
+  private static @Nullable Data exactly(LongBinaryOperator operation, long a, long b) {
+    try {
+      return new Data.Int(operation.applyAsLong(a, b));
+    } catch (ArithmeticException _) {
+      return null;
+    }
+  }
+
+  enum Outcome {
+    MATCHES,
+    FAILS,
+    /** The pattern is left for the machine. */
+    UNKNOWN
+  }
+
+  /** Matches a constant, and adds what the pattern binds to {@code bound}. */
+  static Outcome match(Pattern pattern, Data value, Map<Integer, Data> bound) {
+    return switch (pattern) {
+      case Pattern.Wildcard _ -> Outcome.MATCHES;
+      case Pattern.Bind bind -> {
+        bound.put(bind.slot(), value);
+        yield Outcome.MATCHES;
+      }
+      case Pattern.Literal literal -> literal.value().equals(value) ? Outcome.MATCHES : Outcome.FAILS;
+      case Pattern.Compound list when list.form() == Pattern.Form.LIST ->
+          value instanceof Data.ListOf ? sequence(list, value.children(), bound) : Outcome.FAILS;
+      case Pattern.Compound tuple when tuple.form() == Pattern.Form.TUPLE ->
+          value instanceof Data.Tuple ? sequence(tuple, value.children(), bound) : Outcome.FAILS;
+      default -> Outcome.UNKNOWN;
+    };
+  }
+
+  private static Outcome sequence(
+      Pattern.Compound pattern, List<Data> values, Map<Integer, Data> bound) {
+    int count = pattern.items().size();
+    if (pattern.rest() == null ? values.size() != count : values.size() < count) {
+      return Outcome.FAILS;
+    }
+    for (int i = 0; i < count; i++) {
+      Outcome outcome = match(pattern.items().get(i), values.get(i), bound);
+      if (outcome != Outcome.MATCHES) {
+        return outcome;
+      }
+    }
+    return pattern.rest() == null
+        ? Outcome.MATCHES
+        : match(pattern.rest(), new Data.ListOf(values.subList(count, values.size())), bound);
+  }
+}

@@ -1,0 +1,59 @@
+package tollgate.prover.lower;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Changes of form that keep a program's meaning and make its bound linear. Names, variables and
+ * binds are given by their positions.
+ *
+ * <p>The first two apply only to a <b>private contract</b>: a new name that is only ever sent on
+ * and listened on by contracts, so that every caller is in sight.
+ */
+public final class Rewrites {
+  private final Map<Integer, SortedSet<Integer>> lifted = new TreeMap<>();
+  private final Set<Integer> unrolled = new TreeSet<>();
+private final Set<Integer> exposed = new TreeSet<>();
+  private final Map<Integer, SortedSet<Integer>> arities = new TreeMap<>();
+
+  /**
+   * Passes a captured variable to a private contract as one more field, where a toll can see it.
+   * Returns whether this is news.
+   */
+  public boolean lift(int name, int variable) {
+    return !exposed.contains(name) && lifted.computeIfAbsent(name, _ -> new TreeSet<>()).add(variable);
+  }
+
+  /** Gives a private contract a copy for each list of constant arguments that it is called with. */
+  public void unroll(int name) {
+    if (!exposed.contains(name)) { unrolled.add(name); } }
+
+  /** Gives up on a rewrite that lowering could not carry out. */
+  void abandon(PrivateContract.Unfit unfit) {
+    unrolled.remove(unfit.name);
+    if (unfit.isExposed) {
+      lifted.remove(unfit.name);
+      exposed.add(unfit.name);
+    }
+  }
+
+  /** Notes that messages of this arity reach a bind with {@code ...@rest}. Returns if it is news. */
+  public boolean addArity(int bind, int arity) {
+    return arities.computeIfAbsent(bind, _ -> new TreeSet<>()).add(arity);
+  }
+
+  SortedSet<Integer> lifted(int name) {
+    return lifted.getOrDefault(name, new TreeSet<>());
+  }
+
+  boolean isUnrolled(int name) {
+    return unrolled.contains(name);
+  }
+
+  SortedSet<Integer> arities(int bind) {
+    return arities.getOrDefault(bind, new TreeSet<>());
+  }
+}

@@ -1,0 +1,68 @@
+package tollgate.prover.toll;
+
+import static tollgate.kernel.Measure.NONE;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Proc;
+import tollgate.prover.flow.Route;
+
+/** What a piece of one activation takes out of its hand. */
+sealed interface Charge {
+  record Steps(int at, long count) implements Charge {}
+
+  record All(List<Charge> parts) implements Charge {}
+
+  record OneOf(List<Charge> alternatives) implements Charge {}
+
+  record Attempt(Charge attempt, Charge otherwise) implements Charge {}
+
+  /** Running a value that may be any of some quotes, or code from outside up to a cost. */
+  record Run(Proc.Eval eval, List<Activation> quotes, long declaredCost) implements Charge {}
+
+  /** A toll or a reserve: a linear form, at the sizes that are known here. */
+  sealed interface Payment extends Charge {
+    int at();
+
+    Facts facts();
+
+    /** What is known of one of the form's variables. */
+    Estimate operand(int variable);
+
+    /** A bound on one of the form's measures. */
+    default @Nullable Size bound(Measure measure) {
+      return below(measure.high() == NONE ? Size.of(0) : operand(measure.high()).size(), measure);
+    }
+
+    /** That bound, given one on the measure's high variable. */
+    default @Nullable Size below(@Nullable Size high, Measure measure) {
+      Size low = measure.low() == NONE ? Size.of(0) : operand(measure.low()).size();
+      return Size.plus(Size.minus(high, low), measure.offset());
+    }
+  }
+
+  record Toll(Proc.Send send, Route route, List<Estimate> arguments, Facts facts) implements Payment {
+    @Override
+    public int at() {
+      return send.at();
+    }
+
+    @Override
+    public Estimate operand(int field) {
+      return arguments.get(field);
+    }
+  }
+
+  record Reserve(Activation payer, Activation continuation, Facts facts) implements Payment {
+    @Override
+    public int at() {
+      return continuation.at;
+    }
+
+    @Override
+    public Estimate operand(int variable) {
+      return payer.estimate(variable);
+    }
+  }
+}

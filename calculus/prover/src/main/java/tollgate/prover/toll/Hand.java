@@ -1,0 +1,117 @@
+package tollgate.prover.toll;
+
+import static tollgate.kernel.Measure.NONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Measure;
+
+/** Adds up a bill, as a form over the measures that its activation has in hand. */
+final class Hand {
+  private final Needs needs;
+  private final Activation activation;
+  private final List<Measure> measures;
+
+  Hand(Needs needs, Activation activation, List<Measure> measures) {
+    this.needs = needs;
+    this.activation = activation;
+    this.measures = measures;
+  }
+
+  /** The most steps that the activation takes itself. */
+  static long ownSteps(Charge charge) {
+    return switch (charge) {
+      case Charge.Steps steps -> steps.count();
+      case Charge.All all -> all.parts().stream().mapToLong(Hand::ownSteps).sum();
+      case Charge.OneOf one -> one.alternatives().stream().mapToLong(Hand::ownSteps).max().orElse(0);
+      case Charge.Attempt attempt -> ownSteps(attempt.attempt()) + ownSteps(attempt.otherwise());
+      case Charge.Run _, Charge.Payment _ -> 0;
+    };
+  }
+
+  Form total(Charge charge) {
+    return switch (charge) {
+      case Charge.Steps steps -> Form.of(Cost.of(steps.count()), measures);
+      case Charge.All all -> {
+        Form sum = Form.of(Cost.ZERO, measures);
+        for (Charge part : all.parts()) {
+          sum = sum.plus(total(part));
+        }
+        yield sum;
+      }
+      case Charge.OneOf one -> dearest(one.alternatives().stream().map(this::total).toList());
+      case Charge.Attempt attempt -> {
+        Form afterFault = total(attempt.otherwise()).plus(Cost.of(ownSteps(attempt.attempt())));
+        yield dearest(List.of(total(attempt.attempt()), afterFault));
+      }
+      case Charge.Run run -> Form.of(needs.run(activation, run), measures);
+      case Charge.Payment payment -> pay(payment, needs.asked(payment));
+    };
+  }
+
+  private Form dearest(List<Form> forms) {
+    return Form.of(
+        needs.program.max(forms.stream().map(Form::constant).toList()),
+        measures,
+        i -> needs.program.max(forms.stream().map(form -> form.coefficient(i)).toList()));
+  }
+
+  private Form pay(Charge.Payment payment, Form asked) {
+    Form paid = Form.of(asked.constant(), measures);
+    for (int i = 0; i < asked.measures().size(); i++) {
+      Measure measure = asked.measures().get(i);
+      Cost rate = asked.coefficient(i);
+      Size bound = payment.bound(measure);
+      if (measure.natural() && bound != null && bound.isConstant() && bound.constant() < 0) {
+        needs.program.require(Cost.ZERO, rate, new Reason.Overshoot(payment));
+      }
+      Form term = pay(rate, bound, payment.facts());
+      if (term == null && measure.high() != NONE && payment.operand(measure.high()).isCollection()) {
+        term = pay(rate, payment.below(Size.of(Limits.ITEMS_MAX), measure), payment.facts());
+      }
+      if (term == null) {
+        needs.program.require(Cost.ZERO, rate, new Reason.UnknownSize(activation, payment, measure));
+      } else {
+        paid = paid.plus(term);
+      }
+    }
+    needs.paid.put(payment, paid);
+    return paid;
+  }
+
+  /**
+   * {@code rate · max(0, bound)}, or null if the bound is not made of measures in hand. Where a
+   * guard has shown that those measures are above 0, a bound below them frees tokens, and those pay
+   * for one turn of a loop.
+   */
+  private @Nullable Form pay(Cost rate, @Nullable Size bound, Facts facts) {
+    if (bound == null) {
+      return null;
+    }
+    List<Cost> coefficients = new ArrayList<>(Form.of(Cost.ZERO, measures).coefficients());
+    long rest = bound.constant();
+    long least = 0;
+    for (Span span : bound.spans()) {
+      int index = measures.stream().map(Span::of).toList().indexOf(span);
+      if (index < 0) {
+        return null;
+      }
+      coefficients.set(index, coefficients.get(index).plus(rate));
+      rest = Math.subtractExact(rest, measures.get(index).offset());
+      least = Math.addExact(least, least(measures.get(index), facts));
+    }
+    return new Form(Cost.ZERO.plus(Math.max(rest, -least), rate), measures, coefficients);
+  }
+
+  private long least(Measure measure, Facts facts) {
+    OptionalLong start = activation.floor(Span.of(measure));
+    if (measure.natural()) {
+      start = OptionalLong.of(Math.max(-measure.offset(), start.orElse(Long.MIN_VALUE)));
+    }
+    OptionalLong floor = facts.floor(Span.of(measure), start);
+    return floor.isEmpty() ? 0 : Math.max(0, Math.addExact(floor.getAsLong(), measure.offset()));
+  }
+}

@@ -1,0 +1,182 @@
+package tollgate.prover.toll;
+
+import static tollgate.kernel.Measure.NONE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Shape;
+import tollgate.prover.flow.Route;
+
+/** Chooses the measures that each toll and reserve may depend on. */
+final class Measures {
+  private final Billing billing;
+  private final Cycles cycles;
+  private final Set<Integer> naturalLoops;
+  private final Map<Route, Map<Span, Measure>> ofRoutes = new HashMap<>();
+  private boolean hasGrown;
+
+  final Set<Tolls.Capture> captures = new LinkedHashSet<>();
+
+  Measures(Billing billing, Cycles cycles, Set<Integer> naturalLoops) {
+    this.billing = billing;
+    this.cycles = cycles;
+    this.naturalLoops = naturalLoops;
+    billing.activations.forEach(this::guess);
+    do {
+      hasGrown = false;
+      billing.activations.reversed().forEach(this::carryBack);
+    } while (hasGrown);
+  }
+
+  List<Measure> of(Route route) {
+    Shape given = route.given();
+    return given == null
+        ? List.copyOf(ofRoutes.getOrDefault(route, Map.of()).values())
+        : given.toll().terms().stream().map(term -> term.measure()).toList();
+  }
+
+  List<Measure> of(Charge.Payment payment) {
+    return switch (payment) {
+      case Charge.Toll toll -> of(toll.route());
+      case Charge.Reserve reserve -> List.copyOf(reserve.continuation().measures.values());
+    };
+  }
+
+  /** Whatever a guard keeps from going below some value, on the way round a cycle, may bound it. */
+  private void guess(Activation activation) {
+    Map<Span, Measure> guesses = new LinkedHashMap<>();
+    for (Charge.Payment payment : activation.payments) {
+      if (cycles.repeats(activation, payment)) {
+        for (Facts.Fact fact : payment.facts().all()) {
+          guess(activation, payment, fact)
+              .forEach(guess -> guesses.merge(fact.span(), guess, Measures::wider));
+        }
+      }
+    }
+    guesses.values().forEach(guess -> want(activation, guess, true));
+  }
+
+  private List<Measure> guess(Activation activation, Charge.Payment payment, Facts.Fact fact) {
+    Span span = fact.span();
+    OptionalLong floor = payment.facts().floor(span, activation.floor(span));
+    if (floor.isPresent()) {
+      long offset = stride(activation, payment, span) - floor.getAsLong();
+      return List.of(new Measure(span.high(), span.low(), offset, false));
+    }
+    return naturalLoops.contains(activation.funder().at)
+        ? List.of(new Measure(span.high(), span.low(), -fact.value(), true))
+        : List.of();
+  }
+
+  /** Of two guesses for a span, the one that stays above 0 for longer. */
+  private static Measure wider(Measure one, Measure other) {
+    if (one.natural() != other.natural()) {
+      return one.natural() ? one : other;
+    }
+    return one.offset() >= other.offset() ? one : other;
+  }
+
+  /** How far a contract that calls itself brings a span down, or else 1. */
+  private static long stride(Activation activation, Charge.Payment payment, Span span) {
+    if (payment instanceof Charge.Toll toll
+        && messagesOf(span).equals(List.of(0))
+        && activation.messages.getFirst().route() == toll.route()) {
+      Size next = toll.bound(overFields(new Measure(span.high(), span.low(), 0, false)));
+      if (next != null && next.spans().equals(List.of(span))) {
+        return Math.max(1, -next.constant());
+      }
+    }
+    return 1;
+  }
+
+  /** Whoever pays for a measure needs the measures that it is made of. */
+  private void carryBack(Activation activation) {
+    for (Charge.Payment payment : activation.payments) {
+      for (Measure measure : of(payment)) {
+        Size bound = payment.bound(measure);
+        long offset = bound == null ? 0 : bound.constant();
+        for (Span span : bound == null ? List.<Span>of() : bound.spans()) {
+          want(activation, new Measure(span.high(), span.low(), offset, false), false);
+          offset = 0;
+        }
+      }
+    }
+  }
+
+  private void want(Activation activation, Measure measure, boolean isGuess) {
+    Span span = Span.of(measure);
+    List<Integer> messages = messagesOf(span);
+    if (span.high() == span.low()) {
+      return;
+    }
+    if (activation.kind == Activation.Kind.CONTRACT && messages.contains(-1)) {
+      noteCaptures(activation, span);
+    } else if (messages.equals(List.of(-1))) {
+      if (mayHold(activation, span)) {
+        hasGrown |= activation.measures.putIfAbsent(span, measure) == null;
+      }
+    } else if (messages.size() == 1 && !activation.messages.get(messages.getFirst()).isPeek()) {
+      Measure overFields = overFields(measure);
+      Map<Span, Measure> known =
+          ofRoutes.computeIfAbsent(
+              activation.messages.get(messages.getFirst()).route(), _ -> new LinkedHashMap<>());
+      hasGrown |= known.putIfAbsent(Span.of(overFields), overFields) == null;
+      if (isGuess) {
+        known.merge(Span.of(overFields), overFields, Measures::wider);
+      }
+    }
+  }
+
+  private boolean mayHold(Activation activation, Span span) {
+    return switch (activation.kind) {
+      case ONE_SHOT, FUNDED -> true;
+      case ROOT, SIGNED -> inputs(span).allMatch(billing.draft.parameters()::contains);
+      case CONTRACT, QUOTE -> false;
+    };
+  }
+
+  private void noteCaptures(Activation contract, Span span) {
+    for (var bind : contract.messages.getFirst().route().binds()) {
+      if (bind.channel() instanceof Expr.Var name) {
+        inputs(span)
+            .filter(input -> Activation.message(input) < 0)
+            .forEach(input -> captures.add(new Tolls.Capture(name.slot(), input)));
+      }
+    }
+  }
+
+  /** An activation's measures over its inputs: its own, then those of the tolls that it gets. */
+  List<Measure> inHand(Activation activation) {
+    List<Measure> hand = new ArrayList<>(activation.measures.values());
+    for (int i = 0; i < activation.messages.size(); i++) {
+      Activation.Message message = activation.messages.get(i);
+      for (Measure each : message.isPeek() ? List.<Measure>of() : of(message.route())) {
+        int high = Activation.input(i, each.high());
+        hand.add(new Measure(high, Activation.input(i, each.low()), each.offset(), each.natural()));
+      }
+    }
+    return hand;
+  }
+
+  private static Measure overFields(Measure measure) {
+    int high = Activation.field(measure.high());
+    return new Measure(high, Activation.field(measure.low()), measure.offset(), measure.natural());
+  }
+
+  private static IntStream inputs(Span span) {
+    return IntStream.of(span.high(), span.low()).filter(input -> input != NONE);
+  }
+
+  private static List<Integer> messagesOf(Span span) {
+    return inputs(span).map(Activation::message).distinct().boxed().toList();
+  }
+}

@@ -1,0 +1,125 @@
+package tollgate.prover.toll;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Route;
+import tollgate.prover.flow.Routes;
+
+/** The search for one draft's tolls. Forms here are over variables, and a toll's over fields. */
+public final class Tolls {
+  /** A contract on a name would like to count with a variable that it captures. */
+  public record Capture(int name, int variable) {}
+
+  public sealed interface Result {}
+
+  /**
+   * There are none.
+   *
+   * @param loops the positions of the contracts on the cycles at fault
+   */
+  public record Unbounded(Objection objection, Set<Integer> loops) implements Result {}
+
+  private final Billing billing;
+  private final Cycles cycles;
+  private final Measures measures;
+
+  /**
+   * Prepares the search.
+   *
+   * @param naturalLoops the positions of contracts that may assume that a counter never passes the
+   *     value that they stop at. Their callers fault if it does, so this is a last resort
+   */
+  public Tolls(Draft draft, Flow flow, Routes routes, Set<Integer> naturalLoops) {
+    billing = new Billing(draft, flow, routes);
+    cycles = new Cycles(billing);
+    measures = new Measures(billing, cycles, naturalLoops);
+  }
+
+  public Set<Capture> captures() {
+    return measures.captures;
+  }
+
+  public Result solve() {
+    Needs needs = new Needs(billing, cycles, measures);
+    long[] values = needs.program.solve().orElse(null);
+    return values == null
+        ? new Diagnosis(billing, cycles, needs.program.conflict()).result()
+        : new Solution(billing, needs, values);
+  }
+
+  /** The numbers that make a proof. */
+  public static final class Solution implements Result {
+    private final Billing billing;
+    private final Needs needs;
+    private final long[] values;
+
+    private Solution(Billing billing, Needs needs, long[] values) {
+      this.billing = billing;
+      this.needs = needs;
+      this.values = values;
+    }
+
+    public Shape shape(Route route) {
+      Shape given = route.given();
+      if (given != null) {
+        return given;
+      }
+      Linear toll = needs.toll(route).at(values);
+      List<Sort> fields = new ArrayList<>();
+      for (int i = 0; i < route.arity() + route.padding(); i++) {
+        fields.add(i < route.arity() ? sort(route, i, toll) : Sort.Basic.ANY);
+      }
+      return new Shape(fields, toll);
+    }
+
+    private Sort sort(Route route, int field, Linear toll) {
+      Route reply = route.reply(field);
+      if (reply != null) {
+        return new Sort.Chan(shape(reply));
+      }
+      for (Linear.Term term : toll.terms()) {
+        Measure measure = term.measure();
+        if (route.mayCount(field) && (measure.high() == field || measure.low() == field)) {
+          return Sort.Basic.INT;
+        }
+      }
+      return route.sort(field);
+    }
+
+    public Linear fuel() {
+      return needs.funds(billing.root).at(values);
+    }
+
+    public Linear reserve(Proc.Receive receive) {
+      return receive.persistent() ? Linear.ZERO : needs.funds(billing.of(receive)).at(values);
+    }
+
+    public Linear need(Proc.Fund fund) {
+      return needs.funds(billing.of(fund)).at(values);
+    }
+
+    public long cost(Expr.Quote quote) {
+      return needs.funds(billing.of(quote)).constant().at(values);
+    }
+
+    public long cost(Proc.Eval eval) {
+      return Objects.requireNonNull(needs.runs.get(eval)).at(values);
+    }
+
+    /** Where the tokens go, in the order of the source. */
+    public List<Explanation.Entry> explain() {
+      return new Explanation(billing, needs, values).entries();
+    }
+  }
+}
