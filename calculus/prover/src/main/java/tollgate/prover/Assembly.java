@@ -81,7 +81,8 @@ final class Assembly {
 
   /** It lists the plain shapes too, so that an importer can tell what is listened for. */
   private Header.Publication publication(Draft.Publication each) {
-    ChannelType type = new ChannelType(List.copyOf(shapes(routes.onName(each.variable())).values()));
+    ChannelType type =
+        new ChannelType(List.copyOf(shapes(routes.onName(each.variable())).values()));
     return new Header.Publication(each.label().text(), each.label().suffixParameter(), type);
   }
 
@@ -90,7 +91,9 @@ final class Assembly {
     for (Map.Entry<Data, List<Route>> each : routes.onLiterals().entrySet()) {
       if (opens.size() < Limits.HEADER_ENTRIES_MAX) {
         SortedMap<Integer, Shape> shapes = shapes(each.getValue());
-        ledger.openNames().apply(each.getKey())
+        ledger
+            .openNames()
+            .apply(each.getKey())
             .ifPresent(type -> type.shapes().forEach(it -> shapes.put(it.arity(), it)));
         opens.add(new Header.Open(each.getKey(), new ChannelType(List.copyOf(shapes.values()))));
       }
@@ -125,7 +128,11 @@ final class Assembly {
     for (Linear.Term term : form.terms()) {
       Measure old = term.measure();
       Measure measure =
-          new Measure(place.applyAsInt(old.high()), place.applyAsInt(old.low()), old.offset(), old.natural());
+          new Measure(
+              place.applyAsInt(old.high()),
+              place.applyAsInt(old.low()),
+              old.offset(),
+              old.natural());
       terms.add(new Linear.Term(term.coefficient(), measure));
     }
     return new Linear(form.constant(), terms);
@@ -156,13 +163,16 @@ final class Assembly {
         case Proc.New fresh -> scoped(size, fresh(fresh));
         case Proc.Send send -> send(send);
         case Proc.Receive receive -> receive(receive);
-        case Proc.If it -> new Proc.If(it.at(), expr(it.condition()), proc(it.then()), proc(it.otherwise()));
+        case Proc.If it ->
+            new Proc.If(it.at(), expr(it.condition()), proc(it.then()), proc(it.otherwise()));
         case Proc.Match it ->
             new Proc.Match(
                 it.at(),
                 expr(it.target()),
                 it.cases().stream()
-                    .map(each -> scoped(size, new Proc.Case(pattern(each.pattern()), proc(each.body()))))
+                    .map(
+                        each ->
+                            scoped(size, new Proc.Case(pattern(each.pattern()), proc(each.body()))))
                     .toList());
         case Proc.Eval it -> new Proc.Eval(it.at(), expr(it.code()), solution.cost(it));
         case Proc.Fund fund -> fund(fund);
@@ -200,7 +210,12 @@ final class Assembly {
       arguments.addAll(Collections.nCopies(route.padding(), new Expr.Const(Data.NIL)));
       Expr timeMs = send.timeMs() == null ? null : expr(send.timeMs());
       return new Proc.Send(
-          send.at(), expr(send.channel()), solution.shape(route), arguments, send.persistent(), timeMs);
+          send.at(),
+          expr(send.channel()),
+          solution.shape(route),
+          arguments,
+          send.persistent(),
+          timeMs);
     }
 
     private Proc receive(Proc.Receive receive) {
@@ -209,9 +224,11 @@ final class Assembly {
       List<Proc.Bind> binds = new ArrayList<>();
       for (Proc.Bind bind : receive.binds()) {
         Route route = routes.of(bind);
-        List<Pattern> patterns = new ArrayList<>(bind.patterns().stream().map(inner::pattern).toList());
+        List<Pattern> patterns =
+            new ArrayList<>(bind.patterns().stream().map(inner::pattern).toList());
         patterns.addAll(Collections.nCopies(route.padding(), Pattern.WILDCARD));
-        binds.add(new Proc.Bind(expr(bind.channel()), solution.shape(route), patterns, bind.peek()));
+        binds.add(
+            new Proc.Bind(expr(bind.channel()), solution.shape(route), patterns, bind.peek()));
       }
       Proc.Deadline late = receive.deadline();
       return new Proc.Receive(
@@ -242,7 +259,8 @@ final class Assembly {
       int slot = bind(split.slot());
       Proc tooFew = proc(split.tooFew());
       bind(split.slot() + 1);
-      return scoped(slot, new Proc.Split(split.at(), stack, amount, slot, proc(split.enough()), tooFew));
+      return scoped(
+          slot, new Proc.Split(split.at(), stack, amount, slot, proc(split.enough()), tooFew));
     }
 
     /** The variables of this frame that some inner code mentions. */

@@ -11,7 +11,10 @@ public final class Proof implements Attempt {
   private final List<ImportSpec> imports;
   private final Supplier<List<Explanation.Entry>> explanation;
 
-  Proof(VerifiedProgram program, List<ImportSpec> imports, Supplier<List<Explanation.Entry>> explanation) {
+  Proof(
+      VerifiedProgram program,
+      List<ImportSpec> imports,
+      Supplier<List<Explanation.Entry>> explanation) {
     this.program = program;
     this.imports = imports;
     this.explanation = explanation;

@@ -94,7 +94,10 @@ public final class Prover {
 
   private String read(String file, int at) {
     try {
-      return options.imports().sources().apply(file)
+      return options
+          .imports()
+          .sources()
+          .apply(file)
           .orElseThrow(() -> unknown(at, "there is no source " + file + " here", ""));
     } catch (UncheckedIOException _) {
       throw unknown(at, "cannot read " + file, "Its path starts from the importing file's folder.");

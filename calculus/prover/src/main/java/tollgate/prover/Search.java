@@ -6,11 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import tollgate.codec.MalformedException;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
-import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
@@ -58,8 +56,10 @@ final class Search {
     lower();
     for (Draft.Import each : draft.imports()) {
       String name = draft.variables().name(each.variable());
-      imports.add(new ImportSpec(name, each.label().text(), each.label().suffixParameter(), each.file()));
-      importTypes.put(each.variable(), types.of(imports.getLast(), draft.variables().at(each.variable())));
+      imports.add(
+          new ImportSpec(name, each.label().text(), each.label().suffixParameter(), each.file()));
+      importTypes.put(
+          each.variable(), types.of(imports.getLast(), draft.variables().at(each.variable())));
     }
   }
 
@@ -85,7 +85,9 @@ final class Search {
     }
   }
 
-  /** If this fails too, the objection to the program as written is the one that its author can use. */
+  /**
+   * If this fails too, the objection to the program as written is the one that its author can use.
+   */
   private Found unrolled(Objection objection) {
     if (!objection.code().equals("unbounded")) {
       throw objection;
@@ -134,7 +136,8 @@ final class Search {
       }
       switch (tolls.solve()) {
         case Tolls.Solution solution -> {
-          Program program = new Assembly(draft, flow, routes, solution).program(importTypes, options.imports());
+          Program program =
+              new Assembly(draft, flow, routes, solution).program(importTypes, options.imports());
           return new Found(new Proof(check(program), imports, solution::explain), routes);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
@@ -149,7 +152,9 @@ final class Search {
   private boolean lift(Set<Tolls.Capture> captures) {
     boolean hasNews = false;
     for (Tolls.Capture capture : captures) {
-      hasNews |= rewrites.lift(draft.variables().at(capture.name()), draft.variables().at(capture.variable()));
+      hasNews |=
+          rewrites.lift(
+              draft.variables().at(capture.name()), draft.variables().at(capture.variable()));
     }
     return hasNews;
   }
@@ -164,7 +169,8 @@ final class Search {
   private byte[] encode(Program bare) {
     if (options.attachesSource()) {
       String plain = text.replace("\uFEFF", "").replace("\r\n", "\n");
-      byte[] bytes = ProgramCodec.encode(new Program(bare.header(), bare.fuel(), bare.body(), plain));
+      byte[] bytes =
+          ProgramCodec.encode(new Program(bare.header(), bare.fuel(), bare.body(), plain));
       if (bytes.length <= BYTES_WITH_SOURCE_MAX) {
         return bytes;
       }

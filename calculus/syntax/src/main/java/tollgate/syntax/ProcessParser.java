@@ -181,7 +181,7 @@ final class ProcessParser {
       return new Proc.Let(at, declarations, cursor.nested(() -> let(cursor.here())));
     }
     cursor.expect("in");
-    return new Proc.Let(at, declarations, block());
+    return new Proc.Let(at, declarations, cursor.at("{") ? block() : single());
   }
 
   private Proc.Declaration declaration() {

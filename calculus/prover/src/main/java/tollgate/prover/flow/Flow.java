@@ -19,7 +19,9 @@ import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Terms;
 
-/** The values that each expression of a draft may have, found by going over it until none is new. */
+/**
+ * The values that each expression of a draft may have, found by going over it until none is new.
+ */
 public final class Flow {
   /** A bind, with its place in the list of all of them. */
   record Listener(int site, Proc.Receive receive, Proc.Bind bind) {}

@@ -4,7 +4,10 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Sort;
 
-/** What sort of thing a value is. {@code NAT} is within {@code INT}, and {@code ADDRESS} within {@code BYTES}. */
+/**
+ * What sort of thing a value is. {@code NAT} is within {@code INT}, and {@code ADDRESS} within
+ * {@code BYTES}.
+ */
 enum Kind {
   ANY,
   NIL,

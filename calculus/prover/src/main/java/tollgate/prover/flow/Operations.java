@@ -42,7 +42,18 @@ final class Operations {
       case ADD, SUBTRACT -> first.isEmpty() ? first : scalar(Kind.INT, operands);
       case MULTIPLY, DIVIDE, REMAINDER, NEGATE -> scalar(Kind.INT, operands);
       case LENGTH, STACK_COUNT, NOW, HEIGHT -> Set.of(new Value.Computed(Kind.NAT));
-      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, EQUAL, NOT_EQUAL, NOT, AND, OR, CONTAINS, VERIFY_ED25519, VERIFY_SECP256K1 ->
+      case LESS,
+          LESS_OR_EQUAL,
+          GREATER,
+          GREATER_OR_EQUAL,
+          EQUAL,
+          NOT_EQUAL,
+          NOT,
+          AND,
+          OR,
+          CONTAINS,
+          VERIFY_ED25519,
+          VERIFY_SECP256K1 ->
           Set.of(new Value.Computed(Kind.BOOL));
       case INTERPOLATE, BYTES_TO_HEX, TO_TEXT -> scalar(Kind.TEXT, operands);
       case TO_BYTE_ARRAY, HEX_TO_BYTES, TO_UTF8_BYTES -> scalar(Kind.BYTES, operands);

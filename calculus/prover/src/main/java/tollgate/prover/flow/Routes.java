@@ -182,15 +182,20 @@ public final class Routes {
       taken.set(arity);
       part.padding = arity - whole.arity();
     }
-    
-    whole.channels.forEach(channel -> used.put(channel, taken));
-    return !mayPrint(whole) && taken.length() <= Limits.ARITY_MAX + 1; }
 
-boolean mayPrint(Route route) { return route.sends.stream().anyMatch(it -> flow.values(it.channel()).contains(Value.Given.PRINTER)); }
+    whole.channels.forEach(channel -> used.put(channel, taken));
+    return !mayPrint(whole) && taken.length() <= Limits.ARITY_MAX + 1;
+  }
+
+  boolean mayPrint(Route route) {
+    return route.sends.stream()
+        .anyMatch(it -> flow.values(it.channel()).contains(Value.Given.PRINTER));
+  }
 
   /** Whether no other deployment can send or listen on a route. */
   boolean isClosed(Route route) {
-    return route.channels.stream().noneMatch(it -> flow.isShared(it) || flow.published.contains(it));
+    return route.channels.stream()
+        .noneMatch(it -> flow.isShared(it) || flow.published.contains(it));
   }
 
   public List<Route> all() {

@@ -192,7 +192,8 @@ public final class Sorts {
   }
 
   private void infer(Route route) {
-    boolean isOpen = route.channels.stream().anyMatch(it -> !Flow.hasIdentity(it)) || routes.mayPrint(route);
+    boolean isOpen =
+        route.channels.stream().anyMatch(it -> !Flow.hasIdentity(it)) || routes.mayPrint(route);
     if (isOpen && route.sorts.contains(Sort.Basic.STACK)) {
       throw mismatch(
           route,
@@ -242,8 +243,7 @@ public final class Sorts {
   }
 
   private static Objection mismatch(Route route, String message, String advice) {
-    int at =
-        route.sends.isEmpty() ? route.receives().getFirst().at() : route.sends.getFirst().at();
+    int at = route.sends.isEmpty() ? route.receives().getFirst().at() : route.sends.getFirst().at();
     return new Objection("sort-mismatch", at, message, advice);
   }
 }

@@ -194,8 +194,7 @@ final class Builtins {
       return signed.body();
     }
     if (!(signed.body() instanceof Receive receive)) {
-      throw invalid(
-          at(signed), "`-o` signs a `for`", "Write `{% for (x <- c) { P } %}[a -o b]`.");
+      throw invalid(at(signed), "`-o` signs a `for`", "Write `{% for (x <- c) { P } %}[a -o b]`.");
     }
     Signed inner = new Signed(receive.body().at(), receive.body(), signed.bodyPayer(), null, null);
     return new Receive(receive.at(), receive.binds(), inner, receive.deadline());

@@ -126,7 +126,8 @@ final class Constants {
         bound.put(bind.slot(), value);
         yield Outcome.MATCHES;
       }
-      case Pattern.Literal literal -> literal.value().equals(value) ? Outcome.MATCHES : Outcome.FAILS;
+      case Pattern.Literal literal ->
+          literal.value().equals(value) ? Outcome.MATCHES : Outcome.FAILS;
       case Pattern.Compound list when list.form() == Pattern.Form.LIST ->
           value instanceof Data.ListOf ? sequence(list, value.children(), bound) : Outcome.FAILS;
       case Pattern.Compound tuple when tuple.form() == Pattern.Form.TUPLE ->

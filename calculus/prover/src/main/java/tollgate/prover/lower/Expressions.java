@@ -121,7 +121,9 @@ final class Expressions {
   private Expr collection(Proc.Collection collection, Scope scope) {
     if (collection.rest() != null) {
       throw invalid(
-          at(collection.rest()), "`...` may only stand in a pattern", "Join collections with `++`.");
+          at(collection.rest()),
+          "`...` may only stand in a pattern",
+          "Join collections with `++`.");
     }
     return apply(collection, Op.valueOf(collection.kind().name()), collection.elements(), scope);
   }
@@ -131,7 +133,16 @@ final class Expressions {
     return switch (binary.operator()) {
       case OR, SHORT_OR -> apply(binary, Op.OR, operands, scope);
       case AND, SHORT_AND -> apply(binary, Op.AND, operands, scope);
-      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, CONCAT, DIVIDE, REMAINDER, INTERPOLATE ->
+      case EQUAL,
+          NOT_EQUAL,
+          LESS,
+          LESS_OR_EQUAL,
+          GREATER,
+          GREATER_OR_EQUAL,
+          CONCAT,
+          DIVIDE,
+          REMAINDER,
+          INTERPOLATE ->
           apply(binary, Op.valueOf(binary.operator().name()), operands, scope);
       case PLUS -> apply(binary, Op.ADD, operands, scope);
       case MINUS -> apply(binary, Op.SUBTRACT, operands, scope);

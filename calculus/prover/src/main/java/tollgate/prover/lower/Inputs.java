@@ -1,5 +1,4 @@
 package tollgate.prover.lower;
-import java.util.Objects;
 
 import static java.util.Map.entry;
 import static tollgate.prover.lower.Lowering.at;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -63,7 +63,9 @@ final class Inputs {
     if (sort == null) {
       String all = String.join(", ", new TreeSet<>(SORTS.keySet()));
       throw invalid(
-          at, "there is no sort `" + name.name() + "`", "The sorts are " + all + " and Proc<cost>.");
+          at,
+          "there is no sort `" + name.name() + "`",
+          "The sorts are " + all + " and Proc<cost>.");
     }
     return sort;
   }
@@ -111,10 +113,20 @@ final class Inputs {
       whole = lowering.hoisted(draw.variable(), draw.variable() + 1, whole);
     }
     return new Draft(
-        lowering.variables, parameters, purses, imports, publications, draws, lowering.variadic, whole);
+        lowering.variables,
+        parameters,
+        purses,
+        imports,
+        publications,
+        draws,
+        lowering.variadic,
+        whole);
   }
 
-  /** Pairs each {@code publish} that stands under nothing but {@code new} and {@code |} with its name. */
+  /**
+   * Pairs each {@code publish} that stands under nothing but {@code new} and {@code |} with its
+   * name.
+   */
   private void findPublications(Proc proc, Map<String, Proc.Fresh> names) {
     if (proc instanceof Proc.Par par) {
       par.parts().forEach(part -> findPublications(part, names));
@@ -134,7 +146,9 @@ final class Inputs {
     return publishes.containsValue(publish);
   }
 
-  boolean publishes(Proc.Fresh name) { return publishes.containsKey(name); }
+  boolean publishes(Proc.Fresh name) {
+    return publishes.containsKey(name);
+  }
 
   void publish(Proc.Fresh name, int variable, Scope scope) {
     Label label = Objects.requireNonNull(publishes.get(name)).label();

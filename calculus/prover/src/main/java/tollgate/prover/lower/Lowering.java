@@ -43,7 +43,7 @@ public final class Lowering {
   }
 
   /** Lowers a source, and takes out of {@code rewrites} those that cannot be carried out. */
-public static Draft lower(Source source, Rewrites rewrites) {
+  public static Draft lower(Source source, Rewrites rewrites) {
     while (true) {
       try {
         return attempt(source, rewrites);
@@ -83,11 +83,14 @@ public static Draft lower(Source source, Rewrites rewrites) {
   Expr hoist(int anchor, String name, Expr.Apply operation) {
     Proc.Match let =
         hoisted.computeIfAbsent(
-            anchor, _ -> let(operation.at(), operation, variables.add(name, operation.at()), Proc.NIL));
+            anchor,
+            _ -> let(operation.at(), operation, variables.add(name, operation.at()), Proc.NIL));
     return new Expr.Var(boundBy(let));
   }
 
-  /** Puts before {@code body} what is hoisted to the variables from {@code first} up to {@code end}. */
+  /**
+   * Puts before {@code body} what is hoisted to the variables from {@code first} up to {@code end}.
+   */
   Proc withHoisted(int first, int end, Proc body) {
     return later(body, inner -> hoisted(first, end, inner));
   }

@@ -1,5 +1,4 @@
 package tollgate.prover.lower;
-import tollgate.syntax.Bind;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,7 +9,7 @@ import java.util.TreeMap;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
-import tollgate.prover.draft.Objection;
+import tollgate.syntax.Bind;
 
 /** A private contract's name, while its {@link Rewrites} are carried out. */
 final class PrivateContract implements Binding {
@@ -65,8 +64,10 @@ final class PrivateContract implements Binding {
 
   /** Returns the channel for these arguments, and appends the lifted variables to them. */
   Expr route(List<Expr> arguments, Scope scope) {
-    if (scope.place() == Scope.Place.QUOTED) { throw new Unfit(at, true); }
-Map<Integer, Data> constants = new TreeMap<>();
+    if (scope.place() == Scope.Place.QUOTED) {
+      throw new Unfit(at, true);
+    }
+    Map<Integer, Data> constants = new TreeMap<>();
     for (int i = 0; i < arguments.size() && lowering.rewrites.isUnrolled(at); i++) {
       if (arguments.get(i) instanceof Expr.Const constant) {
         constants.put(i, constant.value());

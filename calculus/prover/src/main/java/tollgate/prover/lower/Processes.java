@@ -105,7 +105,8 @@ final class Processes {
           throw Lowering.unsupported(
               at, "`select` is not implemented, here or in RChain", "Race the sends to one name.");
       case Binary stack when stack.operator() == Operator.CONS ->
-          new Proc.Match(at, value(stack, scope), List.of(new Proc.Case(Pattern.WILDCARD, Proc.NIL)));
+          new Proc.Match(
+              at, value(stack, scope), List.of(new Proc.Case(Pattern.WILDCARD, Proc.NIL)));
       default -> new Proc.Eval(at, value(proc, scope), 0);
     };
   }
@@ -151,15 +152,18 @@ final class Processes {
       }
       return binding;
     }
-    boolean isRewritten = lowering.rewrites.isUnrolled(at) || !lowering.rewrites.lifted(at).isEmpty();
-if (isRewritten && !lowering.inputs.publishes(name)) {
+    boolean isRewritten =
+        lowering.rewrites.isUnrolled(at) || !lowering.rewrites.lifted(at).isEmpty();
+    if (isRewritten && !lowering.inputs.publishes(name)) {
       PrivateContract contract = new PrivateContract(lowering, name.name(), at, outer);
       declarations.add(contract::around);
       return contract;
     }
     int variable = lowering.variables.add(name.name(), at);
     newNames.set(variable);
-    if (lowering.inputs.publishes(name)) { lowering.inputs.publish(name, variable, outer); } else {
+    if (lowering.inputs.publishes(name)) {
+      lowering.inputs.publish(name, variable, outer);
+    } else {
       declarations.add(body -> Lowering.fresh(variable, body));
     }
     return Binding.of(variable);
@@ -266,7 +270,8 @@ if (isRewritten && !lowering.inputs.publishes(name)) {
       rest.clear();
       values.add(list);
     } else if (values.size() != count) {
-      throw invalid(at, "this `let` has " + count + " patterns for " + values.size() + " values", "");
+      throw invalid(
+          at, "this `let` has " + count + " patterns for " + values.size() + " values", "");
     }
     return values;
   }

@@ -111,7 +111,8 @@ final class Receives {
       return new Caller(persistent ? Caller.Rank.CONTRACT : Caller.Rank.ONE_SHOT, anchor);
     }
 
-    private Scope specialize(Copy copy, List<Proc.Bind> binds, Scope outer, Map<Integer, Data> known) {
+    private Scope specialize(
+        Copy copy, List<Proc.Bind> binds, Scope outer, Map<Integer, Data> known) {
       Proc.Bind bind = binds.getFirst();
       List<Pattern> fields = new ArrayList<>(bind.patterns());
       copy.constants()
@@ -139,7 +140,9 @@ final class Receives {
       }
       if (persistent) {
         throw Lowering.invalid(
-            at(receive), "a contract has no deadline", "Send a timer, and `retire()` when it comes.");
+            at(receive),
+            "a contract has no deadline",
+            "Send a timer, and `retire()` when it comes.");
       }
       return new Proc.Deadline(
           lowering.expressions.lower(receive.deadline().time(), scope),

@@ -16,7 +16,7 @@ import java.util.TreeSet;
 public final class Rewrites {
   private final Map<Integer, SortedSet<Integer>> lifted = new TreeMap<>();
   private final Set<Integer> unrolled = new TreeSet<>();
-private final Set<Integer> exposed = new TreeSet<>();
+  private final Set<Integer> exposed = new TreeSet<>();
   private final Map<Integer, SortedSet<Integer>> arities = new TreeMap<>();
 
   /**
@@ -24,12 +24,16 @@ private final Set<Integer> exposed = new TreeSet<>();
    * Returns whether this is news.
    */
   public boolean lift(int name, int variable) {
-    return !exposed.contains(name) && lifted.computeIfAbsent(name, _ -> new TreeSet<>()).add(variable);
+    return !exposed.contains(name)
+        && lifted.computeIfAbsent(name, _ -> new TreeSet<>()).add(variable);
   }
 
   /** Gives a private contract a copy for each list of constant arguments that it is called with. */
   public void unroll(int name) {
-    if (!exposed.contains(name)) { unrolled.add(name); } }
+    if (!exposed.contains(name)) {
+      unrolled.add(name);
+    }
+  }
 
   /** Gives up on a rewrite that lowering could not carry out. */
   void abandon(PrivateContract.Unfit unfit) {
@@ -40,7 +44,9 @@ private final Set<Integer> exposed = new TreeSet<>();
     }
   }
 
-  /** Notes that messages of this arity reach a bind with {@code ...@rest}. Returns if it is news. */
+  /**
+   * Notes that messages of this arity reach a bind with {@code ...@rest}. Returns if it is news.
+   */
   public boolean addArity(int bind, int arity) {
     return arities.computeIfAbsent(bind, _ -> new TreeSet<>()).add(arity);
   }

@@ -18,9 +18,9 @@ record Scope(@Nullable Entry innermost, Place place, @Nullable Caller caller, bo
   enum Place {
     ONCE,
     /** Under a contract. */
-REPEATED,
-/** Under a quote, where patterns can see it. */
-QUOTED
+    REPEATED,
+    /** Under a quote, where patterns can see it. */
+    QUOTED
   }
 
   /** The receive whose sender {@code caller()} names. An inner one of a lower rank does not. */
@@ -45,9 +45,12 @@ QUOTED
   }
 
   Scope repeated() {
-    return place == Place.QUOTED ? this : new Scope(innermost, Place.REPEATED, caller, isUnrolling); }
+    return place == Place.QUOTED ? this : new Scope(innermost, Place.REPEATED, caller, isUnrolling);
+  }
 
-Scope quoted() { return new Scope(innermost, Place.QUOTED, caller, isUnrolling); }
+  Scope quoted() {
+    return new Scope(innermost, Place.QUOTED, caller, isUnrolling);
+  }
 
   Scope unrolling() {
     return new Scope(innermost, place, caller, true);

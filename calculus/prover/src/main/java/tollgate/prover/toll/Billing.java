@@ -1,5 +1,4 @@
 package tollgate.prover.toll;
-import tollgate.prover.flow.Route;
 
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -16,6 +15,7 @@ import tollgate.kernel.Steps;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.toll.Activation.Kind;
 
@@ -115,7 +115,8 @@ final class Billing {
                     branch(operands.getFirst().ifTrue()).bill(branch.then()),
                     branch(operands.getFirst().ifFalse()).bill(branch.otherwise())));
         case Proc.Match match -> match(match, operands.getFirst());
-        case Proc.Split split -> choose(split.at(), List.of(alone(split.enough()), alone(split.tooFew())));
+        case Proc.Split split ->
+            choose(split.at(), List.of(alone(split.enough()), alone(split.tooFew())));
         case Proc.Try attempt -> {
           step(attempt.at(), Steps.BRANCH);
           charges.add(new Charge.Attempt(alone(attempt.attempt()), alone(attempt.otherwise())));
@@ -153,7 +154,8 @@ final class Billing {
 
     private void receive(Proc.Receive receive) {
       step(receive.at(), Steps.PARK);
-      Path body = enter(receive, receive.persistent() ? Kind.CONTRACT : Kind.ONE_SHOT, receive.at());
+      Path body =
+          enter(receive, receive.persistent() ? Kind.CONTRACT : Kind.ONE_SHOT, receive.at());
       Activation inner = body.activation;
       for (Proc.Bind bind : receive.binds()) {
         int message = inner.take(routes.of(bind), bind.peek());
@@ -175,7 +177,8 @@ final class Billing {
 
     private void fund(Proc.Fund fund) {
       boolean isSigned =
-          draft.draws().stream().anyMatch(it -> it.variable() == fund.stack() && it.amount() == null);
+          draft.draws().stream()
+              .anyMatch(it -> it.variable() == fund.stack() && it.amount() == null);
       Path body = enter(fund, isSigned ? Kind.SIGNED : Kind.FUNDED, fund.at());
       body.activation.bills.add(body.bill(fund.body().proc()));
       choose(fund.at(), List.of(alone(fund.otherwise())));

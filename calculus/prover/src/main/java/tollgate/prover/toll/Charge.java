@@ -42,7 +42,8 @@ sealed interface Charge {
     }
   }
 
-  record Toll(Proc.Send send, Route route, List<Estimate> arguments, Facts facts) implements Payment {
+  record Toll(Proc.Send send, Route route, List<Estimate> arguments, Facts facts)
+      implements Payment {
     @Override
     public int at() {
       return send.at();

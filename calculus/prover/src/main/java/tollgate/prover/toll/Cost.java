@@ -32,7 +32,8 @@ record Cost(long constant, SortedMap<Integer, Long> unknowns) {
       return new Cost(sum, unknowns);
     }
     SortedMap<Integer, Long> all = new TreeMap<>(unknowns);
-    other.unknowns.forEach((index, k) -> all.merge(index, Math.multiplyExact(times, k), Math::addExact));
+    other.unknowns.forEach(
+        (index, k) -> all.merge(index, Math.multiplyExact(times, k), Math::addExact));
     all.values().removeIf(coefficient -> coefficient == 0);
     return new Cost(sum, all);
   }

@@ -48,7 +48,9 @@ final class Cycles {
     }
   }
 
-  /** False inside a quote that nothing runs: it is only data, and need not pay for what it holds. */
+  /**
+   * False inside a quote that nothing runs: it is only data, and need not pay for what it holds.
+   */
   boolean isLive(Activation activation) {
     return (activation.kind != Activation.Kind.QUOTE || liveQuotes.contains(activation))
         && (activation.parent == null || isLive(activation.parent));

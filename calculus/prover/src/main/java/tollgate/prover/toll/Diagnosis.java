@@ -86,7 +86,8 @@ final class Diagnosis {
     Measure measure = reason.measure();
     boolean isHigh =
         measure.low() == Measure.NONE
-            || (measure.high() != Measure.NONE && reason.payment().operand(measure.high()).size() == null);
+            || (measure.high() != Measure.NONE
+                && reason.payment().operand(measure.high()).size() == null);
     int variable = isHigh ? measure.high() : measure.low();
     String what =
         reason.payment() instanceof Charge.Toll toll
@@ -131,9 +132,13 @@ final class Diagnosis {
         stops.add("send on " + route.name() + line);
       } else if (edge.to() instanceof Activation body) {
         boolean isQuote = body.messages.isEmpty();
-        stops.add((isQuote ? "run of a quote" : "contract " + body.messages.getFirst().route().name()) + line);
+        stops.add(
+            (isQuote ? "run of a quote" : "contract " + body.messages.getFirst().route().name())
+                + line);
       }
     }
-    return stops.isEmpty() ? "" : ". The cycle: " + stops.getLast() + " -> " + String.join(" -> ", stops);
+    return stops.isEmpty()
+        ? ""
+        : ". The cycle: " + stops.getLast() + " -> " + String.join(" -> ", stops);
   }
 }

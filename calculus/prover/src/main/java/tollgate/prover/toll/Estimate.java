@@ -15,7 +15,8 @@ record Estimate(Basic sort, @Nullable Size size, Facts ifTrue, Facts ifFalse) {
   }
 
   static Estimate of(Data literal) {
-    return new Estimate(literal instanceof Data.Int ? Basic.INT : Basic.ANY, Size.of(literal.size()));
+    return new Estimate(
+        literal instanceof Data.Int ? Basic.INT : Basic.ANY, Size.of(literal.size()));
   }
 
   static Estimate of(Op op, List<Estimate> operands) {
@@ -25,7 +26,8 @@ record Estimate(Basic sort, @Nullable Size size, Facts ifTrue, Facts ifFalse) {
       case ADD -> new Estimate(Basic.INT, Size.plus(a.size, b.size));
       case SUBTRACT -> new Estimate(Basic.INT, Size.minus(a.size, b.size));
       case MULTIPLY ->
-          new Estimate(Basic.INT, a.isSmall() && b.isSmall() ? Size.of(a.constant() * b.constant()) : null);
+          new Estimate(
+              Basic.INT, a.isSmall() && b.isSmall() ? Size.of(a.constant() * b.constant()) : null);
       case REMAINDER -> atMost(Basic.INT, b.isSmall() ? Size.of(Math.abs(b.constant()) - 1) : null);
       case DIVIDE, NEGATE, NOW, HEIGHT -> new Estimate(Basic.INT, null);
       case LENGTH -> new Estimate(Basic.NAT, a.size);

@@ -40,12 +40,18 @@ public final class Explanation {
       Linear toll = needs.toll(route).at(values);
       if (!toll.isZero() && !activation.messages.get(i).isPeek()) {
         String tokens = Notation.of(toll, field -> billing.fieldName(route, field));
-        entries.add(new Entry(Position.line(activation.at), "each message on " + route.name() + " brings", tokens));
+        entries.add(
+            new Entry(
+                Position.line(activation.at),
+                "each message on " + route.name() + " brings",
+                tokens));
       }
     }
     switch (activation.kind) {
-      case FUNDED, SIGNED -> add(activation, activation.at, "the signed body needs", needs.funds(activation));
-      case QUOTE -> add(activation, activation.at, "the quote, if run, needs", needs.funds(activation));
+      case FUNDED, SIGNED ->
+          add(activation, activation.at, "the signed body needs", needs.funds(activation));
+      case QUOTE ->
+          add(activation, activation.at, "the quote, if run, needs", needs.funds(activation));
       default -> {}
     }
     Map<Integer, Long> steps = new TreeMap<>();

@@ -44,7 +44,8 @@ record Facts(List<Fact> all) {
         continue;
       }
       if (fact.isExclusion()) {
-        floor = floor.equals(OptionalLong.of(fact.value())) ? OptionalLong.of(fact.value() + 1) : floor;
+        floor =
+            floor.equals(OptionalLong.of(fact.value())) ? OptionalLong.of(fact.value() + 1) : floor;
       } else if (floor.isEmpty() || floor.getAsLong() < fact.value()) {
         floor = OptionalLong.of(fact.value());
       }

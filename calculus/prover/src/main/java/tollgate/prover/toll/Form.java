@@ -27,7 +27,8 @@ record Form(Cost constant, List<Measure> measures, List<Cost> coefficients) {
 
   /** The sum with a form over the same measures. */
   Form plus(Form other) {
-    return of(constant.plus(other.constant), measures, i -> coefficient(i).plus(other.coefficient(i)));
+    return of(
+        constant.plus(other.constant), measures, i -> coefficient(i).plus(other.coefficient(i)));
   }
 
   Form plus(Cost tokens) {

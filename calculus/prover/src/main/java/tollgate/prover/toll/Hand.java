@@ -26,7 +26,8 @@ final class Hand {
     return switch (charge) {
       case Charge.Steps steps -> steps.count();
       case Charge.All all -> all.parts().stream().mapToLong(Hand::ownSteps).sum();
-      case Charge.OneOf one -> one.alternatives().stream().mapToLong(Hand::ownSteps).max().orElse(0);
+      case Charge.OneOf one ->
+          one.alternatives().stream().mapToLong(Hand::ownSteps).max().orElse(0);
       case Charge.Attempt attempt -> ownSteps(attempt.attempt()) + ownSteps(attempt.otherwise());
       case Charge.Run _, Charge.Payment _ -> 0;
     };
@@ -69,11 +70,14 @@ final class Hand {
         needs.program.require(Cost.ZERO, rate, new Reason.Overshoot(payment));
       }
       Form term = pay(rate, bound, payment.facts());
-      if (term == null && measure.high() != NONE && payment.operand(measure.high()).isCollection()) {
+      if (term == null
+          && measure.high() != NONE
+          && payment.operand(measure.high()).isCollection()) {
         term = pay(rate, payment.below(Size.of(Limits.ITEMS_MAX), measure), payment.facts());
       }
       if (term == null) {
-        needs.program.require(Cost.ZERO, rate, new Reason.UnknownSize(activation, payment, measure));
+        needs.program.require(
+            Cost.ZERO, rate, new Reason.UnknownSize(activation, payment, measure));
       } else {
         paid = paid.plus(term);
       }

@@ -122,6 +122,8 @@ final class LinearProgram {
     if (rows.stream().anyMatch(row -> row.unknowns().isEmpty() && row.constant() < 0)) {
       return Optional.empty();
     }
-    return rows.isEmpty() ? Optional.of(new double[unknowns]) : Simplex.minimize(goal, rows, unknowns);
+    return rows.isEmpty()
+        ? Optional.of(new double[unknowns])
+        : Simplex.minimize(goal, rows, unknowns);
   }
 }

@@ -56,7 +56,8 @@ final class Needs {
     billing.activations.forEach(this::constrain);
     Form fuel = funds(billing.root);
     program.minimize(WEIGHT_OF_THE_FUEL, fuel.constant());
-    fuel.coefficients().forEach(it -> program.minimize(WEIGHT_OF_THE_FUEL * WEIGHT_OF_A_COEFFICIENT, it));
+    fuel.coefficients()
+        .forEach(it -> program.minimize(WEIGHT_OF_THE_FUEL * WEIGHT_OF_A_COEFFICIENT, it));
   }
 
   private boolean needsUnknowns(Route route) {
@@ -64,7 +65,8 @@ final class Needs {
         || cycles.isCyclic(route)
         || !measures.of(route).isEmpty()
         || route.receives().stream()
-            .anyMatch(it -> it.persistent() ? it.binds().size() > 1 : cycles.repeats(billing.of(it)));
+            .anyMatch(
+                it -> it.persistent() ? it.binds().size() > 1 : cycles.repeats(billing.of(it)));
   }
 
   /** A given toll is an unknown only if something here listens, so that a conflict can name it. */
@@ -74,7 +76,8 @@ final class Needs {
       return constant(given.toll());
     }
     Form toll =
-        Form.of(program.unknown(1), measures.of(route), _ -> program.unknown(WEIGHT_OF_A_COEFFICIENT));
+        Form.of(
+            program.unknown(1), measures.of(route), _ -> program.unknown(WEIGHT_OF_A_COEFFICIENT));
     if (given != null) {
       requireCover(toll, constant(given.toll()), new Reason.Given(route));
       requireCover(constant(given.toll()), toll, new Reason.Given(route));
@@ -84,7 +87,8 @@ final class Needs {
 
   private static Form constant(Linear form) {
     List<Measure> measures = form.terms().stream().map(Linear.Term::measure).toList();
-    return Form.of(Cost.of(form.constant()), measures, i -> Cost.of(form.terms().get(i).coefficient()));
+    return Form.of(
+        Cost.of(form.constant()), measures, i -> Cost.of(form.terms().get(i).coefficient()));
   }
 
   private void requireCover(Form hand, Form need, Reason reason) {

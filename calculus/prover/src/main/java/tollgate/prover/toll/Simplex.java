@@ -13,7 +13,9 @@ import org.hipparchus.optim.linear.PivotSelectionRule;
 import org.hipparchus.optim.linear.Relationship;
 import org.hipparchus.optim.linear.SimplexSolver;
 
-/** The call to the solver. It is a class of its own so that a program with no cycle never loads it. */
+/**
+ * The call to the solver. It is a class of its own so that a program with no cycle never loads it.
+ */
 final class Simplex {
   private static final int PIVOTS_MAX = 20_000;
 
