@@ -188,19 +188,14 @@ final class CutRun {
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
   private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
-    PurseChanges purses = new PurseChanges(2 * receipts.size());
-    for (Receipt receipt : receipts) {
-      purses.add(receipt.movements());
-    }
-    purses.writeTo(books.store());
-    for (Outcome.Change change : changes) {
-      byte[] value = change.value();
-      if (value == null) {
-        books.store().remove(RecordKind.MACHINE, change.key());
-      } else {
-        books.store().put(RecordKind.MACHINE, change.key(), value);
-      }
-    }
+    new PurseChanges(receipts).writeTo(books.store());
+    books
+        .store()
+        .writeAll(
+            RecordKind.MACHINE,
+            changes.size(),
+            i -> changes.get(i).key(),
+            i -> changes.get(i).value());
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

@@ -1,9 +1,9 @@
 package tollgate.state;
 
-import java.util.Arrays;
+import java.util.List;
 import tollgate.merge.HashIndex;
 import tollgate.protocol.Amount;
-import tollgate.protocol.Movements;
+import tollgate.protocol.Receipt;
 import tollgate.state.store.Store;
 
 /**
@@ -11,37 +11,32 @@ import tollgate.state.store.Store;
  * purse must cover all its debits from what it held before the cut.
  */
 final class PurseChanges {
-  private static final int DEBITS = 0;
-  private static final int CREDITS = 1;
-
   private final HashIndex purses;
-  private long[] sums;
+  private final long[] debits;
+  private final long[] credits;
 
-  PurseChanges(int expectedPurses) {
-    purses = new HashIndex(expectedPurses);
-    sums = new long[2 * expectedPurses + 2];
-  }
-
-  void add(Movements movements) {
-    for (Amount debit : movements.debits()) {
-      add(debit, DEBITS);
+  PurseChanges(List<Receipt> receipts) {
+    int amounts = 0;
+    for (Receipt receipt : receipts) {
+      amounts += receipt.movements().debits().size() + receipt.movements().credits().size();
     }
-    for (Amount credit : movements.credits()) {
-      add(credit, CREDITS);
+    purses = new HashIndex(amounts);
+    debits = new long[amounts];
+    credits = new long[amounts];
+    for (Receipt receipt : receipts) {
+      add(receipt.movements().debits(), debits);
+      add(receipt.movements().credits(), credits);
     }
   }
 
   void writeTo(Store store) {
-    for (int purse = 0; purse < purses.size(); purse++) {
-      store.move(purses.get(purse), sums[2 * purse + DEBITS], sums[2 * purse + CREDITS]);
-    }
+    store.moveAll(purses, debits, credits);
   }
 
-  private void add(Amount amount, int side) {
-    int at = 2 * purses.number(amount.purse()) + side;
-    if (at >= sums.length) {
-      sums = Arrays.copyOf(sums, 2 * sums.length);
+  private void add(List<Amount> amounts, long[] sums) {
+    for (Amount amount : amounts) {
+      int purse = purses.number(amount.purse());
+      sums[purse] = Math.addExact(sums[purse], amount.tokens());
     }
-    sums[at] = Math.addExact(sums[at], amount.tokens());
   }
 }

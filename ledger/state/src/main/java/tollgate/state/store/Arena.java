@@ -26,7 +26,9 @@ final class Arena {
   private volatile byte[][] pages = new byte[16][];
   private int pageCount;
   private int wordsUsedInPage = PAGE_WORDS;
-  private final int[] freeLists = new int[BLOCK_WORDS_MAX + 1];
+  // Stacks, since a list threaded through the freed blocks would cost a cache miss at each end.
+  private final int[][] freed = new int[BLOCK_WORDS_MAX + 1][0];
+  private final int[] freedCounts = new int[BLOCK_WORDS_MAX + 1];
 
   static int offset(int address) {
     return (address & (PAGE_WORDS - 1)) * Long.BYTES;
@@ -34,22 +36,22 @@ final class Arena {
 
   /** The block's contents are whatever was there before. */
   int allocate(int words) {
-    int address = freeLists[words];
-    if (address != 0) {
-      freeLists[words] = intAt(address, 0);
-      return address;
+    if (freedCounts[words] > 0) {
+      return freed[words][--freedCounts[words]];
     }
     if (wordsUsedInPage + words > PAGE_WORDS) {
       addPage();
     }
-    address = (pageCount - 1) << PAGE_SHIFT | wordsUsedInPage;
+    int address = (pageCount - 1) << PAGE_SHIFT | wordsUsedInPage;
     wordsUsedInPage += words;
     return address;
   }
 
   void free(int address, int words) {
-    setInt(address, 0, freeLists[words]);
-    freeLists[words] = address;
+    if (freedCounts[words] == freed[words].length) {
+      freed[words] = Arrays.copyOf(freed[words], Math.max(16, 2 * freedCounts[words]));
+    }
+    freed[words][freedCounts[words]++] = address;
   }
 
   long sizeBytes() {

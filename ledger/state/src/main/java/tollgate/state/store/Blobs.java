@@ -9,7 +9,7 @@ final class Blobs {
 
   private static final byte[] FREED = new byte[0];
 
-  final Reclaimer reclaimer = new Reclaimer(this::free);
+  final Reclaimer reclaimer = new Reclaimer(handle -> free((int) handle));
 
   // Volatile, so that a reader of an old view never sees a half-copied table.
   private volatile byte[][] table = new byte[64][];

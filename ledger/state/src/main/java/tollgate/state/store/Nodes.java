@@ -23,7 +23,8 @@ final class Nodes {
   private static final int BRANCH_WORDS = CHILDREN_WORD + FAN_OUT;
 
   final Arena arena = new Arena();
-  final Reclaimer reclaimer = new Reclaimer(address -> arena.free(address, sizeWords(address)));
+  // A block's handle carries its size, so that freeing it reads nothing.
+  final Reclaimer reclaimer = new Reclaimer(block -> arena.free((int) block, (int) (block >>> 32)));
 
   static boolean isBranch(int node) {
     return node > 0;
@@ -68,7 +69,7 @@ final class Nodes {
   void retire(int node) {
     if (node != EMPTY) {
       int address = Math.abs(node);
-      reclaimer.retire(address, arena.word(address) >>> 24);
+      reclaimer.retire((long) sizeWords(address) << 32 | address, arena.word(address) >>> 24);
     }
   }
 
@@ -110,16 +111,6 @@ final class Nodes {
     byte[] page = arena.page(branch);
     page[Arena.offset(branch) + NOTE_BYTE] = 0;
     page[Arena.offset(branch) + TAG_BYTE] = (byte) (StateTree.BRANCH_TAG + largeChildren);
-  }
-
-  /** Starts fetching the cache lines of a typical leaf. */
-  long touchLeaf(int leaf) {
-    byte[] page = arena.page(-leaf);
-    long sum = 0;
-    for (int line = 0; line < 5; line++) {
-      sum += page[(Arena.offset(-leaf) + 64 * line) & (page.length - 1)];
-    }
-    return sum;
   }
 
   /** The key's index in a leaf, or if it is absent, -1 minus the index that it would take. */

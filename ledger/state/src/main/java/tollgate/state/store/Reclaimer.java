@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Frees what the writer has replaced, as soon as no pin can see it.
@@ -16,13 +16,13 @@ import java.util.function.IntConsumer;
 final class Reclaimer {
   private static final long NO_PIN = -1;
 
-  private final IntConsumer free;
+  private final LongConsumer free;
   private final NavigableMap<Long, Waiting> pins = new TreeMap<>();
   private long generation;
   private long newestPin = NO_PIN;
   private Waiting waitingOnNewest = new Waiting();
 
-  Reclaimer(IntConsumer free) {
+  Reclaimer(LongConsumer free) {
     this.free = free;
   }
 
@@ -35,7 +35,7 @@ final class Reclaimer {
     return birth <= newestPin;
   }
 
-  void retire(int handle, long birth) {
+  void retire(long handle, long birth) {
     if (isPinned(birth)) {
       waitingOnNewest.add(handle, birth);
     } else {
@@ -71,11 +71,11 @@ final class Reclaimer {
   }
 
   private static final class Waiting {
-    private int[] handles = new int[64];
+    private long[] handles = new long[64];
     private long[] births = new long[64];
     private int size;
 
-    void add(int handle, long birth) {
+    void add(long handle, long birth) {
       if (size == handles.length) {
         handles = Arrays.copyOf(handles, 2 * size);
         births = Arrays.copyOf(births, 2 * size);

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.protocol.Amount;
@@ -16,20 +18,15 @@ import tollgate.protocol.StateTree;
 
 /** The writer's side of the store. One thread at a time may use it. */
 public final class Store {
-  private static final int READ_BATCH = 64;
-
   final Nodes nodes = new Nodes();
   final Blobs blobs = new Blobs();
 
   private final Tree tree = new Tree(nodes);
+  private final Paths paths = new Paths(nodes);
   private final Rehasher rehasher = new Rehasher(nodes);
   // Views are closed on any thread, and their memory is taken back on this one.
   private final Queue<Long> closedPins = new ConcurrentLinkedQueue<>();
   private long purseTotal;
-
-  // Written so that the compiler keeps the loads that only warm the cache.
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
 
   /** The sum of all balances, kept up from the values that the tree really held. */
   public long purseTotal() {
@@ -45,32 +42,34 @@ public final class Store {
     return balance(tree.root(), address);
   }
 
-  /** Walks several paths in step, so that their cache misses overlap. */
   public long[] balances(List<Hash> addresses) {
     long[] balances = new long[addresses.size()];
-    Hash[] keys = new Hash[READ_BATCH];
-    int[] leaves = new int[READ_BATCH];
-    for (int start = 0; start < balances.length; start += READ_BATCH) {
-      int count = Math.min(READ_BATCH, balances.length - start);
-      for (int i = 0; i < count; i++) {
-        keys[i] = StateTree.purseKey(addresses.get(start + i));
-      }
-      descend(keys, leaves, count);
-      for (int i = 0; i < count; i++) {
-        touched += nodes.touchLeaf(leaves[i]);
-      }
-      for (int i = 0; i < count; i++) {
-        int index = nodes.search(leaves[i], PURSES, keys[i]);
-        balances[start + i] =
-            index < 0 ? 0 : nodes.arena.word(Nodes.entry(leaves[i], PURSES, index) + KEY_WORDS);
-      }
-    }
+    inBatches(
+        PURSES,
+        balances.length,
+        false,
+        i -> StateTree.purseKey(addresses.get(i)),
+        (i, key, leaf) -> {
+          int index = nodes.search(leaf, PURSES, key);
+          balances[i] =
+              index < 0 ? 0 : nodes.arena.word(Nodes.entry(leaf, PURSES, index) + KEY_WORDS);
+        });
     return balances;
   }
 
   /** Takes from a purse and then adds to it. A purse that is left empty leaves the tree. */
   public void move(Hash address, long debit, long credit) {
     moveAt(StateTree.purseKey(address), debit, credit);
+  }
+
+  /** {@link #move} for each address, faster. */
+  public void moveAll(List<Hash> addresses, long[] debits, long[] credits) {
+    inBatches(
+        PURSES,
+        addresses.size(),
+        true,
+        i -> StateTree.purseKey(addresses.get(i)),
+        (i, key, _) -> moveAt(key, debits[i], credits[i]));
   }
 
   /** Credits very many purses. In the order of their keys, that is all done in the cache. */
@@ -86,23 +85,33 @@ public final class Store {
   }
 
   public void put(RecordKind kind, Hash key, byte[] value) {
-    Part part = new Part(kind, key, 0);
-    while (true) {
-      byte[] blob = part.blob(value);
-      boolean wasFollowed = putBlob(part.treeKey(), Hash.of(blob), blob);
-      part = part.next();
-      if (!Part.isFollowed(blob)) {
-        if (wasFollowed) {
-          removeFrom(part);
-        }
-        return;
-      }
-    }
+    Part first = new Part(kind, key, 0);
+    putFrom(first, first.treeKey(), value);
   }
 
   /** Does nothing if there is no such record. */
   public void remove(RecordKind kind, Hash key) {
-    removeFrom(new Part(kind, key, 0));
+    Part first = new Part(kind, key, 0);
+    removeFrom(first, first.treeKey());
+  }
+
+  /** {@link #put} for each key, or {@link #remove} where it has no value, faster. */
+  public void writeAll(
+      RecordKind kind, int count, IntFunction<Hash> keyAt, IntFunction<byte @Nullable []> valueAt) {
+    inBatches(
+        RECORDS,
+        count,
+        true,
+        i -> new Part(kind, keyAt.apply(i), 0).treeKey(),
+        (i, treeKey, _) -> {
+          Part first = new Part(kind, keyAt.apply(i), 0);
+          byte[] value = valueAt.apply(i);
+          if (value == null) {
+            removeFrom(first, treeKey);
+          } else {
+            putFrom(first, treeKey, value);
+          }
+        });
   }
 
   /** Hashes what has changed, and returns the state root. */
@@ -148,16 +157,24 @@ public final class Store {
     return wasFollowed;
   }
 
-  private void removeFrom(Part first) {
-    boolean isMore = true;
-    for (Part part = first; isMore; part = part.next()) {
-      Hash treeKey = part.treeKey();
-      int entry = Tree.find(nodes, tree.root(), RECORDS, treeKey);
-      if (entry == Tree.ABSENT) {
-        return;
-      }
-      isMore = retireBlob(entry);
+  private void putFrom(Part part, Hash treeKey, byte[] value) {
+    byte[] blob = part.blob(value);
+    boolean wasFollowed = putBlob(treeKey, Hash.of(blob), blob);
+    if (Part.isFollowed(blob)) {
+      putFrom(part.next(), part.next().treeKey(), value);
+    } else if (wasFollowed) {
+      removeFrom(part.next(), part.next().treeKey());
+    }
+  }
+
+  private void removeFrom(Part part, Hash treeKey) {
+    int entry = Tree.find(nodes, tree.root(), RECORDS, treeKey);
+    if (entry != Tree.ABSENT) {
+      boolean wasFollowed = retireBlob(entry);
       tree.remove(RECORDS, treeKey);
+      if (wasFollowed) {
+        removeFrom(part.next(), part.next().treeKey());
+      }
     }
   }
 
@@ -173,17 +190,23 @@ public final class Store {
     return wasFollowed;
   }
 
-  private void descend(Hash[] keys, int[] reached, int count) {
-    Arrays.fill(reached, nodes.child(tree.root(), PURSES.ordinal()));
-    boolean isDeeper = true;
-    for (int depth = 0; isDeeper; depth++) {
-      isDeeper = false;
-      for (int i = 0; i < count; i++) {
-        if (Nodes.isBranch(reached[i])) {
-          reached[i] = nodes.child(reached[i], StateTree.digit(keys[i], depth));
-          isDeeper = true;
-        }
+  /** Acts on the keys in order, each batch's paths having been fetched first. */
+  private void inBatches(
+      Section section, int count, boolean isWriting, IntFunction<Hash> keyAt, Visitor visitor) {
+    for (int start = 0; start < count; start += Paths.BATCH) {
+      int size = Math.min(Paths.BATCH, count - start);
+      for (int i = 0; i < size; i++) {
+        paths.keys[i] = keyAt.apply(start + i);
+      }
+      paths.descend(tree.root(), section, size, isWriting);
+      for (int i = 0; i < size; i++) {
+        visitor.visit(start + i, paths.keys[i], paths.leaves[i]);
       }
     }
+  }
+
+  private interface Visitor {
+    /** The leaf is where the key belonged before its batch began. */
+    void visit(int index, Hash key, int leaf);
   }
 }

@@ -1,0 +1,60 @@
+package tollgate.state.store;
+
+import java.util.Arrays;
+import tollgate.codec.Hash;
+import tollgate.protocol.StateTree;
+
+/**
+ * Walks a batch of paths in step, one level at a time, so that their cache misses overlap. A miss
+ * costs some 200 ns alone and 10 ns in company, and a path has four or five.
+ */
+final class Paths {
+  static final int BATCH = 64;
+
+  private static final int LINE_BYTES = 64;
+  private static final int LEAF_LINES = 6;
+
+  final Hash[] keys = new Hash[BATCH];
+  final int[] leaves = new int[BATCH];
+
+  private final Nodes nodes;
+
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private int loaded;
+
+  Paths(Nodes nodes) {
+    this.nodes = nodes;
+  }
+
+  /** Finds and fetches the leaves of the first keys. A writer needs the branches whole, too. */
+  void descend(int root, Section section, int count, boolean isForWriting) {
+    Arrays.fill(leaves, 0, count, nodes.child(root, section.ordinal()));
+    boolean isDeeper = true;
+    for (int depth = 0; isDeeper; depth++) {
+      if (isForWriting && depth > 0) {
+        fetch(count, 3);
+      }
+      isDeeper = false;
+      for (int i = 0; i < count; i++) {
+        if (Nodes.isBranch(leaves[i])) {
+          leaves[i] = nodes.child(leaves[i], StateTree.digit(keys[i], depth));
+          isDeeper = true;
+        }
+      }
+    }
+    fetch(count, LEAF_LINES);
+  }
+
+  private void fetch(int count, int lines) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int address = Math.abs(leaves[i]);
+      byte[] page = nodes.arena.page(address);
+      for (int line = 0; line < lines; line++) {
+        sum += page[(Arena.offset(address) + LINE_BYTES * line) & (page.length - 1)];
+      }
+    }
+    loaded = sum;
+  }
+}
