@@ -16,6 +16,7 @@
     <module>calculus/machine</module>
     <module>calculus/syntax</module>
     <module>calculus/prover</module>
+    <module>calculus/soundness</module>
     <module>ledger/protocol</module>
     <module>ledger/merge</module>
     <module>ledger/state</module>

@@ -27,6 +27,9 @@ public sealed interface Expr extends Node {
    * send whose channel and arguments are all variables or constants is a message with those values.
    * An {@code Eval} of a variable or constant gives that value's parts, so {@code 7 | 8} has two.
    * Any other process is one opaque part, known by its code and the values it captures.
+   *
+   * <p>A quote with no parts is Nil, and one whose only part is data is that data, so the checker
+   * knows nothing of a quote's size.
    */
   record Quote(int at, long cost, Body body) implements Expr {}
 }

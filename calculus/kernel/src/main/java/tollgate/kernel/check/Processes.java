@@ -81,25 +81,25 @@ final class Processes {
       }
       case Proc.If p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Choice(p, expressions.plain(p.condition()), 2));
+        open.addLast(new Branches(p, expressions.plain(p.condition()), 2));
       }
       case Proc.Match p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Choice(p, expressions.check(p.target()), p.cases().size()));
+        open.addLast(new Branches(p, expressions.check(p.target()), p.cases().size()));
       }
       case Proc.Try p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Choice(p, Known.ANY, 2));
+        open.addLast(new Branches(p, Known.ANY, 2));
       }
       case Proc.Fund p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Choice(p, Known.ANY, 2));
+        open.addLast(new Branches(p, Known.ANY, 2));
       }
       case Proc.Split p -> {
         step(p.at(), Steps.BRANCH);
         expressions.stack(p.stack());
         expressions.plain(p.amount());
-        open.addLast(new Choice(p, Known.ANY, 2));
+        open.addLast(new Branches(p, Known.ANY, 2));
       }
       case Proc.Eval p -> {
         step(p.at(), Steps.EVAL);
@@ -204,7 +204,7 @@ final class Processes {
   }
 
   /** Alternatives, of which at most one takes effect. */
-  private final class Choice implements Open {
+  private final class Branches implements Open {
     private final Frame.Choice variables = frame.new Choice();
     private final Account.Choice tokens = account.new Choice();
     private final Proc proc;
@@ -213,7 +213,7 @@ final class Processes {
     private int index;
     private @Nullable Fact ofTheRest;
 
-    Choice(Proc proc, Known subject, int count) {
+    Branches(Proc proc, Known subject, int count) {
       this.proc = proc;
       this.subject = subject;
       this.count = count;
