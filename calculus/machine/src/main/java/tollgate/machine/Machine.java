@@ -9,8 +9,11 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Shape;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Counters;
@@ -18,6 +21,8 @@ import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
+import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
 
 /** Runs accepted deployments a cut at a time. One thread at a time may use it. */
@@ -84,16 +89,31 @@ public final class Machine {
     return state.directory().retired(deployment) != null;
   }
 
-  /** Whether something waits on an open name under another shape than this declaration's. */
-  public boolean conflicts(Header.Open declared) {
-    Hash name = Port.Id.of(Value.of(declared.name()), 0).name();
+  /** The shape of each arity of an open name that something waits on, in ascending order. */
+  public List<Shape> openShapes(Data openName) {
+    Hash name = Port.Id.of(Value.of(openName), 0).name();
+    List<Shape> shapes = new ArrayList<>();
     for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
       Channel channel = state.space().channel(new Port(new Port.Id(name, arity), null, null));
-      if (channel != null && !channel.port().shape().equals(declared.type().shape(arity))) {
-        return true;
+      if (channel != null) {
+        shapes.add(channel.port().shape());
       }
     }
-    return false;
+    return shapes;
+  }
+
+  /** Whether something waits on an open name under another shape than this declaration's. */
+  public boolean conflicts(Header.Open declared) {
+    return openShapes(declared.name()).stream()
+        .anyMatch(shape -> !shape.equals(declared.type().shape(shape.arity())));
+  }
+
+  /** The type of the name in the registry under a Uri, bundled or not, if it is a name. */
+  public Optional<ChannelType> registeredType(Data.Uri uri) {
+    Term.Registered found = state.directory().registered(uri.value());
+    return found != null && Bundle.open(found.value()) instanceof Name name
+        ? Optional.of(name.type())
+        : Optional.empty();
   }
 
   /** The tasks in the carry queue. */

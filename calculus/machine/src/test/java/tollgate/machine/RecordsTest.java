@@ -1,0 +1,145 @@
+package tollgate.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
+
+/** A cut writes what it touched, and the records are the whole state. */
+class RecordsTest {
+  /** Keeps every bid and its escrow, and each bid prepays its turn of the closing loop. */
+  static final String AUCTION =
+      """
+      new out(`rho:io:stdout`), bid, close, state, sum in {
+        publish bid | publish close | state!([], ()) |
+        contract bid(@price: Nat, @escrow: Stack) = {
+          for (@bids, @pot <- state) { state!(bids ++ [price], join(pot, escrow)) }
+        } |
+        for (<- close & @bids, _ <- state) { sum!(bids, 0) | retire() } |
+        contract sum(@bids, @total) = {
+          match bids { [] => out!(total) [price ...rest] => sum!(rest, total + price) }
+        }
+      }
+      """;
+
+  static final String BID = "param n: Nat\npurse wallet\nimport bid\nbid!(n, draw(wallet, n))";
+
+  @Test
+  void theFiveThousandthBidWritesLittleAndAFinishedAuctionLeavesNothing() {
+    World world = auctionWithBids(5_000);
+    assertThat(world.storedBytes()).isGreaterThan(300_000);
+
+    world.deploy("last", BID, new Data.Int(2));
+    Outcome oneBid = world.cut();
+    assertThat(oneBid.changes()).hasSizeLessThan(100);
+    assertThat(writtenBytes(oneBid)).isLessThan(8_000);
+    assertThat(world.machine.holdings(World.address("last.wallet"), 10))
+        .extracting(Holding::amount, Holding::kind, Holding::line)
+        .containsExactly(tuple(2L, Holding.Kind.MESSAGE, 4));
+
+    world.restart();
+    Hash closer = world.deploy("closer", "import close\nclose!()");
+    world.settle();
+    assertThat(world.outputOf(closer)).containsExactly("5002");
+    assertThat(world.balance("last.wallet")).isZero();
+    assertThat(world.machine.hasRetired(Hash.ofText("deployment 0"))).isTrue();
+
+    world.cutAt(world.timeMs + Leftovers.RETIRED_MEMORY_MS);
+    assertThat(world.machine.hasRetired(Hash.ofText("deployment 0"))).isFalse();
+    assertThat(world.records).as("only the counters").hasSize(1);
+  }
+
+  @Test
+  void eachBiddersOwnTokensPrepayItsShareOfTheClose() {
+    World world = auctionWithBids(40);
+    long first = world.machine.held(World.address("bidder 0"));
+    assertThat(first).isPositive();
+    for (int i = 1; i < 40; i++) {
+      assertThat(world.machine.held(World.address("bidder " + i))).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void anIdleCutWritesNothingAndAPassingRunOnlyTheCounters() {
+    World world = auctionWithBids(3);
+    assertThat(world.cut().changes()).isEmpty();
+    world.deploy("ada", "new c in { c!(1) | for (_ <- c) { Nil } }");
+    assertThat(world.cut().changes()).hasSize(1);
+  }
+
+  @Test
+  void aProgramAndALargeValueAreStoredOnceHoweverManyTermsHoldThem() {
+    World world = new World();
+    String source =
+        """
+        param text: String
+        new loop in {
+          contract loop(@i) = { if (i > 0) { for (<- @"c") { @"d"!(text) } | loop!(i - 1) } } | loop!(100)
+        }
+        """;
+    world.deploy("ada", source, new Data.Text("x".repeat(60_000)));
+    world.settle();
+    assertThat(world.machine.census().continuations()).isEqualTo(100);
+    assertThat(world.storedBytes()).isBetween(60_000L, 60_000L + 100 * 500);
+  }
+
+  @Test
+  void aStateThatLacksARecordOrHasAnotherVersionIsRefused() {
+    World world = auctionWithBids(100);
+    List<byte[]> withoutShared = new ArrayList<>();
+    world.records.forEach(
+        (key, value) -> {
+          if (!key.equals(Hash.of(value))) {
+            withoutShared.add(value);
+          }
+        });
+    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, withoutShared))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("is missing");
+    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, List.of(new byte[] {2, 0, 0})))
+        .hasMessageContaining("has version 2");
+  }
+
+  @Test
+  void aDryRunTellsWhatTheRunWouldAndChangesNothing() {
+    World tried = auctionWithBids(50);
+    World untouched = auctionWithBids(50);
+    for (String source :
+        List.of("import close\nclose!()", "@\"c\"!(1) at 5 | for (<- @1) { Nil }")) {
+      Accepted accepted = tried.prepare("ada", tried.prove(source));
+      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted);
+      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted)).isEqualTo(foreseen);
+
+      tried.deploy("ada", source);
+      untouched.deploy("ada", source);
+      assertThat(tried.cut().progress().getFirst()).isEqualTo(foreseen);
+      untouched.cut();
+      assertThat(tried.trace).isEqualTo(untouched.trace);
+    }
+  }
+
+  private static World auctionWithBids(int bids) {
+    World world = new World();
+    world.deploy("seller", AUCTION);
+    world.cut();
+    VerifiedProgram bid = world.prove(BID);
+    for (int i = 0; i < bids; i++) {
+      world.deploy("bidder " + i, bid, new Data.Int(1));
+    }
+    world.settle();
+    return world;
+  }
+
+  private static long writtenBytes(Outcome outcome) {
+    return outcome.changes().stream()
+        .mapToLong(c -> c.value() == null ? 0 : c.value().length)
+        .sum();
+  }
+}
