@@ -12,6 +12,9 @@ import tollgate.load.plan.Skew;
  * the regions in turn, so that losing a whole region costs two attempts and not seventy-five.
  */
 final class Routes {
+  /** The client goes on to the others by itself. */
+  private static final int PREFERRED_MAX = 13;
+
   private final long seed;
   private final List<Skew> popularity = new ArrayList<>();
   private final List<List<List<Integer>>> byRegionAndHome = new ArrayList<>();
@@ -44,6 +47,6 @@ final class Routes {
     while (queues.stream().anyMatch(queue -> !queue.isEmpty())) {
       queues.stream().filter(q -> !q.isEmpty()).forEach(queue -> route.add(queue.removeFirst()));
     }
-    return List.copyOf(route);
+    return List.copyOf(route.subList(0, Math.min(route.size(), PREFERRED_MAX)));
   }
 }

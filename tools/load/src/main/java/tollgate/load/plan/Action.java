@@ -28,6 +28,21 @@ public sealed interface Action {
     return getClass().getSimpleName();
   }
 
+  /** The money that it takes from purses when it is accepted. */
+  default List<Sum> draws() {
+    return List.of();
+  }
+
+  /** The purses that it may pay into by itself, and how much if that is known. */
+  default List<Sum> deposits() {
+    return List.of();
+  }
+
+  record Sum(int purse, long tokens) {}
+
+  /** An action whose deposits are all that it does. */
+  sealed interface Payment extends Action {}
+
   /** An action that publishes names for later ones to call. */
   sealed interface Opening extends Action {
     /** When the program retires at the latest. */
@@ -39,35 +54,83 @@ public sealed interface Action {
     long opening();
   }
 
-  record Transfer(int from, int to, long amount) implements Action {}
+  /** A payment from one purse to one other. */
+  sealed interface Move extends Payment {
+    int from();
+
+    int to();
+
+    long amount();
+
+    @Override
+    default List<Sum> draws() {
+      return List.of(new Sum(from(), amount()));
+    }
+
+    @Override
+    default List<Sum> deposits() {
+      return List.of(new Sum(to(), amount()));
+    }
+  }
+
+  record Transfer(int from, int to, long amount) implements Move {}
 
   /** A transfer from a purse that colleagues in the other regions are spending at this moment. */
-  record CompanySpend(int from, int to, long amount) implements Action {}
+  record CompanySpend(int from, int to, long amount) implements Move {}
 
-  record Payout(int from, List<Row> rows) implements Action {
-    public record Row(int to, long amount) {}
-
-    public long total() {
-      return rows.stream().mapToLong(Row::amount).sum();
+  record Payout(int from, List<Sum> deposits) implements Payment {
+    @Override
+    public List<Sum> draws() {
+      return List.of(new Sum(from, deposits.stream().mapToLong(Sum::tokens).sum()));
     }
   }
 
   /** The shipper pays the carrier, who pays the broker. All three sign. */
   record Settle(int shipper, int carrier, int broker, long freight, long commission)
-      implements Action {}
+      implements Payment {
+    @Override
+    public List<Sum> draws() {
+      return List.of(new Sum(shipper, freight), new Sum(carrier, commission));
+    }
 
-  record OpenAuction(int seller, long reserve, long closesAtMs) implements Opening {}
+    @Override
+    public List<Sum> deposits() {
+      return List.of(new Sum(carrier, freight), new Sum(broker, commission));
+    }
+  }
 
-  record Bid(long opening, int bidder, long amount) implements Call {}
+  record OpenAuction(int seller, long reserve, long closesAtMs) implements Opening {
+    @Override
+    public List<Sum> deposits() {
+      return List.of(new Sum(seller, 0));
+    }
+  }
+
+  record Bid(long opening, int bidder, long amount) implements Call {
+    @Override
+    public List<Sum> draws() {
+      return List.of(new Sum(bidder, amount));
+    }
+  }
 
   record Close(long opening) implements Call {}
 
   record OpenLane(long closesAtMs) implements Opening {}
 
   /** Offers a load, which is known by this deployment's sequence number. */
-  record Post(long opening, int shipper, long price) implements Call {}
+  record Post(long opening, int shipper, long price) implements Call {
+    @Override
+    public List<Sum> draws() {
+      return List.of(new Sum(shipper, price));
+    }
+  }
 
-  record Claim(long opening, int carrier) implements Call {}
+  record Claim(long opening, int carrier) implements Call {
+    @Override
+    public List<Sum> deposits() {
+      return List.of(new Sum(carrier, 0));
+    }
+  }
 
   record Cancel(long opening, long load) implements Call {}
 }

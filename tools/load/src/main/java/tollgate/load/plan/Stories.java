@@ -169,7 +169,7 @@ final class Stories {
     return new Action.Payout(
         purseOf(fleet),
         IntStream.range(0, count)
-            .mapToObj(_ -> new Action.Payout.Row(anyPurse(), random.nextLong(10, 500)))
+            .mapToObj(_ -> new Action.Sum(anyPurse(), random.nextLong(10, 500)))
             .toList());
   }
 

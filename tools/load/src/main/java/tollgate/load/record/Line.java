@@ -24,6 +24,7 @@ public sealed interface Line {
    * What the run was.
    *
    * @param startMs the moment, in milliseconds since 1970, from which the plan's times count
+   * @param startHeight a height that the network had reached before that
    * @param warmUpSeconds how many of the plan's first seconds are reported apart
    * @param regions the names of the plan's regions
    */
@@ -32,6 +33,7 @@ public sealed interface Line {
       Hash networkId,
       Plan plan,
       long startMs,
+      long startHeight,
       int warmUpSeconds,
       List<String> regions,
       Share share)
@@ -56,7 +58,10 @@ public sealed interface Line {
    */
   record Sent(
       Hash id, Planned planned, long lateMs, @Nullable Answer answer, @Nullable String unserved)
-      implements Line {}
+      implements Line {
+    /** The sender was told that the deployment will never run. */
+    public static final String EXPIRED = "expired";
+  }
 
   /** The run ended, and every deployment of this share has its line. */
   record End(long sent) implements Line {}

@@ -14,6 +14,7 @@ import tollgate.codec.MalformedException;
 /**
  * All that one or more processes of a run recorded.
  *
+ * @param header that of the process that looked at the network first
  * @param sent in the plan's order
  */
 public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sent> sent) {
@@ -26,6 +27,7 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
   /** Reads and merges the records of one run's processes. */
   public static Run read(List<Path> files) throws IOException {
     Run first = read(files.getFirst());
+    Line.Header earliest = first.header;
     List<Line.Opening> openings = new ArrayList<>(first.openings);
     List<Line.Sent> sent = new ArrayList<>(first.sent);
     for (Path file : files.subList(1, files.size())) {
@@ -33,10 +35,11 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
       if (!other.header.isSameRunAs(first.header)) {
         throw new MalformedException(file + " and " + files.getFirst() + " record different runs");
       }
+      earliest = other.header.startHeight() < earliest.startHeight() ? other.header : earliest;
       openings.addAll(other.openings);
       sent.addAll(other.sent);
     }
-    Run merged = new Run(first.header, openings, sent);
+    Run merged = new Run(earliest, openings, sent);
     merged.checkNoOverlap();
     return merged;
   }

@@ -72,7 +72,7 @@ class ReportTest {
     Plan plan = new Plan(1, Schedule.steady(1, 10), new Population(1000, 2));
     List<String> regions = List.of("east", "west");
     var header =
-        new Line.Header(Line.VERSION, Hash.ZERO, plan, 0, warmUpSeconds, regions, Share.ALL);
+        new Line.Header(Line.VERSION, Hash.ZERO, plan, 0, 0, warmUpSeconds, regions, Share.ALL);
     return Report.of(new Run(header, List.of(), sent));
   }
 }

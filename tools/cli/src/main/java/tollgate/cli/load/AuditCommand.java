@@ -1,0 +1,85 @@
+package tollgate.cli.load;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Client;
+import tollgate.load.audit.ApiWitness;
+import tollgate.load.audit.Audit;
+import tollgate.load.audit.AuditResult;
+import tollgate.load.record.Run;
+import tollgate.load.report.Report;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+
+@Command(
+    name = "audit",
+    sortOptions = false,
+    description = "Checks a run's record, and the validators, against every promise.")
+final class AuditCommand implements Action {
+  @Option(
+      names = {"--dir", "--network"},
+      required = true,
+      paramLabel = "D",
+      description = "A development network's folder, or a network file.")
+  Path networkPath;
+
+  @Option(
+      names = "--history",
+      required = true,
+      arity = "1..*",
+      paramLabel = "F",
+      description = "The records of some or all of one run's processes.")
+  List<Path> histories;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description = "How long to wait for a validator that is behind. Default: ${DEFAULT-VALUE}.")
+  int patienceSeconds = 15;
+
+  @Override
+  public int run(Console console) throws IOException {
+    NetworkFile network = NetworkFile.read(networkPath);
+    Run run = Run.read(histories);
+    if (!run.header().networkId().equals(network.networkId())) {
+      throw Failure.of("wrong_network", "the record is of a run on another network");
+    }
+    AuditResult result;
+    try (Client client = Client.open(network)) {
+      Duration patience = Duration.ofSeconds(patienceSeconds);
+      result = new Audit(run, ApiWitness.allOf(client), patience, console::progress).run();
+    }
+    Report report = Report.of(run);
+    console.result(
+        Json.object(
+            "violations", result.violations(),
+            "violationCount", result.violationCount(),
+            "unreachable", result.unreachable(),
+            "unchecked", result.unchecked(),
+            "checked", result.checked(),
+            "load", ReportView.json(report)),
+        ReportView.text(report) + "\n" + text(result));
+    return result.isClean() ? OK : BAD_RESULT;
+  }
+
+  private static String text(AuditResult result) {
+    StringBuilder text =
+        new StringBuilder("checked: " + ReportView.counts(result.checked()) + "\n");
+    result.unchecked().forEach(what -> text.append("could not check " + what + "\n"));
+    for (AuditResult.Unreachable one : result.unreachable()) {
+      text.append("validator " + one.validator() + " is unreachable: " + one.reason() + "\n");
+    }
+    for (AuditResult.Violation violation : result.violations()) {
+      text.append(
+          "VIOLATION " + Json.word(violation.promise()) + ": " + violation.message() + "\n");
+    }
+    return text + (result.isClean() ? "no" : "" + result.violationCount()) + " violations";
+  }
+}

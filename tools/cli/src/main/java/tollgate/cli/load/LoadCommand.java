@@ -1,0 +1,112 @@
+package tollgate.cli.load;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Client;
+import tollgate.client.Options;
+import tollgate.load.drive.LoadRun;
+import tollgate.load.flood.Flood;
+import tollgate.load.flood.FloodPlan;
+import tollgate.load.flood.FloodReport;
+import tollgate.load.plan.Plan;
+import tollgate.load.record.Run;
+import tollgate.load.record.Share;
+import tollgate.load.report.Report;
+import tollgate.load.workload.Workload;
+import tollgate.schema.NetworkFile;
+
+@Command(
+    name = "load",
+    sortOptions = false,
+    description = "Sends the freight workload on a schedule, and records what came back.")
+final class LoadCommand implements Action {
+  /** Time to sign the first deployments. */
+  private static final long LEAD_MS = 1_000;
+
+  @Option(
+      names = {"--dir", "--network"},
+      required = true,
+      paramLabel = "D",
+      description = "A development network's folder, or a network file.")
+  Path networkPath;
+
+  @Option(
+      names = "--history",
+      required = true,
+      paramLabel = "F",
+      description = "The record to write.")
+  Path history;
+
+  @Mixin PlanOptions planOptions;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "SECONDS",
+      description = "When to start, in seconds since 1970. All processes of a run need the same.")
+  @Nullable Long startAtSeconds;
+
+  @Mixin FloodOptions floodOptions;
+
+  private record Request(Plan plan, Share share, Optional<FloodPlan> flood) {}
+
+  @Override
+  public int run(Console console) throws IOException, InterruptedException {
+    NetworkFile network = NetworkFile.read(networkPath);
+    Request request = request(network);
+    Optional<FloodReport> flooded;
+    try (Client client =
+        Client.open(network, Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS))) {
+      flooded = send(request, client, console);
+    } catch (ExecutionException e) {
+      throw new CompletionException(e.getCause());
+    }
+    Report report = Report.of(Run.read(List.of(history)));
+    Map<String, @Nullable Object> json = ReportView.json(report);
+    json.put("hostile", flooded);
+    console.result(json, ReportView.text(report) + flooded.map(ReportView::text).orElse(""));
+    return OK;
+  }
+
+  private Request request(NetworkFile network) {
+    try {
+      Plan plan = planOptions.plan(network);
+      Share share = planOptions.share(network);
+      if (startAtSeconds == null && !share.equals(Share.ALL)) {
+        throw Failure.usage("a share calls auctions that others open, so all need one --start-at");
+      }
+      long nowSeconds = System.currentTimeMillis() / 1000;
+      if (startAtSeconds != null
+          && (startAtSeconds <= nowSeconds || startAtSeconds > nowSeconds + 86_400)) {
+        throw Failure.usage("--start-at must lie within the next day. It is now " + nowSeconds);
+      }
+      int validators = network.validators().size();
+      return new Request(plan, share, floodOptions.plan(plan.schedule().seconds(), validators));
+    } catch (IllegalArgumentException e) {
+      throw Failure.usage(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Optional<FloodReport> send(Request request, Client client, Console console)
+      throws IOException, ExecutionException, InterruptedException {
+    LoadRun run = new LoadRun(client, request.plan(), request.share(), console::progress);
+    Optional<Flood> flood =
+        request.flood().map(plan -> new Flood(plan, client.network(), request.plan().population()));
+    long startMs =
+        startAtSeconds == null ? System.currentTimeMillis() + LEAD_MS : startAtSeconds * 1000;
+    flood.ifPresent(it -> it.start(startMs));
+    run.send(startMs, planOptions.warmUpSeconds, history);
+    return flood.isEmpty() ? Optional.empty() : Optional.of(flood.get().finish(client));
+  }
+}

@@ -1,0 +1,87 @@
+package tollgate.cli.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tollgate.cli.Failure;
+import tollgate.load.drive.Regions;
+import tollgate.load.plan.Plan;
+import tollgate.load.plan.Population;
+import tollgate.load.plan.Schedule;
+import tollgate.load.record.Share;
+import tollgate.schema.NetworkFile;
+
+/** What a run sends, and which share of that is this process's. */
+final class PlanOptions {
+  @Option(
+      names = "--rate",
+      required = true,
+      paramLabel = "R",
+      description = "Deployments a second, over all parts and regions together.")
+  int rate;
+
+  @Option(names = "--seconds", required = true, paramLabel = "S", description = "For how long.")
+  int seconds;
+
+  @Option(names = "--seed", required = true, paramLabel = "N", description = "Fixes the workload.")
+  long seed;
+
+  @Option(
+      names = "--then",
+      paramLabel = "RATE:SECONDS",
+      description = "A further step, such as a burst. May be repeated.")
+  List<String> laterSteps = new ArrayList<>();
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Sends at the first rate for this long beforehand, and reports that apart.")
+  int warmUpSeconds;
+
+  @Option(names = "--part", paramLabel = "I/N", description = "Sends only part I of N, from 1.")
+  String part = "1/1";
+
+  @Option(names = "--region", paramLabel = "NAME", description = "Sends only for users there.")
+  @Nullable String region;
+
+  Schedule schedule() {
+    List<Schedule.Step> steps = new ArrayList<>();
+    if (warmUpSeconds != 0) {
+      steps.add(new Schedule.Step(rate, warmUpSeconds));
+    }
+    steps.add(new Schedule.Step(rate, seconds));
+    for (String step : laterSteps) {
+      int[] numbers = pair(step, ":", "--then takes RATE:SECONDS, such as 4165:10");
+      steps.add(new Schedule.Step(numbers[0], numbers[1]));
+    }
+    return new Schedule(steps);
+  }
+
+  Plan plan(NetworkFile network) {
+    int purses = network.funding().developmentPurses();
+    if (purses == 0) {
+      throw Failure.of("no_development_purses", "the workload needs a network that has some");
+    }
+    return new Plan(seed, schedule(), new Population(purses, Regions.of(network).names().size()));
+  }
+
+  Share share(NetworkFile network) {
+    List<String> regions = Regions.of(network).names();
+    if (region != null && !regions.contains(region)) {
+      throw Failure.usage("the network's regions are " + String.join(", ", regions));
+    }
+    int[] numbers = pair(part, "/", "--part takes I/N, such as 1/4");
+    return new Share(region == null ? null : regions.indexOf(region), numbers[0], numbers[1]);
+  }
+
+  private static int[] pair(String text, String separator, String usage) {
+    Matcher matcher = Pattern.compile("([0-9]{1,9})" + separator + "([0-9]{1,9})").matcher(text);
+    if (!matcher.matches()) {
+      throw Failure.usage(usage);
+    }
+    return new int[] {Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2))};
+  }
+}

@@ -1,0 +1,75 @@
+package tollgate.load.audit;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import tollgate.client.ApiException;
+import tollgate.client.Client;
+import tollgate.client.ValidatorApi;
+import tollgate.codec.Hash;
+import tollgate.protocol.BalanceProof;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.schema.Cuts;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/** A validator asked over its public API. */
+public record ApiWitness(ValidatorApi api) implements Witness {
+  public static List<Witness> allOf(Client client) {
+    return IntStream.range(0, client.network().validators().size())
+        .<Witness>mapToObj(validator -> new ApiWitness(client.validator(validator)))
+        .toList();
+  }
+
+  @Override
+  public long height() throws IOException {
+    return await(api.status()).height();
+  }
+
+  @Override
+  public Checkpoint checkpoint(long height) throws IOException {
+    return await(api.checkpoint(height)).checkpoint();
+  }
+
+  @Override
+  public List<Cut> cuts(long fromHeight) throws IOException {
+    Cuts cuts = await(api.cuts(fromHeight, Cuts.HEIGHTS_MAX));
+    return IntStream.range(0, cuts.receipts().size())
+        .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
+        .toList();
+  }
+
+  @Override
+  public Optional<Receipt> receipt(Hash id) throws IOException {
+    return await(
+        api.receipt(id, 0)
+            .thenApply(certified -> Optional.of(certified.receipt()))
+            .exceptionallyCompose(
+                thrown ->
+                    ApiException.problemOf(thrown).code() == ErrorCode.UNKNOWN
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(thrown)));
+  }
+
+  @Override
+  public Reading balances(List<Hash> purses) throws IOException {
+    var read = await(api.balances(purses, 0));
+    List<Long> balances = read.proofs().stream().map(BalanceProof::balance).toList();
+    return new Reading(read.certified().checkpoint().height(), purses, balances);
+  }
+
+  private static <T> T await(CompletableFuture<T> answer) throws IOException {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      Problem problem = ApiException.problemOf(e);
+      throw problem.code() == ErrorCode.FALSE_ANSWER
+          ? new FalseAnswerException(problem.message())
+          : new IOException(problem.message(), e);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package tollgate.load.audit;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import tollgate.codec.Hash;
+import tollgate.load.record.Line;
+import tollgate.load.record.Run;
+import tollgate.protocol.Checkpoint;
+
+/** One audit of one run. */
+public final class Audit {
+  private static final int RECEIPTS_SAMPLED = 2_000;
+  private static final int RECEIPTS_SAMPLED_EACH_MIN = 10;
+  private static final int BALANCES_SAMPLED_EACH = 100;
+  private static final int VALIDATORS_AT_ONCE = 128;
+  private static final long POLL_MS = 200;
+
+  private final Subject subject;
+  private final List<Witness> witnesses;
+  private final Duration patience;
+  private final Consumer<String> progress;
+  private final Findings findings = new Findings();
+  private final Balances balances = new Balances(findings);
+
+  private interface Question<T> {
+    T putTo(int validator) throws IOException;
+  }
+
+  private record Heard<T>(int validator, T answer) {}
+
+  /**
+   * Takes the validators in committee order.
+   *
+   * @param patience how long to wait for the run's last timers, and for a validator that is behind
+   */
+  public Audit(Run run, List<Witness> witnesses, Duration patience, Consumer<String> progress) {
+    this.subject = new Subject(run);
+    this.witnesses = witnesses;
+    this.patience = patience;
+    this.progress = progress;
+  }
+
+  /** Throws if no validator can supply the history, since nothing can be said without it. */
+  public AuditResult run() throws IOException {
+    List<Integer> everyone = IntStream.range(0, witnesses.size()).boxed().toList();
+    List<Integer> answering =
+        ask(everyone, validator -> witnesses.get(validator).height()).stream()
+            .sorted(Comparator.comparing(Heard<Long>::answer).reversed())
+            .map(Heard::validator)
+            .toList();
+    Checkpoint end = askInTurn(answering, this::awaitEndOfRun);
+    progress.accept("asking " + answering.size() + " validators about height " + end.height());
+    List<Integer> current =
+        ask(answering, validator -> survey(validator, end)).stream().map(Heard::validator).toList();
+    List<Integer> sources = current.isEmpty() ? answering : current;
+    readBalances(sources);
+    long topHeight = Math.max(end.height(), balances.lastHeightRead());
+    long baseHeight = Math.min(topHeight, subject.run().header().startHeight());
+    progress.accept("replaying the receipts of heights " + baseHeight + " to " + topHeight);
+    replay(checkpoint(sources, baseHeight), checkpoint(sources, topHeight), sources);
+    return findings.result();
+  }
+
+  /** A checkpoint after the last answer and the last timer, or failing that the latest. */
+  private Checkpoint awaitEndOfRun(int validator) throws IOException {
+    Witness witness = witnesses.get(validator);
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    Checkpoint latest;
+    do {
+      latest = witness.checkpoint(witness.height());
+    } while (!subject.isOverAt(latest) && pauseBefore(deadlineNanos));
+    return latest;
+  }
+
+  private Checkpoint survey(int validator, Checkpoint end) throws IOException {
+    awaitHeight(validator, end.height());
+    Survey survey = new Survey(validator, witnesses.get(validator), findings);
+    survey.checkHolds(end);
+    List<Line.Sent> answered = subject.answered();
+    survey.checkServes(
+        answered, Math.max(RECEIPTS_SAMPLED_EACH_MIN, RECEIPTS_SAMPLED / witnesses.size()));
+    return end;
+  }
+
+  /** Every followed purse is read from some validator, and every validator is asked for some. */
+  private void readBalances(List<Integer> validators) {
+    List<Witness.Reading> opening = subject.openingBalances();
+    opening.forEach(reading -> balances.expect("the record", reading));
+    List<Hash> purses = opening.stream().flatMap(it -> it.purses().stream()).distinct().toList();
+    List<List<Hash>> batches =
+        new ArrayList<>(purses.stream().gather(Gatherers.windowFixed(Witness.PURSES_MAX)).toList());
+    while (!purses.isEmpty() && batches.size() < validators.size()) {
+      batches.add(purses.subList(0, Math.min(purses.size(), BALANCES_SAMPLED_EACH)));
+    }
+    IntStream.range(0, batches.size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                Math.min(VALIDATORS_AT_ONCE, validators.size()),
+                i -> readBatch(batches.get(i), validators, i)))
+        .flatMap(Optional::stream)
+        .forEach(heard -> balances.expect("validator " + heard.validator(), heard.answer()));
+  }
+
+  private Optional<Heard<Witness.Reading>> readBatch(
+      List<Hash> purses, List<Integer> validators, int turn) {
+    Optional<Heard<Witness.Reading>> heard =
+        IntStream.range(turn, turn + Math.min(3, validators.size()))
+            .mapToObj(i -> validators.get(i % validators.size()))
+            .flatMap(validator -> ask(validator, v -> witnesses.get(v).balances(purses)).stream())
+            .findFirst();
+    if (heard.isEmpty()) {
+      findings.couldNotCheck("some closing balances, which no validator gave");
+    }
+    return heard;
+  }
+
+  private void replay(Checkpoint base, Checkpoint top, List<Integer> sources) throws IOException {
+    EscrowCheck escrows = new EscrowCheck(subject, findings);
+    List<Check> checks =
+        List.of(
+            new RefusalCheck(subject, balances, escrows, findings),
+            new VerdictCheck(subject, findings),
+            new SupplyCheck(base, findings),
+            new PaymentCheck(subject, findings),
+            balances,
+            escrows);
+    balances.takeReadings(base.height());
+    new History(sources.stream().map(witnesses::get).toList(), findings)
+        .replay(base, top, cut -> checks.forEach(check -> check.onCut(cut)));
+    checks.forEach(Check::finish);
+  }
+
+  private Checkpoint checkpoint(List<Integer> sources, long height) throws IOException {
+    return askInTurn(
+        sources,
+        validator -> {
+          awaitHeight(validator, height);
+          return witnesses.get(validator).checkpoint(height);
+        });
+  }
+
+  private void awaitHeight(int validator, long height) throws IOException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    long reached;
+    do {
+      reached = witnesses.get(validator).height();
+    } while (reached < height && pauseBefore(deadlineNanos));
+    if (reached < height) {
+      throw new IOException("it is at height " + reached + ", behind " + height);
+    }
+  }
+
+  private <T> List<Heard<T>> ask(List<Integer> validators, Question<T> question) {
+    return validators.stream()
+        .gather(Gatherers.mapConcurrent(VALIDATORS_AT_ONCE, validator -> ask(validator, question)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private <T> T askInTurn(List<Integer> validators, Question<T> question) throws IOException {
+    for (int validator : validators) {
+      Optional<Heard<T>> heard = ask(validator, question);
+      if (heard.isPresent()) {
+        return heard.get().answer();
+      }
+    }
+    AuditResult soFar = findings.result();
+    Object first = soFar.isClean() ? soFar.unreachable().getFirst() : soFar.violations().getFirst();
+    throw new IOException("no validator can supply the run's checkpoints: " + first);
+  }
+
+  private <T> Optional<Heard<T>> ask(int validator, Question<T> question) {
+    try {
+      return Optional.of(new Heard<>(validator, question.putTo(validator)));
+    } catch (Witness.FalseAnswerException e) {
+      findings.broke(Promise.STATE_AGREES, "validator " + validator + ": " + e.getMessage());
+    } catch (IOException e) {
+      findings.unreachable(validator, String.valueOf(e.getMessage()));
+    }
+    return Optional.empty();
+  }
+
+  /** Waits a moment, unless the deadline has come. */
+  private static boolean pauseBefore(long deadlineNanos) throws InterruptedIOException {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      return false;
+    }
+    try {
+      Thread.sleep(POLL_MS);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+}

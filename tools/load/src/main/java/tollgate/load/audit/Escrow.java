@@ -1,0 +1,70 @@
+package tollgate.load.audit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tollgate.codec.Hash;
+import tollgate.load.workload.Example;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Receipt;
+
+/** The money that went through one auction or lane, from the receipts of all who called it. */
+final class Escrow {
+  private static final Pattern LAST_WORD = Pattern.compile("\\(\"(sold|unsold|closed)\"");
+  private static final long OPEN = Long.MAX_VALUE;
+
+  private final Net money = new Net();
+  private final List<Offer> offers = new ArrayList<>();
+  private long closedAtHeight = OPEN;
+  private long closedAtMs;
+  private boolean wasAskedToClose;
+
+  private record Offer(Amount amount, long height) {}
+
+  void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
+    money.move(moneyDebits, moneyCredits);
+    moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
+    wasAskedToClose |= receipt.program().equals(Example.CLOSE.program().hash());
+    if (receipt.effects().output().stream().anyMatch(line -> LAST_WORD.matcher(line).lookingAt())) {
+      closedAtHeight = receipt.height();
+      closedAtMs = receipt.timeMs();
+    }
+  }
+
+  boolean isClosed() {
+    return closedAtHeight != OPEN;
+  }
+
+  boolean closedUnaskedBefore(long timeMs) {
+    return isClosed() && closedAtMs < timeMs && !wasAskedToClose;
+  }
+
+  Net money() {
+    return money;
+  }
+
+  /**
+   * Whether the only lasting movement is from a rightful winner to the seller. A bid in the cut of
+   * the close may have come before it or after, and equal bids in one cut may have come in any
+   * order.
+   */
+  boolean paidRightfulWinner(Hash seller, long reserve) {
+    Comparator<Offer> better =
+        Comparator.comparingLong((Offer offer) -> offer.amount().tokens())
+            .thenComparingLong(offer -> -offer.height());
+    List<Offer> valid = offers.stream().filter(it -> it.amount().tokens() >= reserve).toList();
+    Optional<Offer> bestInTime =
+        valid.stream().filter(offer -> offer.height() < closedAtHeight).max(better);
+    if (bestInTime.isEmpty() && money.changes().isEmpty()) {
+      return true;
+    }
+    return valid.stream()
+        .filter(offer -> offer.height() <= closedAtHeight)
+        .filter(offer -> bestInTime.stream().allMatch(best -> better.compare(offer, best) >= 0))
+        .map(Offer::amount)
+        .map(bid -> new Net().move(List.of(bid), List.of(new Amount(seller, bid.tokens()))))
+        .anyMatch(money::equals);
+  }
+}

@@ -1,0 +1,108 @@
+package tollgate.load.audit;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
+import tollgate.load.record.Line;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+
+/**
+ * Follows each auction and lane through the receipts that name it, whoever sent them. Those that
+ * the record opened must end on time and leave the money where it belongs.
+ */
+final class EscrowCheck implements Check {
+  /** How long after its timer a program may still be running, since work can be carried over. */
+  static final long OVERDUE_MS = 5_000;
+
+  private final Subject subject;
+  private final Findings findings;
+  private final Map<Name, Escrow> byName = new HashMap<>();
+  private final Map<Hash, Escrow> byDeployment = new HashMap<>();
+  private final Set<Hash> refused = new HashSet<>();
+  private long timeMs;
+
+  EscrowCheck(Subject subject, Findings findings) {
+    this.subject = subject;
+    this.findings = findings;
+  }
+
+  boolean isOpen(Hash opening) {
+    return byDeployment.get(opening) instanceof Escrow escrow && !escrow.isClosed();
+  }
+
+  /** Whether a program closed before a cut, or was refused by then. */
+  boolean isOver(Hash opening, Witness.Cut cut) {
+    return byDeployment.get(opening) instanceof Escrow escrow
+        ? escrow.isClosed()
+        : refused.contains(opening)
+            || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
+  }
+
+  @Override
+  public void onCut(Witness.Cut cut) {
+    timeMs = cut.checkpoint().timeMs();
+    for (Receipt receipt : cut.receipts()) {
+      if (receipt.refusal() != null) {
+        refused.add(receipt.id());
+      } else if (escrowOf(receipt) instanceof Escrow escrow) {
+        escrow.add(
+            receipt,
+            subject.money(receipt.movements().debits()),
+            subject.money(receipt.movements().credits()));
+      }
+    }
+  }
+
+  @Override
+  public void finish() {
+    for (Line.Sent sent : subject.run().sent()) {
+      if (sent.planned().action() instanceof Action.Opening opening
+          && byDeployment.get(sent.id()) instanceof Escrow escrow) {
+        judge(subject.describe(sent.id()), opening, escrow);
+      }
+    }
+  }
+
+  /** The first receipt with a name is its publisher's. A deployment's later ones go with it. */
+  private @Nullable Escrow escrowOf(Receipt receipt) {
+    Escrow escrow = byDeployment.get(receipt.id());
+    if (escrow != null || receipt.effects().names().isEmpty()) {
+      return escrow;
+    }
+    escrow = byName.computeIfAbsent(receipt.effects().names().getFirst(), _ -> new Escrow());
+    for (Name name : receipt.effects().names()) {
+      byName.put(name, escrow);
+    }
+    byDeployment.put(receipt.id(), escrow);
+    return escrow;
+  }
+
+  private void judge(String name, Action.Opening opening, Escrow escrow) {
+    long dueMs = subject.run().header().startMs() + opening.closesAtMs();
+    if (!escrow.isClosed()) {
+      findings.checked("stillOpen", 1);
+      if (timeMs > dueMs + OVERDUE_MS) {
+        findings.broke(Promise.RIGHT_WINNER, name + " has not closed");
+      }
+    } else if (escrow.closedUnaskedBefore(dueMs)) {
+      findings.broke(Promise.RIGHT_WINNER, name + " closed early");
+    } else if (opening instanceof Action.OpenAuction auction) {
+      findings.checked("auctions", 1);
+      if (!escrow.paidRightfulWinner(subject.address(auction.seller()), auction.reserve())) {
+        findings.broke(
+            Promise.RIGHT_WINNER, name + " did not go to its best bid: it moved " + escrow.money());
+      }
+    } else {
+      findings.checked("lanes", 1);
+      if (escrow.money().total() != 0) {
+        findings.broke(
+            Promise.BALANCES_MATCH, name + " closed with " + -escrow.money().total() + " unpaid");
+      }
+    }
+  }
+}

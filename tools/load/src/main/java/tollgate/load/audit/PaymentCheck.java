@@ -1,0 +1,68 @@
+package tollgate.load.audit;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
+import tollgate.load.record.Line;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Receipt;
+
+/** A recorded deployment draws what it was signed for, and a plain payment delivers all of it. */
+final class PaymentCheck implements Check {
+  private final Subject subject;
+  private final Findings findings;
+  private final Map<Hash, Net> movedSoFar = new HashMap<>();
+
+  PaymentCheck(Subject subject, Findings findings) {
+    this.subject = subject;
+    this.findings = findings;
+  }
+
+  /** What the merge must reserve for a deployment: its draws, and its bound from the payer. */
+  static Net demand(Subject subject, Line.Sent sent, long bound) {
+    return new Net()
+        .move(List.of(), subject.addressed(sent.planned().action().draws()))
+        .add(subject.payer(sent), bound);
+  }
+
+  @Override
+  public void onCut(Witness.Cut cut) {
+    for (Receipt receipt : cut.receipts()) {
+      boolean ran = receipt.refusal() == null && receipt.status() != Receipt.Status.FOLLOW_UP;
+      if (ran && subject.sent(receipt.id()) instanceof Line.Sent sent) {
+        follow(sent, receipt);
+      }
+    }
+  }
+
+  private void follow(Line.Sent sent, Receipt receipt) {
+    List<Amount> debits = receipt.movements().debits();
+    if (!movedSoFar.containsKey(sent.id())) {
+      Net debited = new Net().move(List.of(), debits);
+      expect(sent, "was debited", debited, demand(subject, sent, receipt.bound()));
+    }
+    Net moved = movedSoFar.computeIfAbsent(sent.id(), _ -> new Net());
+    moved.move(debits, receipt.movements().credits());
+    if (receipt.status().isFinal()) {
+      movedSoFar.remove(sent.id());
+      if (sent.planned().action() instanceof Action.Payment payment) {
+        Net due =
+            new Net()
+                .move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()))
+                .add(subject.payer(sent), -receipt.reductions());
+        expect(sent, "moved", moved, due);
+        findings.checked("payments", 1);
+      }
+    }
+  }
+
+  private void expect(Line.Sent sent, String verb, Net found, Net due) {
+    if (!found.equals(due)) {
+      findings.broke(
+          Promise.BALANCES_MATCH,
+          "%s %s %s, not %s".formatted(subject.describe(sent.id()), verb, found, due));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package tollgate.load.audit;
+
+import java.util.List;
+import java.util.OptionalLong;
+import tollgate.codec.Hash;
+import tollgate.load.record.Line;
+import tollgate.load.workload.Workload;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+
+/**
+ * Each refusal of a recorded deployment is justified by the history, whatever figures it quotes. It
+ * must see a cut before {@link Balances} and {@link EscrowCheck} do.
+ */
+final class RefusalCheck implements Check {
+  private final Subject subject;
+  private final Balances balances;
+  private final EscrowCheck escrows;
+  private final Findings findings;
+
+  RefusalCheck(Subject subject, Balances balances, EscrowCheck escrows, Findings findings) {
+    this.subject = subject;
+    this.balances = balances;
+    this.escrows = escrows;
+    this.findings = findings;
+  }
+
+  @Override
+  public void onCut(Witness.Cut cut) {
+    for (Receipt receipt : cut.receipts()) {
+      if (receipt.refusal() instanceof Refusal refusal
+          && subject.sent(receipt.id()) instanceof Line.Sent sent) {
+        findings.checked("refusals", 1);
+        if (!receipt.movements().equals(Movements.NONE)) {
+          complain(sent, cut, "and was charged", refusal);
+        } else if (!isTrue(refusal, sent, receipt.bound(), cut)) {
+          complain(sent, cut, "without cause", refusal);
+        }
+      }
+    }
+  }
+
+  private boolean isTrue(Refusal refusal, Line.Sent sent, long bound, Witness.Cut cut) {
+    Net demand = PaymentCheck.demand(subject, sent, bound);
+    long sentAtMs = subject.run().header().startMs() + sent.planned().atMs();
+    return switch (refusal) {
+      // One that fits the balance by itself may be delayed, but not refused.
+      case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0);
+      case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut));
+      case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
+      case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
+      case Refusal.ImportMissing it -> !escrows.isOpen(it.wanted().pin());
+      // Every program of the workload was proved against the others' source.
+      case Refusal.TypeConflict _ -> false;
+    };
+  }
+
+  private boolean exceeds(Net demand, Hash purse, long taken) {
+    OptionalLong balance = balances.of(purse);
+    if (demand.of(purse) > 0 && balance.isEmpty()) {
+      findings.couldNotCheck("a refusal on purse " + purse + ", whose balance the record lacks");
+      return true;
+    }
+    return demand.of(purse) > 0 && demand.of(purse) > balance.orElseThrow() - taken;
+  }
+
+  private static long debited(Hash purse, Witness.Cut cut) {
+    Net debited = new Net();
+    cut.receipts().forEach(receipt -> debited.move(List.of(), receipt.movements().debits()));
+    return debited.of(purse);
+  }
+
+  private void complain(Line.Sent sent, Witness.Cut cut, String how, Refusal refusal) {
+    findings.broke(
+        Promise.REFUSAL_JUSTIFIED,
+        "%s was refused at height %d %s: %s"
+            .formatted(subject.describe(sent.id()), cut.height(), how, refusal.message()));
+  }
+}

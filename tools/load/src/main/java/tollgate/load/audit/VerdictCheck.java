@@ -1,0 +1,75 @@
+package tollgate.load.audit;
+
+import java.util.HashSet;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.load.record.Answer;
+import tollgate.load.record.Line;
+import tollgate.protocol.Receipt;
+
+/** Each deployment is judged once, and the verdict is the one that its sender was given. */
+final class VerdictCheck implements Check {
+  private final Subject subject;
+  private final Findings findings;
+  private final Set<Hash> running = new HashSet<>();
+  private final Set<Hash> ended = new HashSet<>();
+
+  VerdictCheck(Subject subject, Findings findings) {
+    this.subject = subject;
+    this.findings = findings;
+  }
+
+  @Override
+  public void onCut(Witness.Cut cut) {
+    for (Receipt receipt : cut.receipts()) {
+      Hash id = receipt.id();
+      boolean isJudgement = !receipt.movements().debits().isEmpty() || receipt.refusal() != null;
+      boolean isRun = receipt.status() != Receipt.Status.FOLLOW_UP;
+      if ((isJudgement && running.contains(id)) || ((isJudgement || isRun) && ended.contains(id))) {
+        findings.broke(
+            Promise.JUDGED_ONCE, subject.describe(id) + " is judged again at " + cut.height());
+      }
+      if (receipt.status() == Receipt.Status.RUNNING) {
+        running.add(id);
+      } else if (receipt.status().isFinal()) {
+        running.remove(id);
+        ended.add(id);
+        compareWithRecord(receipt);
+      }
+    }
+  }
+
+  @Override
+  public void finish() {
+    for (Line.Sent sent : subject.run().sent()) {
+      if (sent.answer() instanceof Answer answer && !ended.contains(sent.id())) {
+        findings.broke(
+            Promise.SAVED,
+            "%s was certified at height %d, and is not in the history"
+                .formatted(subject.describe(sent.id()), answer.height()));
+      }
+    }
+  }
+
+  private void compareWithRecord(Receipt receipt) {
+    Line.Sent sent = subject.sent(receipt.id());
+    if (sent == null) {
+      return;
+    }
+    if (sent.answer() instanceof Answer answer) {
+      findings.checked("answers", 1);
+      if (!answer.isOf(receipt)) {
+        findings.broke(
+            Promise.SAVED,
+            "%s was answered with %s, but the history has %s"
+                .formatted(subject.describe(sent.id()), answer, receipt));
+      }
+    } else if (receipt.refusal() == null) {
+      findings.checked("ranUnanswered", 1);
+      if (Line.Sent.EXPIRED.equals(sent.unserved())) {
+        findings.broke(
+            Promise.JUDGED_ONCE, subject.describe(sent.id()) + " was called expired, and ran");
+      }
+    }
+  }
+}

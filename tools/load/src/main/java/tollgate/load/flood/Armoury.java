@@ -1,0 +1,42 @@
+package tollgate.load.flood;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.hostile.Family;
+import tollgate.prover.Prover;
+
+/** The programs that a flood varies, built once because each takes milliseconds. */
+record Armoury(
+    List<byte[]> valid, List<byte[]> invalid, VerifiedProgram sleeper, VerifiedProgram waker) {
+  private static final String SLEEPER =
+      """
+      param turns: Nat
+      new spin in {
+        contract spin(@left) = { if (left > 0) { spin!(left - 1) } } |
+        for (<- @"flood/alarm") { spin!(turns) } until now() + 5000 else { Nil }
+      }
+      """;
+  private static final String WAKER = "@\"flood/alarm\"!()";
+
+  static Armoury of(FloodPlan plan) {
+    return new Armoury(programs(plan, true), programs(plan, false), prove(SLEEPER), prove(WAKER));
+  }
+
+  private static List<byte[]> programs(FloodPlan plan, boolean valid) {
+    List<Integer> sizes =
+        IntStream.iterate(plan.bytesMax(), size -> size >= plan.bytesMin(), size -> size / 2)
+            .mapToObj(size -> size - FloodPlan.ENVELOPE_BYTES)
+            .toList();
+    return Stream.of(Family.values())
+        .filter(family -> family.isValid() == valid)
+        .parallel()
+        .flatMap(family -> sizes.stream().map(size -> family.program(size, 0)))
+        .toList();
+  }
+
+  private static VerifiedProgram prove(String source) {
+    return Prover.prove(source).orThrow().program();
+  }
+}

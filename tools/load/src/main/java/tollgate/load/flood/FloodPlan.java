@@ -1,0 +1,39 @@
+package tollgate.load.flood;
+
+import java.util.List;
+import tollgate.kernel.hostile.Family;
+import tollgate.load.plan.Schedule;
+import tollgate.protocol.Deployment;
+
+/**
+ * What a flood sends, and to whom.
+ *
+ * @param abuses sent in equal shares
+ * @param bytesMax sizes double from {@code bytesMin} up to this, each as likely as the others
+ * @param keys how many keys sign it
+ * @param connections how many it may have open, in all
+ * @param targets the validators, by their place in the network's file
+ */
+public record FloodPlan(
+    Schedule.Step pace,
+    List<Abuse> abuses,
+    int bytesMin,
+    int bytesMax,
+    int keys,
+    int connections,
+    List<Integer> targets) {
+  /** Room for all of a deployment but its program. */
+  static final int ENVELOPE_BYTES = 256;
+
+  public static final int BYTES_MIN = Family.BYTES_MIN + ENVELOPE_BYTES;
+
+  public FloodPlan {
+    if (bytesMin < BYTES_MIN || bytesMin > bytesMax || bytesMax > Deployment.BYTES_MAX) {
+      throw new IllegalArgumentException(
+          "hostile sizes must lie from " + BYTES_MIN + " to " + Deployment.BYTES_MAX + " bytes");
+    }
+    if (keys < 1 || connections < 1 || abuses.isEmpty() || targets.isEmpty()) {
+      throw new IllegalArgumentException("a flood needs a key, a connection, a kind and a target");
+    }
+  }
+}

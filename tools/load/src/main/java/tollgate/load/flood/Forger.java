@@ -1,0 +1,125 @@
+package tollgate.load.flood;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+import tollgate.crypto.SigningKey;
+import tollgate.kernel.Data;
+import tollgate.kernel.hostile.Family;
+import tollgate.load.plan.Population;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Window;
+
+/**
+ * Makes hostile deployments, on one thread. They are paid from money purses, which pay no honest
+ * deployment's fuel, so a validator that throttles them throttles no one else.
+ */
+final class Forger {
+  private static final long LIFETIME_MS = 30_000;
+  private static final int TURNS_BITS_MAX = 18;
+
+  private final FloodPlan plan;
+  private final Armoury armoury;
+  private final Population population;
+  private final Domain domain;
+  private final SplittableRandom random;
+  private final Bytes strayedSignature;
+  private @Nullable Deployment lastValid;
+  private boolean wakesNext;
+
+  /** Junk has the id zero. */
+  record Forgery(Hash id, byte[] bytes) {}
+
+  Forger(FloodPlan plan, Armoury armoury, Population population, Domain domain, long seed) {
+    this.plan = plan;
+    this.armoury = armoury;
+    this.population = population;
+    this.domain = domain;
+    random = new SplittableRandom(seed);
+    strayedSignature = Bytes.wrap(DevelopmentPurses.key(0).sign(new byte[1]));
+  }
+
+  Forgery forge(Abuse abuse, long nowMs) {
+    int user = random.nextInt(plan.keys()) % population.users();
+    Purse funded = population.purse(population.moneyPurse(user, population.moneyPursesEach() - 1));
+    Payer payer = new Payer(DevelopmentPurses.key(user), funded, nowMs);
+    return switch (abuse) {
+      case JUNK -> junk();
+      case BAD_SIGNATURE -> of(impersonation(nowMs));
+      case BAD_PROOF -> of(signed(payer, fresh(armoury.invalid()), List.of()));
+      case BLOATED -> of(bloated(payer));
+      case UNFUNDED -> {
+        Purse empty = new Purse(funded.policy(), "empty " + random.nextInt(plan.keys()));
+        yield of(signed(new Payer(payer.key(), empty, nowMs), fresh(armoury.valid()), List.of()));
+      }
+      case DUPLICATE ->
+          of(
+              lastValid != null && lastValid.window().untilMs() > nowMs
+                  ? lastValid
+                  : bloated(payer));
+      case LONG_RUN -> of(longRun(payer));
+    };
+  }
+
+  private record Payer(SigningKey key, Purse purse, long nowMs) {}
+
+  private Forgery junk() {
+    byte[] bytes = new byte[pick(armoury.valid()).length];
+    random.nextBytes(bytes);
+    return new Forgery(Hash.ZERO, bytes);
+  }
+
+  private Deployment impersonation(long nowMs) {
+    SigningKey victim = DevelopmentPurses.key(random.nextInt(population.users()));
+    Payer payer = new Payer(victim, Purse.of(victim.publicKey()), nowMs);
+    return unsigned(payer, fresh(armoury.valid()), List.of())
+        .withSignature(victim.publicKey(), strayedSignature);
+  }
+
+  private Deployment bloated(Payer payer) {
+    lastValid = signed(payer, fresh(armoury.valid()), List.of());
+    return lastValid;
+  }
+
+  /** The longest loops take about a million steps. */
+  private Deployment longRun(Payer payer) {
+    wakesNext = !wakesNext;
+    Data turns = new Data.Int(1L << random.nextInt(8, TURNS_BITS_MAX + 1));
+    return wakesNext
+        ? signed(payer, armoury.sleeper().bytes(), List.of(turns))
+        : signed(payer, armoury.waker().bytes(), List.of());
+  }
+
+  private Deployment signed(Payer payer, byte[] program, List<Data> arguments) {
+    return unsigned(payer, program, arguments).signedBy(payer.key());
+  }
+
+  private Deployment unsigned(Payer payer, byte[] program, List<Data> arguments) {
+    Window window = Window.starting(payer.nowMs(), LIFETIME_MS);
+    Intent intent =
+        Intent.builder(domain, Hash.of(program), window, random.nextLong())
+            .signer(payer.key().publicKey())
+            .purse(payer.purse())
+            .arguments(arguments)
+            .build();
+    return Deployment.unsigned(intent).withProgram(Bytes.wrap(program));
+  }
+
+  private byte[] fresh(List<byte[]> programs) {
+    return Family.reseed(pick(programs), random.nextLong());
+  }
+
+  private byte[] pick(List<byte[]> programs) {
+    return programs.get(random.nextInt(programs.size()));
+  }
+
+  private static Forgery of(Deployment deployment) {
+    return new Forgery(deployment.id(), deployment.toBytes());
+  }
+}

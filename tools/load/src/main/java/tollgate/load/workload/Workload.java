@@ -1,0 +1,171 @@
+package tollgate.load.workload;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+import tollgate.load.plan.Action;
+import tollgate.load.plan.Plan;
+import tollgate.load.plan.Planned;
+import tollgate.load.plan.Population;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Window;
+
+/**
+ * A plan on one network, from one moment. Runs that differ in seed or start share no id or name.
+ */
+public final class Workload implements Iterable<Order> {
+  /** How long after its scheduled moment a deployment may still be accepted. */
+  public static final long LIFETIME_MS = 30_000;
+
+  /** The programs that it deploys. */
+  public static final List<Example> PROGRAMS =
+      List.of(
+          Example.TRANSFER,
+          Example.PAYOUT,
+          Example.SETTLEMENT,
+          Example.AUCTION,
+          Example.BID,
+          Example.CLOSE,
+          Example.LANE,
+          Example.POST_LOAD,
+          Example.CLAIM_LOAD,
+          Example.CANCEL_LOAD);
+
+  private final Plan plan;
+  private final Population population;
+  private final Domain domain;
+  private final long startMs;
+  private final long runTag;
+
+  public Workload(Plan plan, Domain domain, long startMs) {
+    this.plan = plan;
+    this.population = plan.population();
+    this.domain = domain;
+    this.startMs = startMs;
+    runTag = new Encoder().signed(plan.seed()).nat(startMs).digest().w0() >>> 16;
+  }
+
+  public static Window window(long atMs) {
+    return Window.starting(atMs, LIFETIME_MS);
+  }
+
+  /** The orders in time order. Going through them is cheap, since it signs nothing. */
+  @Override
+  public Iterator<Order> iterator() {
+    Iterator<Planned> planned = plan.iterator();
+    Map<Long, Order.Callee> opened = new HashMap<>();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return planned.hasNext();
+      }
+
+      @Override
+      public Order next() {
+        return order(planned.next(), opened);
+      }
+    };
+  }
+
+  public Stream<Order> orders() {
+    return StreamSupport.stream(spliterator(), false);
+  }
+
+  /** The deployment, signed and with its program attached. Any thread may call this. */
+  public Deployment sign(Order order) {
+    return invocation(order).sign(domain, window(order.atMs()), nonce(order));
+  }
+
+  /** What {@link #sign} signs. */
+  public Intent intent(Order order) {
+    return invocation(order).intent(domain, window(order.atMs()), nonce(order));
+  }
+
+  private Order order(Planned planned, Map<Long, Order.Callee> opened) {
+    Order.Callee callee =
+        planned.action() instanceof Action.Call call ? opened.get(call.opening()) : null;
+    Order order = new Order(planned, startMs + planned.atMs(), callee);
+    if (planned.action() instanceof Action.Opening) {
+      Hash publisher = address(population.fuelPurse(planned.user()));
+      opened.put(planned.sequence(), new Order.Callee(publisher, intent(order).id()));
+    }
+    return order;
+  }
+
+  private Invocation invocation(Order order) {
+    String own = name(order.planned().sequence());
+    return switch (order.planned().action()) {
+      case Action.Move it -> run(Example.TRANSFER, order).arguments(address(it.to()), it.amount());
+      case Action.Payout it ->
+          run(Example.PAYOUT, order)
+              .arguments(
+                  it.deposits().stream()
+                      .map(row -> Invocation.tuple(address(row.purse()), row.tokens()))
+                      .toList());
+      case Action.Settle it ->
+          signFor(it.broker(), run(Example.SETTLEMENT, order))
+              .arguments(it.freight(), it.commission(), address(it.broker()));
+      case Action.OpenAuction it ->
+          run(Example.AUCTION, order)
+              .arguments(own, address(it.seller()), it.reserve(), startMs + it.closesAtMs());
+      case Action.Bid it ->
+          call(Example.BID, "bid/", order, it).arguments(name(it.opening()), it.amount());
+      case Action.Close it ->
+          call(Example.CLOSE, "close/", order, it).arguments(name(it.opening()));
+      case Action.OpenLane it -> run(Example.LANE, order).arguments(own, startMs + it.closesAtMs());
+      case Action.Post it ->
+          call(Example.POST_LOAD, "post/", order, it)
+              .arguments(name(it.opening()), own, it.price());
+      case Action.Claim it ->
+          call(Example.CLAIM_LOAD, "claim/", order, it)
+              .arguments(name(it.opening()), address(it.carrier()));
+      case Action.Cancel it ->
+          call(Example.CANCEL_LOAD, "cancel/", order, it)
+              .arguments(name(it.opening()), name(it.load()));
+    };
+  }
+
+  /** Each program declares its purses in the order of its action's draws. */
+  private Invocation run(Example example, Order order) {
+    Invocation invocation =
+        new Invocation(example.program(), DevelopmentPurses.key(order.planned().user()));
+    for (Action.Sum draw : order.planned().action().draws()) {
+      signFor(draw.purse(), invocation).purse(population.purse(draw.purse()));
+    }
+    return invocation;
+  }
+
+  private Invocation call(Example example, String label, Order order, Action.Call call) {
+    Order.Callee callee = Objects.requireNonNull(order.callee());
+    return run(example, order)
+        .importing(
+            new Import(callee.publisher(), label + name(call.opening()), callee.deployment()));
+  }
+
+  private Invocation signFor(int purse, Invocation invocation) {
+    population.signers(purse).forEach(user -> invocation.cosigner(DevelopmentPurses.key(user)));
+    return invocation;
+  }
+
+  private String name(long sequence) {
+    return Long.toString(runTag, Character.MAX_RADIX) + "-" + sequence;
+  }
+
+  private long nonce(Order order) {
+    return runTag + order.planned().sequence();
+  }
+
+  private Hash address(int purse) {
+    return population.purse(purse).address();
+  }
+}

@@ -1,0 +1,283 @@
+package tollgate.load.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.RecordComponent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
+import tollgate.load.record.Line;
+import tollgate.load.record.Run;
+import tollgate.load.record.Share;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Import;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.protocol.Supply;
+
+/** The true history is clean, and each planted violation is caught under its own promise. */
+class AuditTest {
+  private static final Rehearsed TRUE = Rehearsed.workload();
+  private static final Run RECORD = TRUE.record(Share.ALL);
+  private static final Receipt TRANSFER = executed(Action.Transfer.class);
+  private static final Hash THIEF = Hash.ofText("thief");
+
+  @Test
+  void theTrueHistoryIsCleanAndLeavesNothingHeld() throws IOException {
+    AuditResult result = audit(RECORD, TRUE, TRUE, TRUE, TRUE);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.unchecked()).isEmpty();
+    assertThat(result.checked())
+        .containsEntry("answers", 2_000L)
+        .containsEntry("validators", 4L)
+        .containsKeys("auctions", "lanes", "payments", "balances", "receiptsSampled")
+        .doesNotContainKey("stillOpen");
+    assertThat(TRUE.receipts().map(Receipt::refusal))
+        .hasAtLeastOneElementOfType(Refusal.ShortOfFunds.class)
+        .hasAtLeastOneElementOfType(Refusal.ImportRetired.class);
+    assertThat(TRUE.cuts().getLast().checkpoint().supply().held()).isZero();
+  }
+
+  @Test
+  void oneShareIsAuditedAlone() throws IOException {
+    assertThat(audit(TRUE.record(new Share(2, 1, 3)), TRUE).violations()).isEmpty();
+  }
+
+  @Test
+  void aValidatorThatIsDownOrBehindBreaksNoPromise() throws IOException {
+    Rehearsed behind = new Rehearsed(TRUE.planned(), TRUE.cuts().subList(0, 9), TRUE.closing());
+    Witness down = answering("height", () -> raise(new IOException("refused")));
+    AuditResult result = audit(RECORD, down, TRUE, behind, TRUE);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.unreachable()).extracting(one -> one.validator()).containsExactly(0, 2);
+    assertThatIOException().isThrownBy(() -> audit(RECORD, down));
+  }
+
+  @Test
+  void aSavedDeploymentIsLostOrChanged() throws IOException {
+    assertThat(broken(RECORD, TRUE.replacing(TRANSFER))).contains(Promise.SAVED);
+    Receipt changed = with(TRANSFER, "status", Receipt.Status.FAULTED);
+    assertThat(broken(RECORD, TRUE.replacing(TRANSFER, changed))).containsOnly(Promise.SAVED);
+  }
+
+  @Test
+  void oneValidatorLacksOrHidesAReceipt() throws IOException {
+    assertThat(broken(RECORD, TRUE, TRUE.replacing(TRANSFER))).containsOnly(Promise.SAVED);
+    assertThat(broken(RECORD, TRUE, answering("receipt", Optional::empty)))
+        .containsOnly(Promise.SAVED);
+  }
+
+  @Test
+  void aDeploymentIsJudgedTwice() throws IOException {
+    Rehearsed twice = TRUE.replacing(TRANSFER, TRANSFER, TRANSFER);
+    assertThat(broken(twice)).contains(Promise.JUDGED_ONCE);
+  }
+
+  @Test
+  void aDeploymentThatWasCalledExpiredRuns() throws IOException {
+    List<Line.Sent> sent = new ArrayList<>(RECORD.sent());
+    sent.set(0, with(with(sent.getFirst(), "answer", null), "unserved", Line.Sent.EXPIRED));
+    assertThat(broken(with(RECORD, "sent", sent), TRUE)).containsOnly(Promise.JUDGED_ONCE);
+  }
+
+  @Test
+  void anOverdraftIsAccepted() throws IOException {
+    Receipt refused = first(receipt -> receipt.refusal() instanceof Refusal.ShortOfFunds);
+    Refusal.ShortOfFunds why = (Refusal.ShortOfFunds) refused.refusal();
+    var moved = new Movements(List.of(new Amount(why.purse(), why.demand())), List.of(), 0);
+    Receipt accepted = with(with(TRANSFER, "id", refused.id()), "movements", moved);
+    assertThat(broken(TRUE.replacing(refused, accepted))).contains(Promise.NO_OVERDRAFT);
+  }
+
+  @Test
+  void aTokenIsMinted() throws IOException {
+    List<Amount> credits = new ArrayList<>(TRANSFER.movements().credits());
+    credits.add(new Amount(THIEF, 1));
+    assertThat(broken(TRUE.replacing(TRANSFER, crediting(TRANSFER, credits))))
+        .contains(Promise.SUPPLY_CONSERVED);
+    Supply supply = TRUE.checkpoint(50).supply();
+    assertThat(broken(changingCheckpoint(50, "supply", with(supply, "held", supply.held() + 1))))
+        .containsOnly(Promise.SUPPLY_CONSERVED);
+  }
+
+  @Test
+  void moreIsSpentThanWasReduced() throws IOException {
+    Receipt bid = executed(Action.Bid.class);
+    assertThat(broken(TRUE.replacing(bid, with(bid, "reductions", bid.reductions() - 1))))
+        .containsOnly(Promise.SPENT_EQUALS_REDUCTIONS);
+    Supply was = TRUE.checkpoint(50).supply();
+    Supply burnt = new Supply(was.genesis(), was.purses(), was.held() - 1, was.spent() + 1);
+    assertThat(broken(changingCheckpoint(50, "supply", burnt)))
+        .containsOnly(Promise.SPENT_EQUALS_REDUCTIONS);
+  }
+
+  @Test
+  void aRefusalHasNoCause() throws IOException {
+    Receipt bid = executed(Action.Bid.class);
+    Amount drawn = bid.movements().debits().getLast();
+    Import auction = new Import(bid.effects().names().getFirst(), openingOf(bid).id());
+    for (Refusal excuse :
+        List.of(
+            new Refusal.ShortOfFunds(drawn.purse(), drawn.tokens(), 0, 0),
+            new Refusal.QueueFull(drawn.purse()),
+            new Refusal.Expired(0),
+            new Refusal.ImportRetired(auction),
+            new Refusal.ImportMissing(auction),
+            new Refusal.TypeConflict("bid"))) {
+      Receipt template = first(receipt -> receipt.refusal() != null);
+      Receipt refused = with(with(template, "id", bid.id()), "refusal", excuse);
+      assertThat(broken(TRUE.replacing(bid, refused)))
+          .as(excuse.code())
+          .contains(Promise.REFUSAL_JUSTIFIED);
+    }
+  }
+
+  @Test
+  void aPaymentGoesAstrayOrABalanceDrifts() throws IOException {
+    assertThat(broken(TRUE.replacing(TRANSFER, payingTheThief(TRANSFER))))
+        .containsOnly(Promise.BALANCES_MATCH);
+    Map<Hash, Long> closing = new HashMap<>(TRUE.closing());
+    closing.merge(Rehearsed.POPULATION.purse(7).address(), 1L, Long::sum);
+    assertThat(broken(with(TRUE, "closing", closing))).containsOnly(Promise.BALANCES_MATCH);
+  }
+
+  @Test
+  void anAuctionPaysSomeoneElse() throws IOException {
+    Receipt sale = saying("(\"sold\"");
+    assertThat(broken(TRUE.replacing(sale, payingTheThief(sale)))).contains(Promise.RIGHT_WINNER);
+  }
+
+  /** A low bid is made the highest and still refunded, so every sum stays as it was. */
+  @Test
+  void anAuctionPassesOverTheBestBid() throws IOException {
+    Receipt low = saying("(\"too low\"");
+    Amount more = new Amount(low.movements().debits().getLast().purse(), 1_000_000);
+    Movements was = low.movements();
+    Movements raised =
+        new Movements(
+            List.of(was.debits().getFirst(), more),
+            was.credits().stream().map(it -> it.purse().equals(more.purse()) ? more : it).toList(),
+            was.burnt());
+    assertThat(broken(TRUE.replacing(low, with(low, "movements", raised))))
+        .contains(Promise.RIGHT_WINNER);
+  }
+
+  @Test
+  void anAuctionClosesEarlyOrNever() throws IOException {
+    Receipt timer = first(it -> it.status() == Receipt.Status.FOLLOW_UP && says(it, "(\"sold\""));
+    assertThat(broken(TRUE.replacing(timer, with(timer, "timeMs", timer.timeMs() - 1_000))))
+        .containsOnly(Promise.RIGHT_WINNER);
+    assertThat(broken(TRUE.replacing(timer, with(timer, "effects", Effects.NONE))))
+        .contains(Promise.RIGHT_WINNER);
+  }
+
+  @Test
+  void oneValidatorHasAnotherStateOrNoCertificate() throws IOException {
+    assertThat(broken(RECORD, TRUE, changingCheckpoint(50, "stateRoot", THIEF)))
+        .containsOnly(Promise.STATE_AGREES);
+    Witness liar = answering("checkpoint", () -> raise(new Witness.FalseAnswerException("forged")));
+    assertThat(broken(RECORD, TRUE, liar)).containsOnly(Promise.STATE_AGREES);
+  }
+
+  @Test
+  void theCertifiedChainForks() throws IOException {
+    List<Witness.Cut> forked = new ArrayList<>(TRUE.cuts());
+    forked.set(50, changingCheckpoint(50, "stateRoot", THIEF).cuts().get(50));
+    assertThat(broken(with(TRUE, "cuts", forked))).containsOnly(Promise.STATE_AGREES);
+  }
+
+  private static Stream<Promise> broken(Rehearsed network) throws IOException {
+    return broken(network.record(Share.ALL), network);
+  }
+
+  private static Stream<Promise> broken(Run run, Witness... witnesses) throws IOException {
+    return audit(run, witnesses).violations().stream().map(AuditResult.Violation::promise);
+  }
+
+  private static AuditResult audit(Run run, Witness... witnesses) throws IOException {
+    return new Audit(run, List.of(witnesses), Duration.ZERO, _ -> {}).run();
+  }
+
+  private static Rehearsed changingCheckpoint(long height, String field, Object value) {
+    return TRUE.changing(
+        height, cut -> with(cut, "checkpoint", with(cut.checkpoint(), field, value)));
+  }
+
+  private static Receipt payingTheThief(Receipt receipt) {
+    return crediting(
+        receipt,
+        receipt.movements().credits().stream().map(it -> new Amount(THIEF, it.tokens())).toList());
+  }
+
+  private static Receipt crediting(Receipt receipt, List<Amount> credits) {
+    return with(receipt, "movements", with(receipt.movements(), "credits", credits));
+  }
+
+  private static Receipt openingOf(Receipt call) {
+    return first(receipt -> receipt.effects().names().containsAll(call.effects().names()));
+  }
+
+  private static Receipt executed(Class<? extends Action> kind) {
+    return first(
+        receipt ->
+            receipt.status() == Receipt.Status.EXECUTED
+                && kind.isInstance(TRUE.planned().get(receipt.id()).action()));
+  }
+
+  private static Receipt saying(String start) {
+    return first(receipt -> says(receipt, start));
+  }
+
+  private static boolean says(Receipt receipt, String start) {
+    return receipt.effects().output().stream().anyMatch(line -> line.startsWith(start));
+  }
+
+  private static Receipt first(Predicate<Receipt> wanted) {
+    return TRUE.receipts().filter(wanted).findFirst().orElseThrow();
+  }
+
+  /** A true witness but for one of its methods. */
+  private static Witness answering(String method, Callable<Object> instead) {
+    return (Witness)
+        Proxy.newProxyInstance(
+            Witness.class.getClassLoader(),
+            new Class<?>[] {Witness.class},
+            (_, called, arguments) ->
+                called.getName().equals(method) ? instead.call() : called.invoke(TRUE, arguments));
+  }
+
+  private static Object raise(IOException exception) throws IOException {
+    throw exception;
+  }
+
+  /** A copy of a record with one component changed. */
+  @SuppressWarnings("unchecked")
+  private static <T extends Record> T with(T record, String name, Object value) {
+    RecordComponent[] components = record.getClass().getRecordComponents();
+    try {
+      Object[] values = new Object[components.length];
+      for (int i = 0; i < values.length; i++) {
+        boolean changes = components[i].getName().equals(name);
+        values[i] = changes ? value : components[i].getAccessor().invoke(record);
+      }
+      Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
+      return (T) record.getClass().getDeclaredConstructor(types).newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

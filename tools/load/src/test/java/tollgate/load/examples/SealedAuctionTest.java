@@ -1,0 +1,88 @@
+package tollgate.load.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.load.examples.Exchange.by;
+import static tollgate.load.examples.Exchange.identity;
+import static tollgate.load.examples.Exchange.nameOf;
+import static tollgate.load.examples.Exchange.output;
+import static tollgate.load.examples.Exchange.wallet;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.load.workload.Example;
+import tollgate.protocol.Receipt;
+
+class SealedAuctionTest {
+  private static final int SELLER = 0;
+  private static final int ANN = 1;
+  private static final int BOB = 2;
+  private static final int CAT = 3;
+
+  private final Exchange exchange = new Exchange();
+  private final Receipt auction =
+      exchange.run(
+          by(SELLER, Example.SEALED_AUCTION)
+              .arguments(
+                  "7", wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(10_000)));
+
+  @Test
+  void theHighestOpenedBidPaysAndAllOtherEscrowGoesHome() {
+    commit(ANN, digest(ANN, 300), 1_000);
+    commit(BOB, digest(BOB, 400), 500);
+    commit(CAT, digest(CAT, 900), 900);
+    exchange.after(5_000);
+    assertThat(reveal(ANN, 300)).containsExactly("(\"revealed\", \"7\", 300)");
+    assertThat(reveal(BOB, 400)).containsExactly("(\"revealed\", \"7\", 400)");
+
+    assertThat(output(exchange.after(5_000))).containsExactly("(\"sold\", \"7\", 400)");
+    assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain))
+        .containsExactly(400L, 0L, -400L, 0L);
+    exchange.assertNothingLeftOf(auction);
+  }
+
+  @Test
+  void eachStepHasItsTime() {
+    commit(ANN, digest(ANN, 300), 300);
+    assertThat(reveal(ANN, 300)).containsExactly("(\"too early\", \"7\")");
+    exchange.after(5_000);
+    assertThat(commit(BOB, digest(BOB, 400), 400)).containsExactly("(\"too late\", \"7\")");
+    assertThat(exchange.gain(BOB)).isZero();
+  }
+
+  @Test
+  void aBidCannotBeChangedCopiedOrLeftUncovered() {
+    commit(ANN, digest(ANN, 300), 1_000);
+    commit(CAT, digest(CAT, 900), 899);
+    exchange.after(5_000);
+    reveal(ANN, 301);
+    assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
+    reveal(BOB, 300);
+    assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
+    assertThat(reveal(CAT, 900)).containsExactly("(\"not covered\", \"7\")");
+
+    assertThat(output(exchange.after(5_000))).containsExactly("(\"unsold\", \"7\")");
+    assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain)).containsOnly(0L);
+    exchange.assertNothingLeftOf(auction);
+  }
+
+  private static Hash digest(int user, long amount) {
+    return Hash.ofText("7 " + identity(user) + " " + amount + " pepper");
+  }
+
+  private List<String> commit(int user, Hash digest, long escrow) {
+    return exchange.outputOf(
+        by(user, Example.COMMIT)
+            .arguments("7", digest, escrow)
+            .purse(wallet(user))
+            .importing(nameOf(auction, "commit/7")));
+  }
+
+  private List<String> reveal(int user, long amount) {
+    return exchange.outputOf(
+        by(user, Example.REVEAL)
+            .arguments("7", amount, "pepper")
+            .importing(nameOf(auction, "reveal/7")));
+  }
+}
