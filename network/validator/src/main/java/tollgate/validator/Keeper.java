@@ -56,6 +56,11 @@ final class Keeper {
             _ -> metrics.count(Count.SNAPSHOTS_WRITTEN));
   }
 
+  /** Whether history reaches from what clients may still retry to past a height, with no gap. */
+  boolean hasReceiptsPast(long height) {
+    return history.span().high() > height && backfill.hasRecentReceipts();
+  }
+
   void keep(Certified certified) {
     List<CutRecord> records = new ArrayList<>();
     Checkpoint below = certified.cuts().getFirst().previous();
@@ -65,8 +70,10 @@ final class Keeper {
     for (int i = 0; i < certified.cuts().size(); i++) {
       records.add(certified.recordOf(i));
       Executed cut = certified.cuts().get(i);
-      if (cut.pinned() != null) {
+      if (cut.pinned() != null && i >= certified.firstProvable()) {
         writer.write(cut.pinned(), cut.anchor(), certified.proofOf(i));
+      } else {
+        cut.release();
       }
     }
     history.add(records, () -> {});

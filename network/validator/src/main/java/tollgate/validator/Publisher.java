@@ -33,7 +33,7 @@ final class Publisher {
   }
 
   void publish(Certified certified) {
-    for (int i = 0; i < certified.cuts().size(); i++) {
+    for (int i = certified.firstProvable(); i < certified.cuts().size(); i++) {
       Executed executed = certified.cuts().get(i);
       // A repair may replay heights that have been shown.
       if (executed.height() > publishedHeight) {

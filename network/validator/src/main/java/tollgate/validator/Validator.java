@@ -151,7 +151,7 @@ public final class Validator implements Network.Receiver {
     if (executor.ledger().isEmpty()) {
       return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
     }
-    return consensus.isReady() && keeper.backfill.hasRecentReceipts()
+    return consensus.isReady() && keeper.hasReceiptsPast(executor.startHeight())
         ? freshness.phase()
         : Phase.CATCHING_UP;
   }

@@ -39,7 +39,7 @@ final class LaneAllowance {
   }
 
   void spend(long cost, long nowMicros) {
-    of(cost).spend(cost, nowMicros);
+    of(cost).spend(Math.max(cost, Cost.TYPICAL), nowMicros);
   }
 
   void onPlain(long nowMicros) {

@@ -37,6 +37,10 @@ final class Throttle {
   private final LaneConduct conduct;
   private final LaneAllowance lane;
   private final Standings<Long> sources = new Standings<>();
+
+  /** Kept apart from waste, so that large deployments never cost a source its small ones. */
+  private final Standings<Long> bulkSenders = new Standings<>();
+
   private final Standings<Hash> payers = new Standings<>();
   private final PayerShares shares = new PayerShares();
   private final Recent<Hash, Integer> copies = new Recent<>(TRACKED_MAX);
@@ -67,11 +71,12 @@ final class Throttle {
     }
     if (isPlain(claim)) {
       lane.onPlain(now());
+      bulkSenders.reward(claim.source(), now());
       return OptionalLong.of(0);
     }
     lane.spend(claim.cost(), now());
     if (claim.cost() > Cost.LIGHT_MAX) {
-      sources.charge(claim.source(), claim.cost() - Cost.LIGHT_MAX, now());
+      bulkSenders.charge(claim.source(), claim.cost() - Cost.LIGHT_MAX, now());
     }
     return OptionalLong.of(host.random().nextLong(1 + lane.scatterMicros(claim.cost())));
   }
@@ -157,13 +162,15 @@ final class Throttle {
   }
 
   private boolean hasRoom(Claim claim) {
-    if (isPlain(claim) || lane.hasRoom(claim.cost(), isInGoodStanding(claim), now())) {
+    if (isPlain(claim)) {
       return true;
     }
-    if (claim.cost() > Cost.LIGHT_MAX) {
-      sources.charge(claim.source(), claim.cost(), now());
+    boolean mayUseReserve = isInGoodStanding(claim) && bulkSenders.isGood(claim.source(), now());
+    boolean hasRoom = lane.hasRoom(claim.cost(), mayUseReserve, now());
+    if (!hasRoom) {
+      bulkSenders.charge(claim.source(), claim.cost(), now());
     }
-    return false;
+    return hasRoom;
   }
 
   private boolean isPlain(Claim claim) {

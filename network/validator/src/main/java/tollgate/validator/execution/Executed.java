@@ -31,7 +31,7 @@ public record Executed(
     return checkpoint().height();
   }
 
-  void release() {
+  public void release() {
     if (pinned != null) {
       pinned.close();
     }

@@ -33,6 +33,7 @@ public final class Executor {
   private final Consumer<Executed> onExecuted;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private @Nullable Run run;
+  private long startHeight;
   private long finalHeight;
   private long executedHeight;
   private long executedTimeMs;
@@ -47,6 +48,7 @@ public final class Executor {
   public void restartAt(Anchor anchor) {
     uninstall();
     waiting.clear();
+    startHeight = anchor.height();
     finalHeight = anchor.height();
     executedHeight = anchor.height();
     executedTimeMs = anchor.cut().timeMs();
@@ -65,6 +67,10 @@ public final class Executor {
   /** The ledger, of which the loop may ask only what is safe on any thread. */
   public Optional<Ledger> ledger() {
     return run == null ? Optional.empty() : Optional.of(run.ledger());
+  }
+
+  public long startHeight() {
+    return startHeight;
   }
 
   public long finalHeight() {

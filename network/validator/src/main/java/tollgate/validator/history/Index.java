@@ -18,7 +18,12 @@ final class Index {
   private final int[] sizes = new int[BUCKETS];
 
   static long fingerprint(Hash key, long salt) {
-    return mix(mix(mix(mix(salt ^ key.w0()) ^ key.w1()) ^ key.w2()) ^ key.w3());
+    return mix(mix(mix(mix(salt ^ key.w0()) ^ key.w1()) ^ key.w2()) ^ key.w3()) & Long.MAX_VALUE;
+  }
+
+  /** Its sign sets it apart from every hash's, so a stranger's number is at least of its kind. */
+  static long fingerprint(long height) {
+    return mix(height) | Long.MIN_VALUE;
   }
 
   static int bucketOf(long fingerprint) {

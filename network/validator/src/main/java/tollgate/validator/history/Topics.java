@@ -2,20 +2,18 @@ package tollgate.validator.history;
 
 import java.util.ArrayList;
 import java.util.List;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.Publication;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 
 /** What receipts can be looked up by, beside their id: addresses and published names. */
 public final class Topics {
-  private static final int NAME_TAG = 'N';
-
   private Topics() {}
 
   public static Hash of(Name name) {
-    return name.encode(new Encoder().u8(NAME_TAG)).digest();
+    return Publication.topic(name.publisher(), name.label());
   }
 
   /** The purses that a receipt moved or fell short in, its events' topics, and its names. */

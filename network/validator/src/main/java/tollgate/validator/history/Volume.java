@@ -87,7 +87,7 @@ final class Volume {
 
   /** The heights that may have a receipt with this id or topic, rising. */
   List<Long> heightsOf(Hash key) {
-    return withFile(file -> find(file, key))
+    return withFile(file -> find(file, Index.fingerprint(key, salt)))
         .mapToLong(lowBits -> span.low() + (lowBits - (int) span.low()))
         .filter(span::holds)
         .sorted()
@@ -100,7 +100,7 @@ final class Volume {
   CutRecord read(long height, boolean withReceipts) {
     return withFile(
         file -> {
-          for (int offset : find(file, keyOf(height)).filter(found -> found >= 0).toArray()) {
+          for (int offset : find(file, Index.fingerprint(height)).toArray()) {
             byte[] head = file.read(offset);
             CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
             if (record.height() == height) {
@@ -139,7 +139,7 @@ final class Volume {
 
   private void note(CutRecord record, long offset, long end) {
     Index index = Objects.requireNonNull(unsealed).index();
-    index.add(Index.fingerprint(keyOf(record.height()), salt), Math.toIntExact(offset));
+    index.add(Index.fingerprint(record.height()), Math.toIntExact(offset));
     for (Receipt receipt : record.receipts()) {
       index.add(Index.fingerprint(receipt.id(), salt), (int) record.height());
       for (Hash topic : Topics.of(receipt)) {
@@ -150,8 +150,7 @@ final class Volume {
     span = span.isEmpty() ? added : span.with(added);
   }
 
-  private IntStream find(FramedFile file, Hash key) {
-    long fingerprint = Index.fingerprint(key, salt);
+  private IntStream find(FramedFile file, long fingerprint) {
     int bucket = Index.bucketOf(fingerprint);
     LongBuffer entries =
         unsealed != null
@@ -168,11 +167,6 @@ final class Volume {
     try (FramedFile file = new FramedFile(disk, name)) {
       return read.apply(file);
     }
-  }
-
-  /** It holds the salt, so that no user can name a topic that is a height's key. */
-  private Hash keyOf(long height) {
-    return new Hash(height, salt, 0, 0);
   }
 
   private static long after(long offset, byte[] frame) {

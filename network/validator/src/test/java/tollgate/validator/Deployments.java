@@ -1,0 +1,83 @@
+package tollgate.validator;
+
+import java.util.List;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Sort;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Window;
+
+/** Signed deployments for tests. Each has a nonce of its own. */
+public final class Deployments {
+  public static final Domain DOMAIN = new Domain(Hash.ofText("validator tests"), 0);
+
+  /** Pays an amount out of its second purse to an address. */
+  public static final Bytes PAY = payProgram("pay");
+
+  private long nonce;
+
+  public static Hash address(int user) {
+    return DevelopmentPurses.purse(user, 0).address();
+  }
+
+  /** The same code under a hash of its own. */
+  public static Bytes payProgram(String source) {
+    Header header =
+        new Header(
+            List.of(
+                new Header.Parameter("to", Sort.Basic.ADDRESS),
+                new Header.Parameter("amount", Sort.Basic.NAT)),
+            List.of("payer", "wallet"),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(
+                new Header.Draw(
+                    1,
+                    new Header.Amount.Money(
+                        new Linear(0, List.of(new Linear.Term(1, Measure.of(1))))))));
+    Proc body = new Proc.Deposit(0, new Expr.Var(header.firstDrawSlot()), new Expr.Var(0));
+    return Bytes.wrap(ProgramCodec.encode(new Program(header, Linear.of(10), body, source)));
+  }
+
+  public Deployment pay(int user, Hash to, long amount, Window window) {
+    return pay(PAY, user, to, amount, window);
+  }
+
+  /** The fuel comes from the user's main purse, and the amount from the other. */
+  public Deployment pay(Bytes program, int user, Hash to, long amount, Window window) {
+    List<Data> arguments = List.of(new Data.Blob(Bytes.wrap(to.toBytes())), new Data.Int(amount));
+    return sign(
+        intent(program, user, window).purse(DevelopmentPurses.purse(user, 1)).arguments(arguments),
+        program,
+        user);
+  }
+
+  /** Runs a program that takes one purse and no arguments. */
+  public Deployment run(Bytes program, int user, Window window) {
+    return sign(intent(program, user, window), program, user);
+  }
+
+  private Intent.Builder intent(Bytes program, int user, Window window) {
+    return Intent.builder(DOMAIN, Hash.of(program.array()), window, nonce++)
+        .signer(DevelopmentPurses.key(user).publicKey())
+        .purse(DevelopmentPurses.purse(user, 0));
+  }
+
+  private static Deployment sign(Intent.Builder intent, Bytes program, int user) {
+    return Deployment.unsigned(intent.build())
+        .signedBy(DevelopmentPurses.key(user))
+        .withProgram(program);
+  }
+}

@@ -1,0 +1,157 @@
+package tollgate.validator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.validator.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.hostile.Family;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.validator.door.Admission;
+import tollgate.validator.metrics.Count;
+
+/**
+ * Floods of deployments that are valid, and that no door alone would notice. Each test asserts that
+ * every honest payment is served, and bounds what the flood gets into cuts once it has been seen.
+ */
+class FloodTest {
+  private static final int DOORS = 4;
+  private static final long HOSTILE_SOURCE = 666;
+  private static final int FIRST_HOSTILE_USER = Cluster.USERS / 2;
+  private static final int STEPS_PER_SECOND = 50;
+  private static final int SECONDS = 3;
+
+  private final Cluster cluster = new Cluster(1, DOORS, Settings.STANDARD);
+  private final List<Admission> honest = new ArrayList<>();
+  private int served;
+  private int sent;
+
+  /** What the flood itself got into cuts, each second. */
+  private record Leak(long entries, long bytes) {}
+
+  @Test
+  void bloatedProgramsThatPayAreKeptToAnAllowance() {
+    byte[] bloated = Family.WIDE_DATA.program(60_000, 0);
+    Leak leak =
+        flood(
+            200,
+            door ->
+                send(
+                    door,
+                    cluster.deployments.run(
+                        Bytes.wrap(Family.reseed(bloated, sent)),
+                        hostileUser(),
+                        cluster.window(30_000))));
+
+    assertThat(leak.bytes()).isLessThan(500_000);
+  }
+
+  @Test
+  void anHonestNewProgramStillEntersWhileSmallBloatedOnesFlood() {
+    byte[] bloated = Family.WIDE_DATA.program(2_000, 0);
+    IntConsumer hostile =
+        door ->
+            send(
+                door,
+                cluster.deployments.run(
+                    Bytes.wrap(Family.reseed(bloated, sent)),
+                    hostileUser(),
+                    cluster.window(30_000)));
+    assertThat(flood(600, hostile).entries()).isLessThan(100);
+
+    Bytes fresh = Deployments.payProgram("new");
+    cluster.deploy(0, cluster.deployments.pay(fresh, 1, Hash.ZERO, 1, cluster.window(30_000)));
+  }
+
+  @Test
+  void drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
+    Leak leak =
+        flood(
+            1000,
+            door ->
+                send(
+                    door,
+                    cluster.deployments.pay(
+                        hostileUser(),
+                        Hash.ZERO,
+                        2 * DevelopmentPurses.BALANCE,
+                        cluster.window(30_000))));
+
+    assertThat(leak.entries()).isLessThan(350);
+  }
+
+  @Test
+  void copiesSentToEveryDoorAtOnceAreThrottled() {
+    Leak leak =
+        flood(
+            400,
+            _ -> {
+              Deployment one =
+                  cluster.deployments.pay(hostileUser(), Hash.ZERO, 1, cluster.window(30_000));
+              cluster.members().forEach(door -> send(door, one));
+            });
+
+    assertThat(leak.entries()).isLessThan(400 * DOORS / 2);
+  }
+
+  @Test
+  void onePayerGetsItsShareAndNoMoreThroughEveryDoor() {
+    Leak leak =
+        flood(
+            2000,
+            door ->
+                send(
+                    door,
+                    cluster.deployments.pay(
+                        FIRST_HOSTILE_USER, Hash.ZERO, 1, cluster.window(30_000))));
+
+    assertThat(leak.entries()).isBetween(700L, 1200L);
+  }
+
+  private Leak flood(int perSecond, IntConsumer sendOne) {
+    cluster.deploy(0, cluster.payment());
+    run(2, perSecond, sendOne);
+    long entries = cluster.count(0, Count.ENTRIES);
+    long bytes = cluster.count(0, Count.ENTRY_BYTES);
+    run(SECONDS, perSecond, sendOne);
+    Leak leak =
+        new Leak(
+            (cluster.count(0, Count.ENTRIES) - entries) / SECONDS - STEPS_PER_SECOND,
+            (cluster.count(0, Count.ENTRY_BYTES) - bytes) / SECONDS);
+
+    cluster.await("every honest payment is served", () -> served == honest.size());
+    assertThat(honest).allMatch(Admission.Admitted.class::isInstance);
+    assertThat(cluster.count(0, Count.LANES_HELD_BACK)).isZero();
+    return leak;
+  }
+
+  private void run(int seconds, int perSecond, IntConsumer sendOne) {
+    for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+      for (int i = 0; i < perSecond / STEPS_PER_SECOND; i++) {
+        sendOne.accept(sent++ % DOORS);
+      }
+      payHonestly(cluster.at(step % DOORS));
+      cluster.world.runFor(SECOND / STEPS_PER_SECOND);
+    }
+  }
+
+  private void payHonestly(Validator door) {
+    int user = cluster.world.random().nextInt(FIRST_HOSTILE_USER);
+    Deployment payment = cluster.deployments.pay(user, Hash.ZERO, 1, cluster.window(30_000));
+    door.submit(1, payment.toBytes(), honest::add);
+    door.receipts().await(payment.id(), _ -> served++);
+  }
+
+  private void send(int door, Deployment hostile) {
+    cluster.at(door).submit(HOSTILE_SOURCE, hostile.toBytes(), _ -> {});
+  }
+
+  private int hostileUser() {
+    return cluster.world.random().nextInt(FIRST_HOSTILE_USER, Cluster.USERS);
+  }
+}

@@ -1,0 +1,99 @@
+package tollgate.validator.door;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.World;
+import tollgate.validator.execution.CheckedBlock;
+import tollgate.validator.metrics.Metrics;
+
+/** The door's limits, each at its edge. */
+class SharesTest {
+  private static final Hash BUSY = Hash.ofText("a busy payer");
+
+  @Test
+  void aStandingForgivesARunOfRefusalsAndRecoversFromAnyDebt() {
+    Standings<Long> standings = new Standings<>();
+    standings.charge(1L, Standings.CREDIT - 1, 0);
+    assertThat(standings.isGood(1L, 0)).isTrue();
+    standings.charge(1L, 1, 0);
+    assertThat(standings.isGood(1L, 0)).isFalse();
+    assertThat(standings.isGood(2L, 0)).isTrue();
+
+    standings.charge(1L, Long.MAX_VALUE, 0);
+    assertThat(standings.isGood(1L, 60_000_000)).isTrue();
+  }
+
+  @Test
+  void oneRefusalInFourNeverLowersAStanding() {
+    Standings<Long> standings = new Standings<>();
+    for (int i = 0; i < 100_000; i++) {
+      if (i % 4 == 0) {
+        standings.charge(1L, Cost.TYPICAL, 0);
+      } else {
+        standings.reward(1L, 0);
+      }
+    }
+    assertThat(standings.isGood(1L, 0)).isTrue();
+  }
+
+  @Test
+  void aPayerMayHaveAQuietNetworkToItselfAndAThirdOfABusyOne() {
+    assertThat(fractionAfter(PayerShares.QUIET_ENTRIES, 0)).isEqualTo(1);
+    assertThat(fractionAfter(PayerShares.QUIET_ENTRIES + 1, 0)).isLessThan(1);
+    assertThat(fractionAfter(2_000, 4_000)).isEqualTo(1);
+    assertThat(fractionAfter(4_000, 4_000)).isEqualTo(0.5);
+  }
+
+  @Test
+  void aPayerThatStopsIsForgotten() {
+    PayerShares shares = sharesAfter(100_000, 0);
+    for (int period = 2; period < 20; period++) {
+      shares.onCutEnd(period * PayerShares.PERIOD_MS);
+    }
+    assertThat(shares.fractionFor(BUSY)).isEqualTo(1);
+  }
+
+  @Test
+  void halfOfAnAllowanceIsKeptForThoseInGoodStandingAndHeavyOnesDrawApart() {
+    LaneAllowance lane = new LaneAllowance(300, 0);
+    lane.spend(Cost.MIDDLING_MAX + 3_000, 0);
+    assertThat(lane.hasRoom(Cost.MIDDLING_MAX + 1, true, 0)).isFalse();
+
+    while (lane.hasRoom(Cost.MIDDLING_MAX, false, 0)) {
+      lane.spend(Cost.TYPICAL, 0);
+    }
+    assertThat(lane.hasRoom(Cost.MIDDLING_MAX, true, 0)).isTrue();
+  }
+
+  @Test
+  void aLaneIsHeldBackForOneInvalidEntryOrForTooMuchWasteAndThenLetGo() {
+    World world = new World(1);
+    LaneConduct conduct = new LaneConduct(new FakeLoop(world), 4, new Metrics());
+    conduct.onChecked(new CheckedBlock(0, List.of(), 0));
+    conduct.onChecked(new CheckedBlock(1, List.of(), 1));
+    conduct.charge(2, LaneConduct.WASTE_BURST);
+    conduct.charge(3, LaneConduct.WASTE_BURST + 1);
+
+    world.runFor(LaneConduct.HOLD_MICROS - 1);
+    assertThat(conduct.heldBack()).containsExactly(1, 3);
+    world.runFor(1);
+    assertThat(conduct.heldBack()).isEmpty();
+  }
+
+  private static double fractionAfter(int own, int others) {
+    return sharesAfter(own, others).fractionFor(BUSY);
+  }
+
+  private static PayerShares sharesAfter(int own, int others) {
+    PayerShares shares = new PayerShares();
+    for (int i = 0; i < own + others; i++) {
+      shares.count(i < own ? BUSY : new Hash(i, 0, 0, 0));
+    }
+    shares.onCutEnd(PayerShares.PERIOD_MS);
+    return shares;
+  }
+}

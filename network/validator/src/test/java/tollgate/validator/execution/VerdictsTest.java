@@ -1,0 +1,66 @@
+package tollgate.validator.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.consensus.Block;
+import tollgate.crypto.FakeSignatures;
+import tollgate.kernel.hostile.Family;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Window;
+import tollgate.validator.Deployments;
+
+class VerdictsTest {
+  private static final Window WINDOW = new Window(0, 1000);
+
+  private final Deployments deployments = new Deployments();
+  private final Verdicts verdicts = new Verdicts(Deployments.DOMAIN);
+  private final Deployment good = deployments.pay(1, Hash.ZERO, 1, WINDOW);
+
+  @Test
+  void aBlockKeepsExactlyItsValidEntriesWhateverWasCheckedBefore() {
+    Deployment forged =
+        good.withSignature(good.intent().signers().getFirst(), Bytes.wrap(new byte[64]));
+    Bytes unsound = Bytes.wrap(Family.COPIED_STACK.program(2000, 1));
+    byte[] payload =
+        Payload.of(
+            List.of(
+                forged.toBytes(),
+                good.toBytes(),
+                new byte[] {9},
+                good.withProgram(Deployments.payProgram("another")).toBytes(),
+                deployments.run(unsound, 1, WINDOW).toBytes(),
+                good.withoutProgram().toBytes()));
+
+    for (int pass = 0; pass < 2; pass++) {
+      CheckedBlock checked = check(payload);
+      assertThat(checked.invalidEntries()).isEqualTo(4);
+      assertThat(checked.entries()).extracting(Entry::id).containsExactly(good.id(), good.id());
+      // A warm cache must not supply the program: only the ledger's table may.
+      assertThat(checked.entries())
+          .extracting(entry -> entry.attached() != null)
+          .containsExactly(true, false);
+    }
+  }
+
+  @Test
+  void aPayloadPastItsLimitOrOfAnotherVersionHasNoEntries() {
+    byte[] entry = good.withoutProgram().toBytes();
+    byte[] later = Payload.of(List.of(entry));
+    later[0]++;
+
+    assertThat(check(Payload.of(Collections.nCopies(Payload.ENTRIES_MAX, entry))).entries())
+        .hasSize(Payload.ENTRIES_MAX);
+    assertThat(check(Payload.of(Collections.nCopies(Payload.ENTRIES_MAX + 1, entry))))
+        .isEqualTo(new CheckedBlock(0, List.of(), 1));
+    assertThat(check(later)).isEqualTo(new CheckedBlock(0, List.of(), 1));
+  }
+
+  private CheckedBlock check(byte[] payload) {
+    return verdicts.check(Block.sign(0, 1, payload, Deployments.DOMAIN, FakeSignatures.signer(0)));
+  }
+}

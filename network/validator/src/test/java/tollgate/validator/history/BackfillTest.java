@@ -1,0 +1,118 @@
+package tollgate.validator.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.crypto.Votes;
+import tollgate.host.Host;
+import tollgate.host.fake.FakeLinks;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.host.fake.World;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+
+class BackfillTest {
+  private final World world = new World(1);
+  private final FakeLinks links = new FakeLinks(world, 4);
+  private final Records records = Records.upTo(99);
+  private final List<History> histories = new ArrayList<>();
+  private final List<Backfill> backfills = new ArrayList<>();
+
+  @Test
+  void aRecordLargerThanAFrameArrivesInSlices() {
+    Effects huge =
+        new Effects(List.of("x".repeat(5 << 20)), List.of(), List.of(), List.of(), List.of());
+    records.add(List.of(Records.receipt(Records.id(100, 0), Receipt.Status.EXECUTED, 100, huge)));
+    records.add(List.of());
+    records.add(List.of());
+
+    fill(102, 0);
+
+    assertThat(histories.getFirst().span().low()).isZero();
+    assertThat(histories.getFirst().shelf().read(100, true)).isEqualTo(records.all.get(100));
+  }
+
+  @Test
+  void itEndsWhereThePeersHistoryEnds() {
+    fill(99, 40);
+    assertThat(histories.getFirst().span().low()).isEqualTo(40);
+    assertThat(histories.getFirst().isComplete()).isFalse();
+  }
+
+  @Test
+  void onlySomeCertificatesAreKeptAndEachOfThoseIsChecked() {
+    assertThat(check(records.all.reversed()).orElseThrow())
+        .filteredOn(record -> record.votes() != null)
+        .extracting(CutRecord::height)
+        .containsExactly(99L, 66L, 33L);
+
+    CutRecord top = records.all.getLast();
+    Votes other = records.all.get(96).votes();
+    assertThat(check(List.of(top.withVotes(other)))).isEmpty();
+    Votes forged = new Votes(top.votes().ballot(), other.voters(), other.signature());
+    assertThat(check(List.of(top.withVotes(forged)))).isEmpty();
+  }
+
+  @Test
+  void aServerCannotHideAReceiptOrSkipAHeight() {
+    CutRecord top = records.all.getLast();
+    Checkpoint at = top.checkpoint();
+
+    assertThat(
+            check(List.of(new CutRecord(at, top.previous(), top.receipts().subList(0, 3), null))))
+        .isEmpty();
+    assertThat(check(List.of(new CutRecord(at, at, List.of(), null)))).isEmpty();
+    assertThat(check(List.of(top, records.all.get(97)))).isEmpty();
+  }
+
+  private Optional<List<CutRecord>> check(List<CutRecord> batch) {
+    Encoder out = new Encoder();
+    batch.forEach(record -> record.encode(out));
+    return Backfill.check(
+        out.toArray(), records.all.getLast().checkpoint().hash(), Records.COMMITTEE);
+  }
+
+  /** Member 0 starts from one height, and the others from another. */
+  private void fill(int ownLow, int peersLow) {
+    for (int member = 0; member < 4; member++) {
+      join(member, records.all.subList(member == 0 ? ownLow : peersLow, records.all.size()));
+    }
+    for (int tick = 0; tick < 50; tick++) {
+      world.runFor(100_000);
+      backfills.getFirst().tick();
+    }
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  private void join(int member, List<CutRecord> held) {
+    FakeLoop loop = new FakeLoop(world);
+    Host host = new Host(loop, links.networkOf(member), new MemoryDisk(), world.random());
+    Peers peers = new Peers(host, Records.COMMITTEE, member);
+    History history = new History(host, Retention.ARCHIVE);
+    HistoryServer server = new HistoryServer(history, peers);
+    Backfill backfill = new Backfill(loop, history, peers, new Metrics());
+    history.add(held, () -> {});
+    histories.add(history);
+    backfills.add(backfill);
+    links.attach(
+        member,
+        loop,
+        (peer, frame) -> {
+          switch (Decoder.whole(frame, Message::decode)) {
+            case Message.HistoryRequest request -> server.onRequest(peer, request);
+            case Message.HistorySlice slice -> backfill.onSlice(peer, slice);
+            case Message other -> throw new AssertionError(other);
+          }
+        });
+  }
+}

@@ -1,0 +1,185 @@
+package tollgate.validator.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
+
+class ShelfTest {
+  private static final int TOP = 300;
+
+  /** Keeps all of these records, in volumes of about fifty. */
+  private static final Retention ROOMY = new Retention(400_000, 1L << 30);
+
+  private final List<CutRecord> all = Records.upTo(TOP).all;
+  private final MemoryDisk disk = new MemoryDisk();
+
+  @Test
+  void everyReceiptIsProvedAfterReopeningWhicheverWayTheVolumesGrew() {
+    Shelf shelf = open(disk, ROOMY);
+    all.subList(0, 70).forEach(shelf::add);
+    for (int i = 0; i <= 100; i++) {
+      shelf.add(all.get(200 + i));
+      shelf.add(all.get(199 - i));
+    }
+    assertThat(shelf.span().low()).isEqualTo(99);
+    all.reversed().forEach(shelf::add);
+
+    Lookups lookups = new Lookups(open(disk, ROOMY));
+    assertThat(lookups.cuts(0, TOP + 9)).isEqualTo(all);
+    for (CutRecord record : all) {
+      for (Receipt receipt : record.receipts()) {
+        assertThat(lookups.receiptsOf(receipt.id()))
+            .singleElement()
+            .matches(proof -> proof.receipt().equals(receipt) && proof.isValid(Records.COMMITTEE));
+      }
+    }
+    assertThat(lookups.receiptsOf(Hash.ZERO)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void pagesAddUpToAllThatConcernsAPurse(Order order) {
+    Lookups lookups = new Lookups(filled(disk, ROOMY));
+    Hash purse = Records.purse(3);
+    List<Receipt> paged = new ArrayList<>();
+    for (Cursor next = order == Order.OLDEST_FIRST ? Cursor.START : Cursor.END; next != null; ) {
+      Page page = lookups.about(purse, next, order, 7);
+      page.items().forEach(item -> paged.add(item.receipt().receipt()));
+      next = page.next();
+    }
+
+    List<Receipt> expected =
+        all.stream()
+            .flatMap(record -> record.receipts().stream())
+            .filter(receipt -> Topics.of(receipt).contains(purse))
+            .toList();
+    assertThat(paged).hasSizeGreaterThan(50).isEqualTo(order.arrange(expected));
+  }
+
+  @Test
+  void anIdShowsItsLatestProgressAndThenItsAnswerWithItsNewestFollowUps() {
+    Records records = new Records();
+    Shelf shelf = open(disk, ROOMY);
+    Lookups lookups = new Lookups(shelf);
+    Hash id = Hash.ofText("a long run");
+    for (int height = 1; height <= 99; height++) {
+      Receipt.Status status =
+          height < 10
+              ? Receipt.Status.RUNNING
+              : height == 10 ? Receipt.Status.EXECUTED : Receipt.Status.FOLLOW_UP;
+      records.add(List.of(Records.receipt(id, status, height, Effects.NONE)));
+    }
+
+    records.all.subList(0, 10).forEach(shelf::add);
+    assertThat(heights(lookups.receiptsOf(id))).containsExactly(9L);
+    records.all.forEach(shelf::add);
+    assertThat(heights(lookups.receiptsOf(id)))
+        .hasSize(1 + Lookups.FOLLOW_UPS_MAX)
+        .startsWith(10L)
+        .endsWith(98L, 99L);
+  }
+
+  @Test
+  void pruningKeepsAtLeastTheTimeAndAtMostTheBytes() {
+    Span byTime = filled(disk, new Retention(80_000, 1L << 30)).span();
+    assertThat(byTime.lengthMs()).isBetween(80_000L, 95_000L);
+
+    Span byBytes = filled(new MemoryDisk(), new Retention(Long.MAX_VALUE, 40_000)).span();
+    assertThat(byBytes.bytes()).isBetween(30_000L, 40_000L);
+    assertThat(filled(new MemoryDisk(), Retention.ARCHIVE).span().low()).isZero();
+  }
+
+  @Test
+  void aSpanCoversAWindowOnlyIfItHoldsEveryCutThatCouldHaveAcceptedIt() {
+    Shelf shelf = open(disk, ROOMY);
+    all.subList(10, 21).forEach(shelf::add);
+    long belowMs = all.get(9).checkpoint().timeMs();
+    long topMs = all.get(20).checkpoint().timeMs();
+
+    assertThat(shelf.span().covers(new Window(belowMs + 1, topMs - 1))).isTrue();
+    assertThat(shelf.span().covers(new Window(belowMs, topMs - 1))).isFalse();
+    assertThat(shelf.span().covers(new Window(belowMs + 1, topMs))).isFalse();
+  }
+
+  @Test
+  void aPowerCutKeepsAllThatWasSyncedAndInventsNothing() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      MemoryDisk torn = new MemoryDisk();
+      Shelf shelf = open(torn, ROOMY);
+      int synced = random.nextInt(1, TOP - 60);
+      all.subList(0, synced).forEach(shelf::add);
+      shelf.sync();
+      all.subList(synced, synced + random.nextInt(60)).forEach(shelf::add);
+      torn.losePower(random);
+
+      Shelf reopened = open(torn, ROOMY);
+      List<CutRecord> kept = new Lookups(reopened).cuts(0, TOP);
+      assertThat(kept.size()).as("seed " + seed).isGreaterThanOrEqualTo(synced);
+      assertThat(kept).isEqualTo(all.subList(0, kept.size()));
+      all.forEach(reopened::add);
+      assertThat(new Lookups(reopened).cuts(0, TOP + 1)).isEqualTo(all);
+    }
+  }
+
+  @Test
+  void noFlippedBitMakesAReceiptSeemAbsentFromASpanThatCoversIt() {
+    filled(disk, ROOMY);
+    String name = disk.names().get(1);
+    for (int offset = 0; offset < disk.open(name).size(); offset += 397) {
+      MemoryDisk damaged = disk.copy();
+      damaged.corrupt(name, offset);
+      Lookups lookups = new Lookups(open(damaged, ROOMY));
+      for (CutRecord record : all.subList(45, 110)) {
+        record.receipts().forEach(receipt -> assertFoundOrNotCovered(lookups, receipt));
+      }
+    }
+  }
+
+  @Test
+  void filesOfALaterReleaseAreRefusedAndLeftAlone() {
+    disk.open("history-v2-0000000000000000");
+    assertThatThrownBy(() -> open(disk, ROOMY)).hasMessageContaining("later release");
+    assertThat(disk.names()).hasSize(1);
+  }
+
+  private static void assertFoundOrNotCovered(Lookups lookups, Receipt receipt) {
+    List<CertifiedReceipt> found;
+    try {
+      found = lookups.receiptsOf(receipt.id());
+    } catch (MalformedException damage) {
+      assertThat(lookups.span().low()).isPositive();
+      return;
+    }
+    assertThat(found.isEmpty()).isEqualTo(!lookups.span().holds(receipt.height()));
+  }
+
+  private static List<Long> heights(List<CertifiedReceipt> proofs) {
+    return proofs.stream().map(proof -> proof.receipt().height()).toList();
+  }
+
+  private Shelf filled(MemoryDisk on, Retention retention) {
+    Shelf shelf = open(on, retention);
+    all.forEach(shelf::add);
+    return shelf;
+  }
+
+  private static Shelf open(MemoryDisk on, Retention retention) {
+    Shelf shelf = new Shelf(on, retention, on.sizeBytes());
+    shelf.open();
+    return shelf;
+  }
+}
