@@ -2,8 +2,11 @@ package tollgate.state;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.kernel.Data;
+import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.machine.Census;
@@ -107,6 +110,16 @@ public final class Ledger {
   /** Where those tokens are, oldest first. */
   public List<Holding> holdings(Hash address, int countMax) {
     return books.machine().holdings(address, countMax);
+  }
+
+  /** The shapes under which something waits on an open name. */
+  public List<Shape> openShapes(Data name) {
+    return books.machine().openShapes(name);
+  }
+
+  /** When the earliest timer or deadline is due. */
+  public OptionalLong nextTimerMs() {
+    return books.machine().nextTimerMs();
   }
 
   /** Counts the machine's terms again, in time linear in their number. */

@@ -1,0 +1,203 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.protocol.DevelopmentPurses.key;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Budget;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
+
+/**
+ * A small ledger to tell stories on. Every cut is also applied to a copy that was just restored
+ * from a snapshot, and the two must agree; and no id may get two final receipts.
+ */
+final class Exchange {
+  static final int USERS = 8;
+  static final long FUEL = 10_000_000;
+  static final long MONEY = 1000;
+  static final long CUT_MS = 50;
+  static final long LIFETIME_MS = 60_000;
+
+  private static final Domain NETWORK = new Domain(Hash.ofText("test"), 0);
+  private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
+
+  final Ledger ledger;
+  final List<Receipt> receipts = new ArrayList<>();
+  long nowMs = 1_000_000;
+
+  private final Budget budget;
+  private final Map<Hash, Receipt> answers = new HashMap<>();
+  private long nonce;
+
+  Exchange(Budget budget) {
+    List<Amount> balances = new ArrayList<>();
+    for (int user = 0; user < USERS; user++) {
+      balances.add(new Amount(main(user).address(), FUEL));
+      balances.add(new Amount(wallet(user).address(), MONEY));
+    }
+    this.budget = budget;
+    this.ledger = Ledger.create(Genesis.of(balances), budget);
+  }
+
+  static Purse main(int user) {
+    return DevelopmentPurses.purse(user, 0);
+  }
+
+  static Purse wallet(int user) {
+    return DevelopmentPurses.purse(user, 1);
+  }
+
+  static Data address(Purse purse) {
+    return new Data.Blob(Bytes.wrap(purse.address().toBytes()));
+  }
+
+  static String example(String file) {
+    try {
+      return Files.readString(Path.of(System.getProperty("tollgate.root"), "examples", file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static VerifiedProgram prove(String source) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(Exchange::example));
+    return PROVED.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program());
+  }
+
+  static Cut.Entry byHash(Cut.Entry entry) {
+    return new Cut.Entry(entry.authorized().withoutProgram(), null);
+  }
+
+  /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
+  Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
+    VerifiedProgram program = prove(source);
+    Intent.Builder builder =
+        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
+    builder.signer(key(user).publicKey()).purse(main(user));
+    program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
+    Deployment deployment =
+        Deployment.unsigned(more.apply(builder).build())
+            .signedBy(key(user))
+            .withProgram(Bytes.wrap(program.bytes()));
+    return new Cut.Entry(Authorized.check(deployment, NETWORK).orThrow(), program);
+  }
+
+  Cut.Entry deploy(int user, String source, Data... arguments) {
+    return deploy(user, source, builder -> builder.arguments(List.of(arguments)));
+  }
+
+  Cut.Entry transfer(int from, int to, long amount) {
+    return deploy(from, example("transfer.rho"), address(wallet(to)), new Data.Int(amount));
+  }
+
+  /** User 0 sells. */
+  Cut.Entry auction(String lot, long lastsMs) {
+    return deploy(
+        0,
+        example("auction.rho"),
+        new Data.Text(lot),
+        address(wallet(0)),
+        new Data.Int(1),
+        new Data.Int(nowMs + lastsMs));
+  }
+
+  Cut.Entry bid(int user, String lot, Cut.Entry auction, long amount) {
+    Import name = new Import(main(0).address(), "bid/" + lot, auction.authorized().id());
+    return deploy(
+        user,
+        example("bid.rho"),
+        builder ->
+            builder.importing(name).arguments(List.of(new Data.Text(lot), new Data.Int(amount))));
+  }
+
+  /** A cut of one lane. */
+  Applied cut(Cut.Entry... entries) {
+    return cutOf(List.of(Arrays.asList(entries)));
+  }
+
+  Applied cutOf(List<List<Cut.Entry>> lanes) {
+    nowMs += CUT_MS;
+    long height = ledger.checkpoint().height() + 1;
+    Cut cut =
+        new Cut(
+            height,
+            Hash.ofText("cut " + height),
+            nowMs,
+            IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList());
+    Applied again = restored().apply(cut);
+    Applied applied = ledger.apply(cut);
+    assertThat(again.receipts()).isEqualTo(applied.receipts());
+    assertThat(again.dropped()).isEqualTo(applied.dropped());
+    assertThat(again.checkpoint()).isEqualTo(applied.checkpoint());
+    assertThat(ledger.census().held()).isEqualTo(applied.checkpoint().supply().held());
+    for (Receipt receipt : applied.receipts()) {
+      receipts.add(receipt);
+      if (receipt.status().isFinal()) {
+        assertThat(answers.put(receipt.id(), receipt)).as("an earlier answer").isNull();
+      }
+    }
+    return applied;
+  }
+
+  /** Empty cuts, until nothing is delayed or running. */
+  void settle() {
+    for (int cuts = 0; ledger.sizes().delayed() + ledger.sizes().running() > 0; cuts++) {
+      assertThat(cuts).as("cuts taken to settle").isLessThan(2000);
+      cut();
+    }
+  }
+
+  Receipt answer(Cut.Entry entry) {
+    assertThat(answers).containsKey(entry.authorized().id());
+    return answers.get(entry.authorized().id());
+  }
+
+  /** The refusal's code, or else the status; or "unanswered". */
+  String fate(Cut.Entry entry) {
+    Receipt answer = answers.get(entry.authorized().id());
+    if (answer == null) {
+      return "unanswered";
+    }
+    return answer.refusal() == null ? answer.status().name() : answer.refusal().code();
+  }
+
+  long money(int user) {
+    return ledger.balance(wallet(user).address());
+  }
+
+  private Ledger restored() {
+    try (LedgerView view = ledger.view()) {
+      Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
+      IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
+      return restorer.finish(budget);
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tollgate.state.Exchange.LIFETIME_MS;
+import static tollgate.state.Exchange.MONEY;
+import static tollgate.state.Exchange.address;
+import static tollgate.state.Exchange.byHash;
+import static tollgate.state.Exchange.wallet;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.machine.Budget;
+import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
+import tollgate.state.Dropped.Reason;
+
+class LedgerTest {
+  private Exchange exchange = new Exchange(Budget.DEFAULT);
+
+  private static List<Reason> drops(Applied applied) {
+    return applied.dropped().stream().map(Dropped::reason).toList();
+  }
+
+  private Applied cutAt(long timeMs, Cut.Entry... entries) {
+    exchange.nowMs = timeMs - Exchange.CUT_MS;
+    return exchange.cut(entries);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2000, JudgedIds.SHELF_MS - 1})
+  void aCopyNeverGetsASecondReceiptBeforeOrAfterItsIdIsForgotten(long offsetInShelfMs) {
+    exchange.nowMs = 300 * JudgedIds.SHELF_MS - LIFETIME_MS + offsetInShelfMs;
+    Cut.Entry transfer = exchange.transfer(1, 2, 5);
+    long lastMs = transfer.authorized().deployment().window().judgedUntilMs();
+    exchange.cut(transfer);
+    for (long timeMs : new long[] {lastMs - Window.GRACE_MS, lastMs - 1, lastMs}) {
+      assertThat(drops(cutAt(timeMs, transfer))).containsExactly(Reason.DUPLICATE);
+    }
+    for (long timeMs : new long[] {lastMs + 1, lastMs + JudgedIds.SHELF_MS}) {
+      assertThat(drops(cutAt(timeMs, transfer))).containsExactly(Reason.STALE);
+    }
+    assertThat(exchange.ledger.sizes().judgedIds()).isZero();
+    assertThat(exchange.money(2)).isEqualTo(MONEY + 5);
+  }
+
+  @Test
+  void theWindowHoldsAtBothEdges() {
+    List<Cut.Entry> all = IntStream.range(0, 3).mapToObj(_ -> exchange.transfer(1, 2, 5)).toList();
+    Window window = all.getFirst().authorized().deployment().window();
+    assertThat(drops(cutAt(window.fromMs() - 1, all.get(0)))).containsExactly(Reason.EARLY);
+    cutAt(window.fromMs(), all.get(0));
+    cutAt(window.untilMs(), all.get(1));
+    cutAt(window.untilMs() + 1, all.get(2));
+    assertThat(all).extracting(exchange::fate).containsExactly("EXECUTED", "EXECUTED", "expired");
+  }
+
+  @Test
+  void aDelayedDeploymentIsAnsweredOnceEvenAfterALongHalt() {
+    Cut.Entry delayed = exchange.transfer(1, 2, 600);
+    exchange.cut(exchange.transfer(1, 2, 600), delayed);
+    assertThat(drops(cutAt(exchange.nowMs + 86_400_000, delayed))).containsExactly(Reason.STALE);
+    assertThat(exchange.fate(delayed)).isEqualTo("expired");
+    assertThat(drops(exchange.cut(delayed))).containsExactly(Reason.STALE);
+  }
+
+  @Test
+  void aProgramGoesByHashWhileItIsInUseAndThenLeavesNoTrace() {
+    Cut.Entry first = exchange.transfer(1, 1, 1);
+    assertThat(drops(exchange.cut(byHash(first)))).containsExactly(Reason.UNKNOWN_PROGRAM);
+    assertThat(exchange.cut(byHash(exchange.transfer(1, 1, 1)), first).receipts()).hasSize(2);
+    assertThat(exchange.cut(byHash(exchange.transfer(1, 1, 1))).receipts()).hasSize(1);
+    cutAt(exchange.nowMs + ProgramTable.IDLE_MINUTES_MAX * 60_000);
+    assertThat(exchange.ledger.sizes().programs()).isOne();
+    cutAt(exchange.nowMs + 60_000);
+    assertThat(drops(exchange.cut(byHash(exchange.transfer(1, 1, 1)))))
+        .containsExactly(Reason.UNKNOWN_PROGRAM);
+  }
+
+  @Test
+  void aFullTableKeepsWhatItHasAndNewProgramsStillRun() {
+    Cut.Entry transfer = exchange.transfer(1, 1, 1);
+    String filler = "new x in { x!(\"%d" + "x".repeat(30_000) + "\") }";
+    List<Cut.Entry> flood = new ArrayList<>(List.of(transfer));
+    IntStream.range(0, 150)
+        .forEach(i -> flood.add(exchange.deploy(2, filler.replace("%d", "" + i))));
+    exchange.cutOf(List.of(flood));
+    exchange.settle();
+    assertThat(flood).extracting(exchange::fate).containsOnly("EXECUTED");
+    List<Integer> kept =
+        flood.stream()
+            .flatMap(entry -> exchange.ledger.program(entry.attached().hash()).stream())
+            .map(program -> program.bytes().length)
+            .toList();
+    assertThat(kept.stream().mapToInt(Integer::intValue).sum())
+        .isBetween(ProgramTable.BYTES_MAX - 65_536, ProgramTable.BYTES_MAX);
+    assertThat(exchange.ledger.program(transfer.attached().hash())).isPresent();
+  }
+
+  @Test
+  void argumentsThatDoNotFitAreDroppedUnjudged() {
+    Cut.Entry unfit = exchange.deploy(1, Exchange.example("transfer.rho"), Data.NIL);
+    Hash before = exchange.cut().checkpoint().stateRoot();
+    Applied applied = exchange.cut(unfit);
+    assertThat(drops(applied)).containsExactly(Reason.INVALID);
+    assertThat(applied.checkpoint().stateRoot()).isEqualTo(before);
+  }
+
+  @Test
+  void aCarriedRunEndsWithTheReceiptThatOneCutWouldHaveGiven() {
+    Data[] arguments = {address(wallet(2)), new Data.Int(50), new Data.Int(40)};
+    Receipt atOnce =
+        exchange.cut(exchange.deploy(1, MergeCasesTest.SPEND_TEN, arguments)).receipts().getFirst();
+    exchange = new Exchange(MergeCasesTest.SMALL_SLICES);
+    exchange.cut(exchange.deploy(1, MergeCasesTest.SPEND_TEN, arguments));
+    exchange.settle();
+
+    Receipt last = exchange.receipts.removeLast();
+    assertThat(exchange.receipts)
+        .isNotEmpty()
+        .allMatch(each -> each.status() == Receipt.Status.RUNNING);
+    assertThat(last.effects().output()).hasSize(40);
+    assertThat(last)
+        .usingRecursiveComparison()
+        .ignoringFields("height", "timeMs", "movements")
+        .isEqualTo(atOnce);
+  }
+
+  @Test
+  void aCarriedRunsOutputIsCapped() {
+    List<String> line = List.of("x".repeat(CarriedRuns.OUTPUT_CHARS_MAX / 2 - 8));
+    Effects half = new Effects(line, List.of(), List.of(), List.of(), List.of());
+    Effects full = CarriedRuns.joined(half, half);
+    assertThat(full.output()).isEqualTo(Collections.nCopies(2, line.getFirst()));
+    assertThat(CarriedRuns.joined(CarriedRuns.joined(full, half), half).output())
+        .hasSize(3)
+        .endsWith(CarriedRuns.OUTPUT_CUT_SHORT);
+  }
+
+  @Test
+  void aDryRunForetellsTheReceiptAndChangesNothing() {
+    Cut.Entry auction = exchange.auction("lot", 10_000);
+    assertThat(dryRun(exchange.bid(1, "lot", auction, 5)).refusal().code())
+        .isEqualTo("import-missing");
+    exchange.cut(auction);
+    assertThat(dryRun(exchange.bid(1, "lot", auction, MONEY + 1)).refusal().code())
+        .isEqualTo("short-of-funds");
+    Cut.Entry bid = exchange.bid(1, "lot", auction, 5);
+    dryRun(exchange.bid(2, "lot", auction, 500));
+    Receipt foretold = dryRun(bid);
+    assertThat(cutAt(exchange.nowMs, bid).receipts()).containsExactly(foretold);
+  }
+
+  private Receipt dryRun(Cut.Entry entry) {
+    return exchange.ledger.dryRun(
+        Call.of(entry.authorized().deployment().intent(), entry.attached()).orThrow());
+  }
+
+  @Test
+  void aViewProvesItsOwnHeightWhileExecutionGoesOn() {
+    Checkpoint then = exchange.cut(exchange.transfer(1, 2, 5)).checkpoint();
+    try (LedgerView view = exchange.ledger.view()) {
+      exchange.cut(exchange.transfer(1, 2, MONEY - 5));
+      assertThat(view.prove(wallet(1).address()).stateRoot()).isEqualTo(then.stateRoot());
+      assertThat(view.prove(wallet(1).address()).balance()).isEqualTo(MONEY - 5);
+      assertThat(exchange.ledger.prove(wallet(1).address()).balance()).isZero();
+    }
+  }
+
+  @Test
+  void haltsOnACutOutOfOrder() {
+    exchange.cut();
+    assertThatThrownBy(
+            () -> exchange.ledger.apply(new Cut(3, Hash.ZERO, exchange.nowMs, List.of())))
+        .hasMessageContaining("in order");
+    assertThatThrownBy(() -> exchange.ledger.apply(new Cut(2, Hash.ZERO, 1, List.of())))
+        .hasMessageContaining("goes back");
+  }
+
+  /**
+   * {@link Exchange} compares each cut with a restored copy's, so this covers mid-run snapshots.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void receiptsReplayToTheBalancesOfARandomHistory(int seed) {
+    exchange = new Exchange(seed % 2 == 0 ? Budget.DEFAULT : MergeCasesTest.SMALL_SLICES);
+    Random random = new Random(seed);
+    List<Cut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));
+    List<Cut.Entry> sent = new ArrayList<>(auctions);
+    for (int cut = 0; cut < 150; cut++) {
+      List<List<Cut.Entry>> lanes =
+          List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      for (int i = random.nextInt(5); i > 0; i--) {
+        sent.add(randomEntry(random, auctions, sent));
+        lanes.get(random.nextInt(3)).add(sent.getLast());
+      }
+      exchange.nowMs += random.nextInt(40) == 0 ? 40_000 : random.nextInt(100);
+      exchange.cutOf(lanes);
+    }
+    Map<Hash, Long> change = new HashMap<>();
+    for (Receipt receipt : exchange.receipts) {
+      receipt.movements().debits().forEach(it -> change.merge(it.purse(), -it.tokens(), Long::sum));
+      receipt.movements().credits().forEach(it -> change.merge(it.purse(), it.tokens(), Long::sum));
+    }
+    Ledger genesis = new Exchange(Budget.DEFAULT).ledger;
+    change.forEach(
+        (purse, tokens) ->
+            assertThat(exchange.ledger.balance(purse)).isEqualTo(genesis.balance(purse) + tokens));
+    assertThat(sent)
+        .extracting(exchange::fate)
+        .contains("EXECUTED", "short-of-funds", "import-retired");
+  }
+
+  private Cut.Entry randomEntry(Random random, List<Cut.Entry> auctions, List<Cut.Entry> sent) {
+    int user = random.nextInt(Exchange.USERS);
+    int other = random.nextInt(Exchange.USERS);
+    int lot = Math.max(0, auctions.size() - 1 - random.nextInt(3));
+    return switch (random.nextInt(10)) {
+      case 0 -> {
+        auctions.add(exchange.auction("" + auctions.size(), random.nextInt(2000)));
+        yield auctions.getLast();
+      }
+      case 1, 2, 3 -> exchange.bid(user, "" + lot, auctions.get(lot), random.nextInt(400));
+      case 4 ->
+          exchange.deploy(
+              user,
+              MergeCasesTest.SPEND_TEN,
+              address(wallet(other)),
+              new Data.Int(random.nextInt(900)),
+              new Data.Int(random.nextInt(20)));
+      case 5 -> sent.get(random.nextInt(sent.size()));
+      case 6, 7 -> byHash(exchange.transfer(user, other, random.nextInt(900)));
+      default -> exchange.transfer(user, other, random.nextInt(900));
+    };
+  }
+}
