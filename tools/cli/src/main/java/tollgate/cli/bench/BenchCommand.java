@@ -6,7 +6,7 @@ import tollgate.cli.Failure;
 @Command(
     name = "bench",
     description = "Time one part of a validator on one core.",
-    subcommands = {MergeCommand.class, CheckCommand.class})
+    subcommands = {MergeCommand.class, CheckCommand.class, LedgerCommand.class})
 final class BenchCommand {
   static void requireBetween(String option, long value, long min, long max) {
     if (value < min || value > max) {

@@ -1,0 +1,76 @@
+package tollgate.cli.bench;
+
+import static tollgate.cli.bench.BenchCommand.requireBetween;
+
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tollgate.bench.ledger.LedgerBench;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.load.plan.Plan;
+import tollgate.load.plan.Population;
+import tollgate.load.plan.Schedule;
+import tollgate.protocol.DevelopmentPurses;
+
+@Command(
+    name = "ledger",
+    description = "Time the merge, run and state hash of the freight workload.",
+    showDefaultValues = true)
+final class LedgerCommand implements Action {
+  private static final int REGIONS = 4;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Deployments in each second of cut time, which has 20 cuts.")
+  private int rate = 8333;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "Seconds of cut time. The first third is a warm-up.")
+  private int seconds = 45;
+
+  @Option(names = "--purses", paramLabel = "N", description = "Funded purses.")
+  private int purses = 2_000_000;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Decides the workload.")
+  private long seed = 1;
+
+  @Override
+  public int run(Console console) {
+    requireBetween("--rate", rate, 1, Schedule.RATE_MAX);
+    requireBetween("--seconds", seconds, 1, Schedule.SECONDS_MAX);
+    requireBetween("--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
+    Plan plan = new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS));
+    LedgerBench.Report report = LedgerBench.run(plan, console::progress);
+    console.result(report, describe(report));
+    return OK;
+  }
+
+  private static String describe(LedgerBench.Report report) {
+    LedgerBench.Snapshot snapshot = report.snapshot();
+    return String.format(
+        Locale.ROOT,
+        """
+        %,d deployments a second, over %,d deployments and %,d reductions
+        a cut takes %.2f ms at the median and %.2f ms at p99
+        outcomes: %s
+        genesis: %,.0f ms; the tree now takes %,d bytes
+        snapshot: %d chunks, %,d bytes, written in %,.0f ms and restored in %,.0f ms
+        """,
+        report.deploymentsPerSecond(),
+        report.deployments(),
+        report.reductions(),
+        report.cutP50Ms(),
+        report.cutP99Ms(),
+        report.outcomes(),
+        report.genesisMs(),
+        report.treeBytes(),
+        snapshot.chunks(),
+        snapshot.bytes(),
+        snapshot.writeMs(),
+        snapshot.restoreMs());
+  }
+}
