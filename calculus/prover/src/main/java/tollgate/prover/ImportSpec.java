@@ -1,4 +1,6 @@
 package tollgate.prover;
+import tollgate.kernel.Data;
+import java.util.List;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
@@ -10,4 +12,9 @@ import tollgate.kernel.Header;
  *     Header.Publication#NO_SUFFIX}
  * @param file the publisher's source, if it names one
  */
-public record ImportSpec(String name, String label, int suffixParameter, @Nullable String file) {}
+public record ImportSpec(String name, String label, int suffixParameter, @Nullable String file) {
+  /** The whole label, for a deployment with these arguments. */
+  public String label(List<Data> arguments) {
+    return suffixParameter != Header.Publication.NO_SUFFIX && arguments.get(suffixParameter) instanceof Data.Text(String suffix) ? label + suffix : label;
+  }
+}

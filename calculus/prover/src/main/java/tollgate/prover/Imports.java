@@ -11,7 +11,7 @@ import tollgate.kernel.Data;
  * @param sources the text of the file in {@code import x from "file"}. It may throw an {@link
  *     java.io.UncheckedIOException}
  * @param lookup the type of an import. It is asked first, since the ledger is the authority
- * @param openNames the type of a literal name such as {@code @"x"}, while it is in use
+ * @param openNames the shapes in use on a literal name such as {@code @"x"}. Other arities are free
  */
 public record Imports(
     Function<String, Optional<String>> sources,

@@ -66,12 +66,12 @@ final class Search {
   Proof run() {
     Found found = find();
     if (!options.allowsFaults()) {
-      CallerFaults.check(flow, found.routes());
+      CallerFaults.check(flow, found.routes(), found.solution()::shape);
     }
     return found.proof();
   }
 
-  private record Found(Proof proof, Routes routes) {}
+  private record Found(Proof proof, Routes routes, Tolls.Solution solution) {}
 
   private Found find() {
     try {
@@ -138,7 +138,7 @@ final class Search {
         case Tolls.Solution solution -> {
           Program program =
               new Assembly(draft, flow, routes, solution).program(importTypes, options.imports());
-          return new Found(new Proof(check(program), imports, solution::explain), routes);
+          return new Found(new Proof(check(program), imports, solution::explain), routes, solution);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
           if (!naturalLoops.addAll(loops)) {

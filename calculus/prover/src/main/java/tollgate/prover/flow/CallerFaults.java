@@ -1,8 +1,149 @@
 package tollgate.prover.flow;
 
-/** Placeholder. */
-public final class CallerFaults {
-  private CallerFaults() {}
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
 
-  public static void check(Flow flow, Routes routes) {}
+/**
+ * Objects to code that a caller's input can make fault while it holds state or a stack. A fault
+ * costs no tokens that were not prepaid, but it may drop the state or send someone's stack home.
+ *
+ * <p>State is a message taken from a private name that outlives the call. It is held until an
+ * activation sends on that name again, and whatever that activation sets off before then holds it
+ * too. A caller's own message is not state: if its contract faults, it just bounces.
+ */
+public final class CallerFaults {
+  /**
+   * What a place in the code answers for.
+   *
+   * @param held the routes of the state, or of the stacks, in hand
+   * @param returned those that this activation sends on, whichever way it goes from here
+   * @param local the names made since the call began
+   */
+  private record Place(Set<Route> held, Set<Route> returned, Set<Value> local, boolean isTried) {
+    Place inner(Set<Route> taken) {
+      Set<Route> all = stillHeld();
+      all.addAll(taken);
+      return new Place(all, Set.of(), local, false);
+    }
+
+    Set<Route> stillHeld() {
+      Set<Route> rest = new LinkedHashSet<>(held);
+      rest.removeAll(returned);
+      return rest;
+    }
+  }
+
+  private final Flow flow;
+  private final Routes routes;
+  private final Hazards hazards;
+
+  /** What the senders on each route may be holding. */
+  private final Map<Route, Set<Route>> handedOn = new HashMap<>();
+
+  private boolean hasGrown;
+
+/** Outside every contract, where a new name outlives all calls. */
+private boolean isAtRoot = true;
+
+  private CallerFaults(Flow flow, Routes routes, Function<Route, Shape> shapes) {
+    this.flow = flow;
+    this.routes = routes;
+    this.hazards = new Hazards(flow, routes, shapes);
+  }
+
+  public static void check(Flow flow, Routes routes, Function<Route, Shape> shapes) {
+    CallerFaults faults = new CallerFaults(flow, routes, shapes);
+    faults.hasGrown = !flow.published.isEmpty();
+    while (faults.hasGrown) {
+      faults.hasGrown = false;
+      faults.walk(flow.draft.body(), new Place(Set.of(), Set.of(), Set.of(), false));
+    }
+  }
+
+  private void walk(Proc proc, Place place) {
+    if (!place.held().isEmpty() && !place.isTried()) {
+      hazards.of(proc).ifPresent(hazard -> object(hazard, place.held().iterator().next()));
+    }
+    switch (proc) {
+      case Proc.Par par -> {
+        Set<Route> returned = new HashSet<>(place.returned());
+        addSent(par, returned);
+        Place beside = new Place(place.held(), returned, place.local(), place.isTried());
+        par.parts().forEach(part -> walk(part, beside));
+      }
+      case Proc.New fresh -> {
+        Set<Value> local = new HashSet<>(place.local());
+        local.add(new Value.Name(fresh.slot()));
+        walk(fresh.body(), new Place(place.held(), place.returned(), local, place.isTried()));
+      }
+      case Proc.Send send ->
+          hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
+      case Proc.Receive receive -> receive(receive, place);
+      case Proc.Fund fund -> {
+        walk(fund.body().proc(), place.inner(Set.of()));
+        walk(fund.otherwise(), place);
+      }
+      case Proc.Try attempt -> {
+        walk(attempt.attempt(), new Place(place.held(), place.returned(), place.local(), true));
+        walk(attempt.otherwise(), place);
+      }
+      default -> Terms.children(proc).forEach(child -> walk(child, place));
+    }
+  }
+
+  private void addSent(Proc proc, Set<Route> sent) {
+    if (proc instanceof Proc.Send send) {
+      sent.add(routes.of(send));
+    } else if (proc instanceof Proc.Par || proc instanceof Proc.New) {
+      Terms.children(proc).forEach(child -> addSent(child, sent));
+    }
+  }
+
+  private Set<Route> handedOn(Route route) {
+    return handedOn.computeIfAbsent(route, _ -> new LinkedHashSet<>());
+  }
+
+  private void receive(Proc.Receive receive, Place place) {
+    Set<Route> taken = new LinkedHashSet<>();
+    for (Proc.Bind bind : receive.binds()) {
+      Route route = routes.of(bind);
+      boolean isPrivate = route.channels.stream().noneMatch(flow.published::contains);
+      boolean isCall = receive.persistent() && receive.binds().size() == 1;
+      boolean isOwnReply = !isAtRoot && place.local().containsAll(route.channels);
+      boolean isState = !isCall && !isOwnReply && !bind.peek() && !route.sends.isEmpty();
+      if (isPrivate && (isState || route.sorts.contains(Sort.Basic.STACK))) {
+        taken.add(route);
+      }
+      taken.addAll(isState ? Set.of() : handedOn(route));
+    }
+    boolean wasAtRoot = isAtRoot;
+    isAtRoot &= !receive.persistent();
+    walk(
+        receive.body().proc(),
+        receive.persistent() ? new Place(taken, Set.of(), Set.of(), false) : place.inner(taken));
+    isAtRoot = wasAtRoot;
+    if (receive.deadline() != null) {
+      walk(receive.deadline().otherwise(), place.inner(Set.of()));
+    }
+  }
+
+  private static void object(Hazards.Hazard hazard, Route held) {
+    throw new Objection(
+        "caller-can-fault",
+        hazard.at(),
+        "a caller can make this fault while it holds what it took from `%s`: %s"
+            .formatted(held.name(), hazard.how()),
+        "State the field's sort (`@x: Nat`), so that a bad value faults in its sender; or do this"
+            + " before taking the state, or under `try { ... } else { ... }`. To accept the risk,"
+            + " prove with --allow-faults.");
+  }
 }

@@ -73,7 +73,7 @@ public final class Sorts {
     for (Route route : routes.all()) {
       for (Value channel : route.channels) {
         if (channel instanceof Value.Constant(Data name)) {
-          openNames.apply(name).ifPresent(type -> adopt(route, type.shape(route.arity())));
+          openNames.apply(name).stream().flatMap(type -> type.shapes().stream()).filter(shape -> shape.arity() == route.arity()).forEach(shape -> adopt(route, shape));
         }
       }
     }

@@ -1,0 +1,176 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Terms;
+
+/**
+ * The ways in which a caller's value can make one term fault. Sorts and type patterns count as
+ * protection; a test with {@code if} does not. The limit on a value's size is not considered.
+ */
+final class Hazards {
+  record Hazard(int at, String how) {}
+
+  private final Flow flow;
+  private final Routes routes;
+  private final Function<Route, Shape> shapes;
+  private final List<Hazard> found = new ArrayList<>();
+
+  Hazards(Flow flow, Routes routes, Function<Route, Shape> shapes) {
+    this.flow = flow;
+    this.routes = routes;
+    this.shapes = shapes;
+  }
+
+  /** The first hazard in what a process does itself. */
+  Optional<Hazard> of(Proc proc) {
+    found.clear();
+    Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::primitive));
+    switch (proc) {
+      case Proc.Send send -> send(send);
+      case Proc.Receive receive -> {
+        receive.binds().forEach(it -> never(receive.at(), it.channel(), "may not be a name to listen on"));
+        if (receive.deadline() != null) {
+          expect(receive.at(), receive.deadline().timeMs(), Kind.INT);
+        }
+      }
+      case Proc.If branch -> expect(branch.at(), branch.condition(), Kind.BOOL);
+      case Proc.Split split -> expect(split.at(), split.amount(), Kind.NAT);
+      case Proc.Deposit deposit -> expect(deposit.at(), deposit.address(), Kind.ADDRESS);
+      case Proc.Emit emit -> {
+        expect(emit.at(), emit.audience(), Kind.ADDRESS);
+        if (mayHideName(flow.values(emit.value()), new HashSet<>())) {
+          found.add(new Hazard(emit.at(), "the caller's value may hold a name, which no event can"));
+        }
+      }
+      case Proc.Eval eval ->
+          check(eval.at(), eval.code(), "may cost too much to run", it -> it.kind() != Kind.ANY || isGuarded(it));
+      default -> {}
+    }
+    return found.stream().findFirst();
+  }
+
+  private void send(Proc.Send send) {
+    check(send.at(), send.channel(), "may be a name of another type", this::isGuarded);
+    List<Sort> sorts = shapes.apply(routes.of(send)).fields();
+    for (int i = 0; i < send.arguments().size(); i++) {
+      expect(send.at(), send.arguments().get(i), Kind.of(sorts.get(i)));
+    }
+    if (send.timeMs() != null) {
+      expect(send.at(), send.timeMs(), Kind.INT);
+    }
+  }
+
+  /** Whether a value was tested as a name or as code when its caller sent it. */
+  private boolean isGuarded(Value value) {
+    return value instanceof Value.Foreign(Kind _, Value.Origin origin, boolean isWhole)
+        && isWhole
+        && !(shapes.apply(routes.of(flow.listeners.get(origin.site()).bind())).fields().get(origin.field())
+            instanceof Sort.Basic);
+  }
+
+  private boolean mayHideName(Set<Value> values, Set<Value> seen) {
+    for (Value value : values) {
+      if (Flow.isFromCaller(value) && (value.kind() == Kind.ANY || value.kind().isCollection())) {
+        return true;
+      }
+      if (value instanceof Value.Collection it
+          && seen.add(it)
+          && (mayHideName(it.keys, seen) || mayHideName(it.items, seen))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void primitive(Expr expr) {
+    if (!(expr instanceof Expr.Apply(int at, Op _, List<Expr> operands)) || operands.isEmpty()) {
+      return;
+    }
+    Expr first = operands.getFirst();
+    Op op = flow.op((Expr.Apply) expr);
+    switch (op) {
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, NEGATE -> arithmetic(at, op, operands);
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> alike(at, operands, Kind.INT, Kind.TEXT, Kind.BOOL);
+      case CONCAT -> alike(at, operands, Kind.LIST, Kind.TEXT, Kind.BYTES, Kind.SET, Kind.MAP);
+      case UNION, DIFF -> alike(at, operands, Kind.SET, Kind.MAP);
+      case NOT, AND, OR -> operands.forEach(operand -> expect(at, operand, Kind.BOOL));
+      case LENGTH -> expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES, Kind.SET, Kind.MAP, Kind.TUPLE);
+      case SLICE, TAKE -> {
+        expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES);
+        operands.subList(1, operands.size()).forEach(index -> expect(at, index, Kind.INT));
+      }
+      case CONTAINS, DELETE -> expect(at, first, Kind.SET, Kind.MAP);
+      case GET, GET_OR_ELSE, PUT, KEYS -> expect(at, first, Kind.MAP);
+      case INSERT -> expect(at, first, Kind.SET);
+      case TO_LIST, TO_SET -> expect(at, first, Kind.LIST, Kind.SET, Kind.MAP, Kind.TUPLE);
+      case TO_UTF8_BYTES -> expect(at, first, Kind.TEXT);
+      case BYTES_TO_HEX, SHA_256, KECCAK_256, BLAKE2B_256, VERIFY_ED25519, VERIFY_SECP256K1 ->
+          operands.forEach(operand -> expect(at, operand, Kind.BYTES));
+      case STACK_REHOME -> expect(at, operands.get(1), Kind.ADDRESS);
+      case NTH -> operands.forEach(operand -> never(at, operand, "may put the index out of range"));
+      case HEX_TO_BYTES, TO_MAP, INTERPOLATE -> operands.forEach(operand -> never(at, operand, "may be malformed"));
+      default -> {}
+    }
+  }
+
+  /** Taking a constant away is how loops count, and a guard comes before it. */
+  private void arithmetic(int at, Op op, List<Expr> operands) {
+    operands.forEach(operand -> expect(at, operand, Kind.INT));
+    if (op == Op.DIVIDE || op == Op.REMAINDER) {
+      never(at, operands.get(1), "may be 0");
+    } else if (op == Op.ADD || op == Op.MULTIPLY) {
+      operands.forEach(operand -> never(at, operand, "may make it overflow"));
+    } else if (!(operands.getLast() instanceof Expr.Const)) {
+      operands.forEach(it -> check(at, it, "may make it overflow", value -> value.kind() == Kind.NAT));
+    }
+  }
+
+  /** Two operands that must be of the same one of some kinds. */
+  private void alike(int at, List<Expr> operands, Kind... kinds) {
+    Set<Kind> seen = EnumSet.noneOf(Kind.class);
+    for (Expr operand : operands) {
+      expect(at, operand, kinds);
+      flow.values(operand).forEach(value -> seen.add(value.kind().widened()));
+    }
+    seen.retainAll(List.of(kinds));
+    if (seen.size() > 1) {
+      operands.forEach(operand -> never(at, operand, "may not be of the other operand's type"));
+    }
+  }
+
+  private void expect(int at, Expr operand, Kind... kinds) {
+    String wanted = kinds[0].name().toLowerCase(Locale.ROOT);
+    check(
+        at,
+        operand,
+        "may be of the wrong type (" + wanted + " expected)",
+        value -> List.of(kinds).stream().anyMatch(value.kind()::isWithin));
+  }
+
+  private void never(int at, Expr operand, String how) {
+    check(at, operand, how, _ -> false);
+  }
+
+  private void check(int at, Expr operand, String how, Predicate<Value> isSafe) {
+    if (flow.values(operand).stream().anyMatch(it -> Flow.isFromCaller(it) && !isSafe.test(it))) {
+      String name =
+          operand instanceof Expr.Var variable
+              ? "`" + flow.draft.variables().name(variable.slot()) + "`"
+              : "a value";
+      found.add(new Hazard(at, name + " comes from the caller, and " + how));
+    }
+  }
+}

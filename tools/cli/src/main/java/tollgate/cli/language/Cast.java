@@ -1,0 +1,80 @@
+package tollgate.cli.language;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tollgate.cli.Failure;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Policy;
+import tollgate.protocol.Purse;
+
+/** Who owns the purses of one deployment of {@code run}: development users, who all sign. */
+final class Cast {
+  private static final Pattern DEVELOPER = Pattern.compile("dev:(\\d{1,4})");
+
+  /** Users for purses that the command line does not assign start here. */
+  private static final int FIRST_EXTRA_USER = 10_000;
+
+  private final Map<String, String> assigned;
+  private final List<String> extras;
+  private final Set<Integer> users = new LinkedHashSet<>();
+
+  /** {@code extras} lists the purse names that have been given a user, here or in an earlier file. */
+  Cast(Map<String, String> assigned, List<String> extras) {
+    this.assigned = assigned;
+    this.extras = extras;
+  }
+
+  static Hash address(String reference) {
+    return reference.startsWith("dev:")
+        ? Purse.of(DevelopmentPurses.key(user(reference)).publicKey()).address()
+        : Hash.fromHex(reference);
+  }
+
+  private static int user(String reference) {
+    Matcher matcher = DEVELOPER.matcher(reference);
+    if (!matcher.matches()) {
+      throw Failure.usage("expected dev:N with N up to 9999, but found \"" + reference + "\"");
+    }
+    return Integer.parseInt(matcher.group(1));
+  }
+
+  /** {@code a (*) b} needs both keys, and {@code #P} locks the purse to the deployed program. */
+  Purse purse(String name, Hash program) {
+    List<String> parts = List.of(name.split(Pattern.quote(" (*) "), -1));
+    Set<PublicKey> keys = new LinkedHashSet<>();
+    parts.stream().filter(part -> !part.startsWith("#")).forEach(part -> keys.add(key(part)));
+    if (keys.isEmpty()) {
+      keys.add(key("payer"));
+    }
+    Policy policy = Policy.of(keys.size(), keys);
+    boolean isLocked = parts.stream().anyMatch(part -> part.startsWith("#"));
+    return new Purse(isLocked ? policy.onlyFor(program) : policy, "");
+  }
+
+  private PublicKey key(String name) {
+    int user = 0;
+    if (assigned.containsKey(name)) {
+      user = user(assigned.get(name));
+    } else if (!name.equals("payer")) {
+      if (!extras.contains(name)) {
+        extras.add(name);
+      }
+      user = FIRST_EXTRA_USER + extras.indexOf(name);
+    }
+    users.add(user);
+    return DevelopmentPurses.key(user).publicKey();
+  }
+
+  /** The payer first. */
+  List<SigningKey> signers() {
+    return users.stream().map(DevelopmentPurses::key).toList();
+  }
+}

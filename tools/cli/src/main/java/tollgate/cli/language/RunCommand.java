@@ -1,0 +1,181 @@
+package tollgate.cli.language;
+
+import static tollgate.cli.ReceiptText.count;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.cli.ReceiptText;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Supply;
+import tollgate.prover.ImportSpec;
+import tollgate.prover.Imports;
+import tollgate.prover.Proof;
+import tollgate.schema.Json;
+import tollgate.schema.Shapes;
+
+@Command(
+    name = "run",
+    description = {
+      "Proves each file and runs it as a deployment, in order, on a fresh ledger in memory.",
+      "A file may import what an earlier one published. Timers fire after the last file.",
+      "In --arg and --purse, NAME is for every file that has it, and 2:NAME for the second alone."
+    })
+final class RunCommand implements Action {
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "Rholang programs.")
+  List<Path> files;
+
+  @Option(names = "--arg", paramLabel = "NAME=VALUE", description = Arguments.HELP)
+  Map<String, String> arguments = new LinkedHashMap<>();
+
+  @Option(
+      names = "--purse",
+      paramLabel = "NAME=dev:N",
+      description = "Whose a purse is. By default payer is dev:0, and each other name has a user of its own.")
+  Map<String, String> owners = new LinkedHashMap<>();
+
+  @Option(names = "--start-ms", description = "The time of the first cut (default 0). Each takes 50 ms.")
+  long startMs;
+
+  @Mixin ProofOptions options;
+
+  /** The purses of the genesis. */
+  private final List<Hash> funded = new ArrayList<>(List.of(Cast.address("dev:0")));
+
+  private final List<String> extraUsers = new ArrayList<>();
+  private final Set<String> usedOptions = new LinkedHashSet<>();
+
+  @Override
+  public int run(Console console) throws IOException {
+    if (startMs < 0 || startMs > Long.MAX_VALUE / 2) {
+      throw Failure.usage("--start-ms is a time in milliseconds since 1970");
+    }
+    List<SourceFile> sources = new ArrayList<>();
+    for (Path file : files) {
+      sources.add(SourceFile.read(file));
+    }
+    // A file's purses are known only once it is proved, which may need the files before it to have
+    // run. Tokens come from the genesis alone, so a purse that it lacks means starting again.
+    Sandbox sandbox = new Sandbox(funded, startMs);
+    List<Receipt> receipts = new ArrayList<>();
+    while (receipts.size() < sources.size()) {
+      Optional<Receipt> receipt = deploy(sources.get(receipts.size()), receipts.size() + 1, sandbox);
+      if (receipt.isPresent()) {
+        receipts.add(receipt.get());
+      } else {
+        sandbox = new Sandbox(funded, startMs);
+        receipts.clear();
+      }
+    }
+    requireUsed("--arg ", arguments);
+    requireUsed("--purse ", owners);
+    sandbox.fireTimers();
+    report(console, receipts, sandbox);
+    boolean isClean =
+        receipts.stream().allMatch(it -> it.status() == Receipt.Status.EXECUTED)
+            && sandbox.followUps().stream().allMatch(it -> it.effects().faults().isEmpty());
+    return isClean ? OK : BAD_RESULT;
+  }
+
+  /** Returns nothing if it had to add to the genesis. */
+  private Optional<Receipt> deploy(SourceFile source, int number, Sandbox sandbox) throws IOException {
+    Imports imports =
+        Imports.NONE
+            .orLookup(spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
+            .withOpenNames(sandbox::openName);
+    Proof proof = source.prove(options.with(imports));
+    Header header = proof.program().program().header();
+    Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);
+    List<Purse> purses = header.purses().stream().map(it -> cast.purse(it, proof.program().hash())).toList();
+    List<Hash> unfunded = purses.stream().map(Purse::address).filter(it -> !funded.contains(it)).distinct().toList();
+    if (funded.addAll(unfunded)) {
+      return Optional.empty();
+    }
+    List<String> names = header.parameters().stream().map(Header.Parameter::name).toList();
+    List<Data> values = Arguments.parse(header, forFile("--arg ", arguments, number, names), Cast::address);
+    Intent.Builder intent = sandbox.intent(proof.program()).arguments(values);
+    cast.signers().forEach(key -> intent.signer(key.publicKey()));
+    purses.forEach(intent::purse);
+    for (ImportSpec spec : proof.imports()) {
+      String label = spec.label(values);
+      intent.importing(
+          find(sandbox, label::equals)
+              .orElseThrow(() -> Failure.of("unknown-import", "no file before " + source.path() + " has published \"" + label + "\""))
+              .pinned());
+    }
+    return Optional.of(sandbox.deploy(intent.build(), cast.signers(), proof.program()));
+  }
+
+  private static boolean fits(ImportSpec spec, String label) {
+    return spec.suffixParameter() == Header.Publication.NO_SUFFIX
+        ? label.equals(spec.label())
+        : label.startsWith(spec.label());
+  }
+
+  private static Optional<Sandbox.Published> find(Sandbox sandbox, Predicate<String> label) {
+    return sandbox.published().stream().filter(it -> label.test(it.pinned().name().label())).findFirst();
+  }
+
+  /** The values of an option that bear on one file. A compound purse has each of its parts. */
+  private Map<String, String> forFile(String option, Map<String, String> all, int number, List<String> names) {
+    Map<String, String> chosen = new LinkedHashMap<>();
+    for (String name : String.join(" ", names).split(" ", -1)) {
+      for (String key : List.of(name, number + ":" + name)) {
+        if (all.containsKey(key)) {
+          chosen.put(name, all.get(key));
+          usedOptions.add(option + key);
+        }
+      }
+    }
+    return chosen;
+  }
+
+  private void requireUsed(String option, Map<String, String> all) {
+    for (String key : all.keySet()) {
+      if (!usedOptions.contains(option + key)) {
+        throw Failure.usage("no file takes " + option + key);
+      }
+    }
+  }
+
+  private void report(Console console, List<Receipt> receipts, Sandbox sandbox) {
+    Map<Hash, Path> fileOf = new LinkedHashMap<>();
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < receipts.size(); i++) {
+      fileOf.put(receipts.get(i).id(), files.get(i));
+      lines.add(files.get(i) + ": " + ReceiptText.of(receipts.get(i)));
+    }
+    sandbox.followUps().forEach(it -> lines.add(fileOf.get(it.id()) + ": " + ReceiptText.of(it)));
+    Supply supply = sandbox.checkpoint().supply();
+    lines.add("state " + sandbox.checkpoint().stateRoot());
+    lines.add(
+        "supply %s = %s in purses + %s held + %s spent"
+            .formatted(count(supply.genesis()), count(supply.purses()), count(supply.held()), count(supply.spent())));
+    console.result(
+        Json.object(
+            "receipts", receipts.stream().map(Shapes::of).toList(),
+            "followUps", sandbox.followUps().stream().map(Shapes::of).toList(),
+            "stateHash", sandbox.checkpoint().stateRoot(),
+            "supply", supply),
+        String.join("\n", lines));
+  }
+}

@@ -1,0 +1,122 @@
+package tollgate.cli.language;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tollgate.cli.Failure;
+import tollgate.codec.Bytes;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+import tollgate.crypto.SigningKey;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Admitted;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
+import tollgate.state.Cut;
+import tollgate.state.Ledger;
+
+/** A ledger in memory with a clock of its own, so that the same files always give the same hash. */
+final class Sandbox {
+  static final long BALANCE = 1_000_000_000_000L;
+
+  private static final long CUT_MS = 50;
+
+  /** A program may set its next timer from each one, for as long as a stack lasts. */
+  private static final int TIMERS_MAX = 10_000;
+
+  private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
+
+  /** A name that a deployment here has published, and its type. */
+  record Published(Import pinned, ChannelType type) {}
+
+  private final Ledger ledger;
+  private final List<Published> published = new ArrayList<>();
+  private final List<Receipt> followUps = new ArrayList<>();
+  private long timeMs;
+
+  Sandbox(List<Hash> purses, long startMs) {
+    ledger = Ledger.create(Genesis.of(purses.stream().map(it -> new Amount(it, BALANCE)).toList()));
+    timeMs = startMs;
+  }
+
+  Intent.Builder intent(VerifiedProgram program) {
+    Window window = Window.starting(timeMs, Window.LENGTH_MS_MAX);
+    return Intent.builder(DOMAIN, program.hash(), window, ledger.checkpoint().height());
+  }
+
+  /** Runs a deployment to its final receipt. */
+  Receipt deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
+    Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
+    for (SigningKey signer : signers) {
+      deployment = deployment.signedBy(signer);
+    }
+    Authorized authorized = Authorized.check(deployment, DOMAIN).orThrow();
+    Admitted.check(authorized, program).orThrow();
+    Optional<Receipt> receipt = cut(List.of(new Cut.Lane(0, List.of(new Cut.Entry(authorized, program)))));
+    while (receipt.isEmpty()) {
+      if (ledger.sizes().running() == 0 && !ledger.isDelayed(intent.id())) {
+        throw Failure.of("dropped", "the ledger dropped the deployment without judging it");
+      }
+      receipt = cut(List.of());
+    }
+    for (Name name : receipt.get().effects().names()) {
+      ledger
+          .published(name)
+          .ifPresent(it -> published.add(new Published(new Import(name, it.deployment()), it.type())));
+    }
+    return receipt.get();
+  }
+
+  /** Moves the clock on to each timer and deadline in turn. */
+  void fireTimers() {
+    for (int i = 0; i < TIMERS_MAX; i++) {
+      OptionalLong dueMs = ledger.nextTimerMs();
+      if (dueMs.isEmpty() || dueMs.getAsLong() > Long.MAX_VALUE / 2) {
+        return;
+      }
+      timeMs = Math.max(timeMs, dueMs.getAsLong());
+      do {
+        cut(List.of());
+      } while (ledger.sizes().running() > 0);
+    }
+  }
+
+  /** Applies a cut, and returns the final receipt in it, if any. */
+  private Optional<Receipt> cut(List<Cut.Lane> lanes) {
+    long height = ledger.checkpoint().height() + 1;
+    Cut cut = new Cut(height, new Encoder().nat(height).digest(), timeMs, lanes);
+    timeMs += CUT_MS;
+    List<Receipt> receipts = ledger.apply(cut).receipts();
+    receipts.stream().filter(it -> it.status() == Receipt.Status.FOLLOW_UP).forEach(followUps::add);
+    return receipts.stream().filter(it -> it.status().isFinal()).findFirst();
+  }
+
+  /** Newest first. Those that have been retired stay, so that a late caller gets its refusal. */
+  List<Published> published() {
+    return published.reversed();
+  }
+
+  Optional<ChannelType> openName(Data name) {
+    return Optional.of(new ChannelType(ledger.openShapes(name)));
+  }
+
+  List<Receipt> followUps() {
+    return followUps;
+  }
+
+  Checkpoint checkpoint() {
+    return ledger.checkpoint();
+  }
+}

@@ -1,0 +1,73 @@
+package tollgate.cli.language;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import tollgate.cli.Failure;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Proof;
+import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
+import tollgate.schema.TextFile;
+
+/** A program in a user's file. */
+public record SourceFile(Path path, String text) {
+  /** An excerpt of a longer line shows only the part around the error. */
+  private static final int EXCERPT_COLUMNS_MAX = 100;
+
+  public static SourceFile read(Path path) throws IOException {
+    return new SourceFile(path, TextFile.read(path));
+  }
+
+  /** Reads and proves a file, or throws a {@link Failure} that points at the place. */
+  public static Proof prove(Path path, Options options) throws IOException {
+    return read(path).prove(options);
+  }
+
+  /** The files that it imports from are found beside it. */
+  Proof prove(Options options) {
+    Imports given = options.imports();
+    Imports imports = new Imports(this::sibling, given.lookup(), given.openNames());
+    return switch (Prover.prove(text, options.withImports(imports))) {
+      case Proof proof -> proof;
+      case Unproved why -> throw failure(why);
+    };
+  }
+
+  private Optional<String> sibling(String file) {
+    try {
+      return Optional.of(TextFile.read(path.resolveSibling(file)));
+    } catch (InvalidPathException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  List<String> lines() {
+    return text.lines().toList();
+  }
+
+  private Failure failure(Unproved why) {
+    Failure failure = Failure.of(why.code(), why.message()).at(path, why.line(), why.column());
+    if (why.line() <= lines().size()) {
+      failure.explained(excerpt(why.line(), why.column()));
+    }
+    return why.advice().isEmpty()
+        ? failure
+        : failure.with("advice", why.advice()).explained(why.advice());
+  }
+
+  private String excerpt(int line, int column) {
+    int[] points = lines().get(line - 1).replace('\t', ' ').codePoints().toArray();
+    int from = Math.clamp(column - EXCERPT_COLUMNS_MAX * 3 / 4, 0, points.length);
+    String part = new String(points, from, Math.min(points.length - from, EXCERPT_COLUMNS_MAX));
+    String indent = " ".repeat(Math.max(0, column - 1 - from));
+    return String.format(Locale.ROOT, "%5d | %s\n      | %s^", line, part, indent);
+  }
+}
