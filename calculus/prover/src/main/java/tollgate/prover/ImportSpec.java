@@ -1,8 +1,8 @@
 package tollgate.prover;
-import tollgate.kernel.Data;
-import java.util.List;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 
 /**
@@ -15,6 +15,9 @@ import tollgate.kernel.Header;
 public record ImportSpec(String name, String label, int suffixParameter, @Nullable String file) {
   /** The whole label, for a deployment with these arguments. */
   public String label(List<Data> arguments) {
-    return suffixParameter != Header.Publication.NO_SUFFIX && arguments.get(suffixParameter) instanceof Data.Text(String suffix) ? label + suffix : label;
+    return suffixParameter != Header.Publication.NO_SUFFIX
+            && arguments.get(suffixParameter) instanceof Data.Text(String suffix)
+        ? label + suffix
+        : label;
   }
 }

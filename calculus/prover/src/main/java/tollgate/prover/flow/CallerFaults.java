@@ -51,8 +51,8 @@ public final class CallerFaults {
 
   private boolean hasGrown;
 
-/** Outside every contract, where a new name outlives all calls. */
-private boolean isAtRoot = true;
+  /** Outside every contract, where a new name outlives all calls. */
+  private boolean isAtRoot = true;
 
   private CallerFaults(Flow flow, Routes routes, Function<Route, Shape> shapes) {
     this.flow = flow;
@@ -85,8 +85,7 @@ private boolean isAtRoot = true;
         local.add(new Value.Name(fresh.slot()));
         walk(fresh.body(), new Place(place.held(), place.returned(), local, place.isTried()));
       }
-      case Proc.Send send ->
-          hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
+      case Proc.Send send -> hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
       case Proc.Receive receive -> receive(receive, place);
       case Proc.Fund fund -> {
         walk(fund.body().proc(), place.inner(Set.of()));

@@ -41,7 +41,9 @@ final class Hazards {
     switch (proc) {
       case Proc.Send send -> send(send);
       case Proc.Receive receive -> {
-        receive.binds().forEach(it -> never(receive.at(), it.channel(), "may not be a name to listen on"));
+        receive
+            .binds()
+            .forEach(it -> never(receive.at(), it.channel(), "may not be a name to listen on"));
         if (receive.deadline() != null) {
           expect(receive.at(), receive.deadline().timeMs(), Kind.INT);
         }
@@ -52,11 +54,16 @@ final class Hazards {
       case Proc.Emit emit -> {
         expect(emit.at(), emit.audience(), Kind.ADDRESS);
         if (mayHideName(flow.values(emit.value()), new HashSet<>())) {
-          found.add(new Hazard(emit.at(), "the caller's value may hold a name, which no event can"));
+          found.add(
+              new Hazard(emit.at(), "the caller's value may hold a name, which no event can"));
         }
       }
       case Proc.Eval eval ->
-          check(eval.at(), eval.code(), "may cost too much to run", it -> it.kind() != Kind.ANY || isGuarded(it));
+          check(
+              eval.at(),
+              eval.code(),
+              "may cost too much to run",
+              it -> it.kind() != Kind.ANY || isGuarded(it));
       default -> {}
     }
     return found.stream().findFirst();
@@ -77,7 +84,10 @@ final class Hazards {
   private boolean isGuarded(Value value) {
     return value instanceof Value.Foreign(Kind _, Value.Origin origin, boolean isWhole)
         && isWhole
-        && !(shapes.apply(routes.of(flow.listeners.get(origin.site()).bind())).fields().get(origin.field())
+        && !(shapes
+                .apply(routes.of(flow.listeners.get(origin.site()).bind()))
+                .fields()
+                .get(origin.field())
             instanceof Sort.Basic);
   }
 
@@ -103,11 +113,13 @@ final class Hazards {
     Op op = flow.op((Expr.Apply) expr);
     switch (op) {
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, NEGATE -> arithmetic(at, op, operands);
-      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> alike(at, operands, Kind.INT, Kind.TEXT, Kind.BOOL);
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          alike(at, operands, Kind.INT, Kind.TEXT, Kind.BOOL);
       case CONCAT -> alike(at, operands, Kind.LIST, Kind.TEXT, Kind.BYTES, Kind.SET, Kind.MAP);
       case UNION, DIFF -> alike(at, operands, Kind.SET, Kind.MAP);
       case NOT, AND, OR -> operands.forEach(operand -> expect(at, operand, Kind.BOOL));
-      case LENGTH -> expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES, Kind.SET, Kind.MAP, Kind.TUPLE);
+      case LENGTH ->
+          expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES, Kind.SET, Kind.MAP, Kind.TUPLE);
       case SLICE, TAKE -> {
         expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES);
         operands.subList(1, operands.size()).forEach(index -> expect(at, index, Kind.INT));
@@ -121,7 +133,8 @@ final class Hazards {
           operands.forEach(operand -> expect(at, operand, Kind.BYTES));
       case STACK_REHOME -> expect(at, operands.get(1), Kind.ADDRESS);
       case NTH -> operands.forEach(operand -> never(at, operand, "may put the index out of range"));
-      case HEX_TO_BYTES, TO_MAP, INTERPOLATE -> operands.forEach(operand -> never(at, operand, "may be malformed"));
+      case HEX_TO_BYTES, TO_MAP, INTERPOLATE ->
+          operands.forEach(operand -> never(at, operand, "may be malformed"));
       default -> {}
     }
   }
@@ -134,7 +147,8 @@ final class Hazards {
     } else if (op == Op.ADD || op == Op.MULTIPLY) {
       operands.forEach(operand -> never(at, operand, "may make it overflow"));
     } else if (!(operands.getLast() instanceof Expr.Const)) {
-      operands.forEach(it -> check(at, it, "may make it overflow", value -> value.kind() == Kind.NAT));
+      operands.forEach(
+          it -> check(at, it, "may make it overflow", value -> value.kind() == Kind.NAT));
     }
   }
 

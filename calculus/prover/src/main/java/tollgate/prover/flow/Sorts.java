@@ -73,7 +73,10 @@ public final class Sorts {
     for (Route route : routes.all()) {
       for (Value channel : route.channels) {
         if (channel instanceof Value.Constant(Data name)) {
-          openNames.apply(name).stream().flatMap(type -> type.shapes().stream()).filter(shape -> shape.arity() == route.arity()).forEach(shape -> adopt(route, shape));
+          openNames.apply(name).stream()
+              .flatMap(type -> type.shapes().stream())
+              .filter(shape -> shape.arity() == route.arity())
+              .forEach(shape -> adopt(route, shape));
         }
       }
     }

@@ -20,6 +20,7 @@ public final class Explanation {
   private final Needs needs;
   private final long[] values;
   private final List<Entry> entries = new ArrayList<>();
+  private final Map<Integer, Long> steps = new TreeMap<>();
 
   Explanation(Billing billing, Needs needs, long[] values) {
     this.billing = billing;
@@ -30,6 +31,7 @@ public final class Explanation {
   /** The copies of an unrolled contract say much the same, so repeats are left out. */
   List<Entry> entries() {
     billing.activations.forEach(this::explain);
+    steps.forEach((line, count) -> entries.add(new Entry(line, "steps", String.valueOf(count))));
     entries.sort(Comparator.comparingInt(Entry::line));
     return List.copyOf(new LinkedHashSet<>(entries));
   }
@@ -54,19 +56,18 @@ public final class Explanation {
           add(activation, activation.at, "the quote, if run, needs", needs.funds(activation));
       default -> {}
     }
-    Map<Integer, Long> steps = new TreeMap<>();
-    activation.bills.forEach(bill -> explain(activation, bill, steps));
-    steps.forEach((line, count) -> entries.add(new Entry(line, "steps", String.valueOf(count))));
+
+    activation.bills.forEach(bill -> explain(activation, bill));
   }
 
-  private void explain(Activation payer, Charge charge, Map<Integer, Long> steps) {
+  private void explain(Activation payer, Charge charge) {
     switch (charge) {
       case Charge.Steps own -> steps.merge(Position.line(own.at()), own.count(), Long::sum);
-      case Charge.All all -> all.parts().forEach(part -> explain(payer, part, steps));
-      case Charge.OneOf one -> one.alternatives().forEach(each -> explain(payer, each, steps));
+      case Charge.All all -> all.parts().forEach(part -> explain(payer, part));
+      case Charge.OneOf one -> one.alternatives().forEach(each -> explain(payer, each));
       case Charge.Attempt attempt -> {
-        explain(payer, attempt.attempt(), steps);
-        explain(payer, attempt.otherwise(), steps);
+        explain(payer, attempt.attempt());
+        explain(payer, attempt.otherwise());
       }
       case Charge.Run run -> {
         Cost cost = Objects.requireNonNull(needs.runs.get(run.eval()));

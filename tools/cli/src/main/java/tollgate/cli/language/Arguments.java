@@ -34,14 +34,16 @@ public final class Arguments {
       String text = given.get(parameter.name());
       if (text == null) {
         throw Failure.usage(
-            "the program needs --arg %s=<%s>".formatted(parameter.name(), Notation.of(parameter.sort())));
+            "the program needs --arg %s=<%s>"
+                .formatted(parameter.name(), Notation.of(parameter.sort())));
       }
       values.add(parse(parameter, text, addresses));
     }
     return values;
   }
 
-  static Data parse(Header.Parameter parameter, String text, Addresses addresses) throws IOException {
+  static Data parse(Header.Parameter parameter, String text, Addresses addresses)
+      throws IOException {
     if (parameter.sort() == Sort.Basic.TEXT) {
       return new Data.Text(text);
     }
@@ -53,7 +55,9 @@ public final class Arguments {
       if (parameter.sort().admits(value)) {
         return value;
       }
-      throw Failure.of("bad-argument", "--arg " + parameter.name() + " must be of sort " + Notation.of(parameter.sort()));
+      throw Failure.of(
+          "bad-argument",
+          "--arg " + parameter.name() + " must be of sort " + Notation.of(parameter.sort()));
     } catch (MalformedException e) {
       throw Failure.of("bad-argument", "--arg " + parameter.name() + ": " + e.getMessage());
     }

@@ -1,6 +1,5 @@
 package tollgate.cli.language;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,9 @@ final class Cast {
   private final List<String> extras;
   private final Set<Integer> users = new LinkedHashSet<>();
 
-  /** {@code extras} lists the purse names that have been given a user, here or in an earlier file. */
+  /**
+   * {@code extras} lists the purse names that have been given a user, here or in an earlier file.
+   */
   Cast(Map<String, String> assigned, List<String> extras) {
     this.assigned = assigned;
     this.extras = extras;

@@ -8,7 +8,8 @@ import tollgate.prover.Options;
 public final class ProofOptions {
   @Option(
       names = "--allow-faults",
-      description = "Accept a published contract that a caller can make fault while it holds state.")
+      description =
+          "Accept a published contract that a caller can make fault while it holds state.")
   boolean allowsFaults;
 
   @Option(names = "--no-source", description = "Leave the source text out of the program.")

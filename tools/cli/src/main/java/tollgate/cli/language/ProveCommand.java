@@ -66,25 +66,37 @@ final class ProveCommand implements Action {
 
     List<String> lines = new ArrayList<>(explains ? explain(source, proof) : List.of());
     boolean isLeast = given.size() < parameters.size() && !program.fuel().terms().isEmpty();
-    lines.add("proved: bound " + count(instance.bound()) + (isLeast ? ", with empty arguments" : ""));
+    lines.add(
+        "proved: bound " + count(instance.bound()) + (isLeast ? ", with empty arguments" : ""));
     lines.add(row("fuel", fuel + ", and " + instance.unwrapSteps() + " to unwrap"));
     lines.add(row("program", verified.hash() + ", " + count(verified.bytes().length) + " bytes"));
     parameters.forEach((name, sort) -> lines.add(row("parameter", name + ": " + sort)));
     lines.add(row("purses", String.join(", ", header.purses())));
-    header.imports().forEach(it -> lines.add(row("imports", it.name() + " " + Notation.of(it.type()))));
+    header
+        .imports()
+        .forEach(it -> lines.add(row("imports", it.name() + " " + Notation.of(it.type()))));
     publishes.forEach((label, type) -> lines.add(row("publishes", label + " " + type)));
 
     Map<String, @Nullable Object> json =
         Json.object(
-            "bound", instance.bound(),
-            "fuel", fuel,
-            "program", verified.hash(),
-            "bytes", verified.bytes().length,
-            "parameters", parameters,
-            "purses", header.purses(),
-            "imports", proof.imports().stream().map(it -> it.name()).toList(),
-            "publishes", publishes,
-            "explanation", explains ? proof.explanation() : null);
+            "bound",
+            instance.bound(),
+            "fuel",
+            fuel,
+            "program",
+            verified.hash(),
+            "bytes",
+            verified.bytes().length,
+            "parameters",
+            parameters,
+            "purses",
+            header.purses(),
+            "imports",
+            proof.imports().stream().map(it -> it.name()).toList(),
+            "publishes",
+            publishes,
+            "explanation",
+            explains ? proof.explanation() : null);
     console.result(json, String.join("\n", lines));
     return OK;
   }
@@ -103,12 +115,14 @@ final class ProveCommand implements Action {
     for (Header.Parameter parameter : header.parameters()) {
       String text = unused.remove(parameter.name());
       // Every address weighs the same, and a bound cannot depend on which it is.
-      values.add(text == null ? empty(parameter) : Arguments.parse(parameter, text, _ -> Hash.ZERO));
+      values.add(
+          text == null ? empty(parameter) : Arguments.parse(parameter, text, _ -> Hash.ZERO));
     }
     if (!unused.isEmpty()) {
       throw Failure.usage(file + " has no parameter named " + unused.keySet());
     }
-    return switch (program.instantiate(values, Collections.nCopies(header.purses().size(), Hash.ZERO))) {
+    return switch (program.instantiate(
+        values, Collections.nCopies(header.purses().size(), Hash.ZERO))) {
       case Instance instance -> instance;
       case Refusal refusal -> throw Failure.of(refusal.code(), refusal.message());
     };
@@ -140,7 +154,8 @@ final class ProveCommand implements Action {
       }
       lines.add("      |     = " + entry.what() + " " + entry.tokens());
     }
-    lines.add("Steps are spent where they stand; tolls and reserves are spent by what they set off.");
+    lines.add(
+        "Steps are spent where they stand; tolls and reserves are spent by what they set off.");
     lines.add("Of branches, the dearest counts. |x| is the value of an Int, or else a length.\n");
     return lines;
   }

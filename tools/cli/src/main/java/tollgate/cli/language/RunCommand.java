@@ -50,10 +50,13 @@ final class RunCommand implements Action {
   @Option(
       names = "--purse",
       paramLabel = "NAME=dev:N",
-      description = "Whose a purse is. By default payer is dev:0, and each other name has a user of its own.")
+      description =
+          "Whose a purse is. By default payer is dev:0, and each other name has a user of its own.")
   Map<String, String> owners = new LinkedHashMap<>();
 
-  @Option(names = "--start-ms", description = "The time of the first cut (default 0). Each takes 50 ms.")
+  @Option(
+      names = "--start-ms",
+      description = "The time of the first cut (default 0). Each takes 50 ms.")
   long startMs;
 
   @Mixin ProofOptions options;
@@ -78,7 +81,8 @@ final class RunCommand implements Action {
     Sandbox sandbox = new Sandbox(funded, startMs);
     List<Receipt> receipts = new ArrayList<>();
     while (receipts.size() < sources.size()) {
-      Optional<Receipt> receipt = deploy(sources.get(receipts.size()), receipts.size() + 1, sandbox);
+      Optional<Receipt> receipt =
+          deploy(sources.get(receipts.size()), receipts.size() + 1, sandbox);
       if (receipt.isPresent()) {
         receipts.add(receipt.get());
       } else {
@@ -97,21 +101,26 @@ final class RunCommand implements Action {
   }
 
   /** Returns nothing if it had to add to the genesis. */
-  private Optional<Receipt> deploy(SourceFile source, int number, Sandbox sandbox) throws IOException {
+  private Optional<Receipt> deploy(SourceFile source, int number, Sandbox sandbox)
+      throws IOException {
     Imports imports =
         Imports.NONE
-            .orLookup(spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
+            .orLookup(
+                spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
             .withOpenNames(sandbox::openName);
     Proof proof = source.prove(options.with(imports));
     Header header = proof.program().program().header();
     Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);
-    List<Purse> purses = header.purses().stream().map(it -> cast.purse(it, proof.program().hash())).toList();
-    List<Hash> unfunded = purses.stream().map(Purse::address).filter(it -> !funded.contains(it)).distinct().toList();
+    List<Purse> purses =
+        header.purses().stream().map(it -> cast.purse(it, proof.program().hash())).toList();
+    List<Hash> unfunded =
+        purses.stream().map(Purse::address).filter(it -> !funded.contains(it)).distinct().toList();
     if (funded.addAll(unfunded)) {
       return Optional.empty();
     }
     List<String> names = header.parameters().stream().map(Header.Parameter::name).toList();
-    List<Data> values = Arguments.parse(header, forFile("--arg ", arguments, number, names), Cast::address);
+    List<Data> values =
+        Arguments.parse(header, forFile("--arg ", arguments, number, names), Cast::address);
     Intent.Builder intent = sandbox.intent(proof.program()).arguments(values);
     cast.signers().forEach(key -> intent.signer(key.publicKey()));
     purses.forEach(intent::purse);
@@ -119,7 +128,11 @@ final class RunCommand implements Action {
       String label = spec.label(values);
       intent.importing(
           find(sandbox, label::equals)
-              .orElseThrow(() -> Failure.of("unknown-import", "no file before " + source.path() + " has published \"" + label + "\""))
+              .orElseThrow(
+                  () ->
+                      Failure.of(
+                          "unknown-import",
+                          "no file before " + source.path() + " has published \"" + label + "\""))
               .pinned());
     }
     return Optional.of(sandbox.deploy(intent.build(), cast.signers(), proof.program()));
@@ -132,11 +145,14 @@ final class RunCommand implements Action {
   }
 
   private static Optional<Sandbox.Published> find(Sandbox sandbox, Predicate<String> label) {
-    return sandbox.published().stream().filter(it -> label.test(it.pinned().name().label())).findFirst();
+    return sandbox.published().stream()
+        .filter(it -> label.test(it.pinned().name().label()))
+        .findFirst();
   }
 
   /** The values of an option that bear on one file. A compound purse has each of its parts. */
-  private Map<String, String> forFile(String option, Map<String, String> all, int number, List<String> names) {
+  private Map<String, String> forFile(
+      String option, Map<String, String> all, int number, List<String> names) {
     Map<String, String> chosen = new LinkedHashMap<>();
     for (String name : String.join(" ", names).split(" ", -1)) {
       for (String key : List.of(name, number + ":" + name)) {
@@ -169,7 +185,11 @@ final class RunCommand implements Action {
     lines.add("state " + sandbox.checkpoint().stateRoot());
     lines.add(
         "supply %s = %s in purses + %s held + %s spent"
-            .formatted(count(supply.genesis()), count(supply.purses()), count(supply.held()), count(supply.spent())));
+            .formatted(
+                count(supply.genesis()),
+                count(supply.purses()),
+                count(supply.held()),
+                count(supply.spent())));
     console.result(
         Json.object(
             "receipts", receipts.stream().map(Shapes::of).toList(),

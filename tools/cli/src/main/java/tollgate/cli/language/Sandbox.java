@@ -32,6 +32,7 @@ final class Sandbox {
   static final long BALANCE = 1_000_000_000_000L;
 
   private static final long CUT_MS = 50;
+  private static final long LIFETIME_MS = 60_000;
 
   /** A program may set its next timer from each one, for as long as a stack lasts. */
   private static final int TIMERS_MAX = 10_000;
@@ -52,7 +53,7 @@ final class Sandbox {
   }
 
   Intent.Builder intent(VerifiedProgram program) {
-    Window window = Window.starting(timeMs, Window.LENGTH_MS_MAX);
+    Window window = Window.starting(timeMs, LIFETIME_MS);
     return Intent.builder(DOMAIN, program.hash(), window, ledger.checkpoint().height());
   }
 
@@ -64,7 +65,8 @@ final class Sandbox {
     }
     Authorized authorized = Authorized.check(deployment, DOMAIN).orThrow();
     Admitted.check(authorized, program).orThrow();
-    Optional<Receipt> receipt = cut(List.of(new Cut.Lane(0, List.of(new Cut.Entry(authorized, program)))));
+    Optional<Receipt> receipt =
+        cut(List.of(new Cut.Lane(0, List.of(new Cut.Entry(authorized, program)))));
     while (receipt.isEmpty()) {
       if (ledger.sizes().running() == 0 && !ledger.isDelayed(intent.id())) {
         throw Failure.of("dropped", "the ledger dropped the deployment without judging it");
@@ -74,7 +76,8 @@ final class Sandbox {
     for (Name name : receipt.get().effects().names()) {
       ledger
           .published(name)
-          .ifPresent(it -> published.add(new Published(new Import(name, it.deployment()), it.type())));
+          .ifPresent(
+              it -> published.add(new Published(new Import(name, it.deployment()), it.type())));
     }
     return receipt.get();
   }
