@@ -21,12 +21,12 @@
     <module>ledger/merge</module>
     <module>ledger/state</module>
     <module>network/schema</module>
+    <module>clients/java</module>
     <module>network/consensus</module>
     <module>network/validator</module>
     <module>network/api</module>
     <module>network/node</module>
     <module>network/sim</module>
-    <module>clients/java</module>
     <module>tools/load</module>
     <module>tools/bench</module>
     <module>tools/cli</module>

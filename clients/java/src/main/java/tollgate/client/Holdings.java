@@ -11,10 +11,20 @@ import tollgate.schema.JsonValue;
  * @param places the first few
  */
 public record Holdings(CertifiedBalance balance, long held, List<Place> places) {
-  /** Tokens that one deployment's code holds, and that go home if it drops them. */
-  public record Place(Hash deployment, long tokens) {
+  /**
+   * A message, continuation or timer that holds tokens, the deployment that put it there, and its
+   * source.
+   */
+  public record Place(
+      long amount, String kind, Hash deployment, Hash program, long line, long column) {
     static Place fromJson(JsonValue json) {
-      return new Place(json.get("deployment").hash(), json.get("tokens").nat());
+      return new Place(
+          json.get("amount").nat(),
+          json.get("kind").text(),
+          json.get("deployment").hash(),
+          json.get("program").hash(),
+          json.get("line").nat(),
+          json.get("column").nat());
     }
   }
 }

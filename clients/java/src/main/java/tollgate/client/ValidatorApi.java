@@ -4,19 +4,22 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
 import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Balances;
@@ -134,10 +137,17 @@ public final class ValidatorApi {
     return page(subject.path() + query, waitMs);
   }
 
-  /** The import that pins a name's present publisher, by this validator's word. */
-  public CompletableFuture<Import> published(Name name) {
+  public CompletableFuture<Published> published(Name name) {
     return json(Call.get(Subject.name(name).path()))
-        .thenApply(json -> new Import(name, json.get("deployment").hash()));
+        .thenApply(json -> new Published(json.get("deployment").hash(), typeOf(json.get("type"))));
+  }
+
+  /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */
+  public CompletableFuture<Optional<ChannelType>> openName(Data name) {
+    Encoder body = new Encoder();
+    name.write(body);
+    return json(Call.post("/v1/open-names", body.toArray()))
+        .thenApply(json -> json.find("type").map(ValidatorApi::typeOf));
   }
 
   /** The receipt that a deployment, signed or not, would get now, by this validator's word. */
@@ -161,6 +171,10 @@ public final class ValidatorApi {
                     claim.cursor(),
                     claim.more(),
                     claim.retainedFromHeight()));
+  }
+
+  private static ChannelType typeOf(JsonValue json) {
+    return Decoder.whole(json.base64(), ChannelType::read);
   }
 
   private static String encode(String text) {

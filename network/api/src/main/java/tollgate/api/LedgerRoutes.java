@@ -14,7 +14,10 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Domain;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Holding;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
@@ -45,7 +48,7 @@ final class LedgerRoutes {
   private static final long LOOKUP_MICROS = 30;
   private static final long DRY_RUN_MICROS = 5_000;
 
-  private record Purse(BalanceProof proof, long held) {}
+  private record Purse(BalanceProof proof, long held, List<Holding> holdings) {}
 
   private record Timed<T>(T value, long micros) {}
 
@@ -66,6 +69,7 @@ final class LedgerRoutes {
         .get("/v1/purses/{address}", this::purse)
         .post("/v1/balances", this::balances)
         .get("/v1/names/{publisher}/{label}", this::published)
+        .post("/v1/open-names", this::openName)
         .get("/v1/programs/{hash}", this::program)
         .post("/v1/dry-runs", this::dryRun);
   }
@@ -76,7 +80,11 @@ final class LedgerRoutes {
         request,
         exchange,
         LOOKUP_MICROS,
-        ledger -> new Purse(ledger.prove(address), ledger.held(address)),
+        ledger ->
+            new Purse(
+                ledger.prove(address),
+                ledger.held(address),
+                ledger.holdings(address, HOLDINGS_MAX)),
         reading -> {
           Purse purse = reading.value();
           CertifiedBalance balance = new CertifiedBalance(purse.proof(), reading.certified());
@@ -87,6 +95,7 @@ final class LedgerRoutes {
   private static Object toJson(CertifiedBalance balance, Purse purse) {
     Map<String, @Nullable Object> json = Shapes.of(balance);
     json.put("held", purse.held());
+    json.put("holdings", purse.holdings());
     return json;
   }
 
@@ -139,16 +148,37 @@ final class LedgerRoutes {
   }
 
   private static Object toJson(Name name, PublishedName found, Reading<?> reading) {
-    Encoder type = new Encoder();
-    found.type().write(type);
     return Json.object(
         "publisher", name.publisher(),
         "label", name.label(),
         "height", reading.certified().checkpoint().height(),
         "deployment", found.deployment(),
         "messages", Interfaces.of(found.type()),
-        "type", Shapes.base64(type.toArray()),
+        "type", base64(found.type()),
         "program", Interfaces.of(found.program()));
+  }
+
+  private void openName(Request request, Exchange exchange) {
+    Data name = Decoder.whole(Replies.bytesIn(request, exchange, "name"), Data::read);
+    read(
+        request,
+        exchange,
+        LOOKUP_MICROS,
+        ledger -> new ChannelType(ledger.openShapes(name)),
+        reading -> {
+          ChannelType type = reading.value();
+          exchange.replyJson(
+              Json.object(
+                  "height", reading.certified().checkpoint().height(),
+                  "messages", Interfaces.of(type),
+                  "type", type.shapes().isEmpty() ? null : base64(type)));
+        });
+  }
+
+  private static String base64(ChannelType type) {
+    Encoder out = new Encoder();
+    type.write(out);
+    return Shapes.base64(out.toArray());
   }
 
   private void program(Request request, Exchange exchange) {
@@ -167,7 +197,7 @@ final class LedgerRoutes {
   }
 
   private void dryRun(Request request, Exchange exchange) {
-    switch (Deployment.read(SubmissionRoutes.deploymentIn(request, exchange))) {
+    switch (Deployment.read(Replies.bytesIn(request, exchange, "deployment"))) {
       case Verdict.Rejected<Deployment>(Invalid why) -> exchange.fail(Problem.of(why));
       case Verdict.Valid<Deployment>(Deployment deployment) ->
           read(

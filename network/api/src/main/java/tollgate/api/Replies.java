@@ -7,6 +7,7 @@ import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.codec.Encoder;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
@@ -19,6 +20,12 @@ final class Replies {
 
   static long waitMs(Request request) {
     return request.number("waitMs", 0, WAIT_MS_MAX);
+  }
+
+  /** A binary body, or the same bytes from a field of a JSON one. */
+  static byte[] bytesIn(Request request, Exchange exchange, String field) {
+    byte[] body = exchange.takeBody();
+    return request.sendsBinary() ? body : JsonValue.parse(body).get(field).base64();
   }
 
   /** Answers in the binary encoding to a client that asks for it, and otherwise in JSON. */

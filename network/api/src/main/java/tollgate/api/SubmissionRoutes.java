@@ -28,12 +28,6 @@ final class SubmissionRoutes {
     this.submissions = new Submissions(validator, loop);
   }
 
-  /** One deployment's bytes, from a body of either type. */
-  static byte[] deploymentIn(Request request, Exchange exchange) {
-    byte[] body = exchange.takeBody();
-    return request.sendsBinary() ? body : JsonValue.parse(body).get("deployment").base64();
-  }
-
   void addTo(Router router) {
     router.post("/v1/deployments", this::submitOne).post("/v1/batches", this::submitMany);
   }
@@ -42,7 +36,7 @@ final class SubmissionRoutes {
     submissions.start(
         request,
         exchange,
-        List.of(deploymentIn(request, exchange)),
+        List.of(Replies.bytesIn(request, exchange, "deployment")),
         progress -> {
           if (progress.isOver()) {
             replyWith(progress.latest().getFirst(), progress, request, exchange);

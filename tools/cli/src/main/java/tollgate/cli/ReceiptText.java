@@ -25,17 +25,19 @@ public final class ReceiptText {
     } else if (receipt.status() == Receipt.Status.FOLLOW_UP) {
       lines.add(row("reductions", count(receipt.reductions())));
     } else {
-      lines.add(
-          row("reductions", count(receipt.reductions()) + ", bound " + count(receipt.bound())));
+      lines.add(row("reductions", count(receipt.reductions())));
+      lines.add(row("bound", count(receipt.bound())));
       lines.add(row("charge", describe(receipt.charge())));
     }
     receipt.movements().debits().forEach(each -> lines.add(row("debit", describe(each))));
     receipt.movements().credits().forEach(each -> lines.add(row("credit", describe(each))));
     Effects effects = receipt.effects();
     effects.output().forEach(each -> lines.add(row("output", each)));
-    effects
-        .events()
-        .forEach(each -> lines.add(row("event", each.value() + " for " + each.topic())));
+    effects.errorOutput().forEach(each -> lines.add(row("stderr", each)));
+    effects.events().stream()
+        .map(Effects.Event::value)
+        .distinct()
+        .forEach(each -> lines.add(row("event", each)));
     effects.faults().forEach(each -> lines.add(describe(each)));
     return String.join("\n", lines);
   }

@@ -26,7 +26,7 @@ class FloodTest {
   @Test
   void reconnectingBuysNoMoreWaste() {
     for (int ms = 0; ms < 2_000; ms++) {
-      bench.connect().post("/junk", LARGE).channel.close();
+      bench.connect().post("/junk", LARGE).channel.finishAndReleaseAll();
       bench.advanceMs(1);
     }
     assertThat(bench.submissionsRead).isBetween(40, 110);

@@ -11,6 +11,7 @@ import tollgate.cli.ReceiptText;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Effects;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -56,7 +57,9 @@ final class About {
     }
     receipt.effects().events().stream()
         .filter(event -> label != null || event.topic().equals(address))
-        .forEach(event -> lines.add(ReceiptText.row("event", event.value())));
+        .map(Effects.Event::value)
+        .distinct()
+        .forEach(value -> lines.add(ReceiptText.row("event", value)));
     receipt.effects().output().forEach(line -> lines.add(ReceiptText.row("output", line)));
     return lines.toString();
   }

@@ -44,7 +44,16 @@ final class BalanceCommand implements Action {
       lines.add(row("height", balance.certified().checkpoint().height() + ", verified here"));
       lines.add(row("held", count(holdings.held()) + " more, by the validator's word"));
       for (Holdings.Place place : holdings.places()) {
-        lines.add(row("", count(place.tokens()) + " by deployment " + place.deployment()));
+        lines.add(
+            row(
+                "",
+                count(place.amount())
+                    + " ("
+                    + place.kind()
+                    + ") by "
+                    + place.deployment()
+                    + ", line "
+                    + place.line()));
       }
       console.result(json, String.join("\n", lines));
     }

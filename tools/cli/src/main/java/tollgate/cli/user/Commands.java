@@ -5,7 +5,23 @@ import tollgate.cli.Entry;
 
 /** The commands that hold keys, send deployments and read a network. */
 public final class Commands {
-  public static final List<Entry> ALL = List.of();
+  public static final List<Entry> ALL =
+      List.of(
+          new Entry("demo", DemoCommand.class),
+          new Entry("deploy", DeployCommand.class),
+          new Entry("build", BuildCommand.class),
+          new Entry("transfer", TransferCommand.class),
+          new Entry("sign", SignCommand.class),
+          new Entry("submit", SubmitCommand.class),
+          new Entry("receipt", ReceiptCommand.class),
+          new Entry("verify", VerifyCommand.class),
+          new Entry("balance", BalanceCommand.class),
+          new Entry("history", HistoryCommand.class),
+          new Entry("events", EventsCommand.class),
+          new Entry("name", NameCommand.class),
+          new Entry("status", StatusCommand.class),
+          new Entry("key", KeyCommand.class),
+          new Entry("purse", PurseCommand.class));
 
   private Commands() {}
 }

@@ -63,10 +63,6 @@ final class References {
     return HEX.matcher(reference).matches() ? Hash.fromHex(reference) : purse(reference).address();
   }
 
-  static boolean isDevelopment(String reference) {
-    return DEVELOPER.matcher(reference).matches();
-  }
-
   static Hash id(String text) {
     try {
       return Hash.fromHex(text);

@@ -37,11 +37,13 @@ final class Sending {
   }
 
   static int report(CertifiedReceipt proof, Console console) {
-    String votes = proof.certified().votes().count() + " validators, and verified here";
-    console.result(
-        Shapes.of(proof),
-        ReceiptText.of(proof.receipt()) + "\n" + ReceiptText.row("certified", "by " + votes));
+    console.result(Shapes.of(proof), describe(proof));
     return exitCode(proof.receipt());
+  }
+
+  static String describe(CertifiedReceipt proof) {
+    String votes = "by " + proof.certified().votes().count() + " validators, and verified here";
+    return ReceiptText.of(proof.receipt()) + "\n" + ReceiptText.row("certified", votes);
   }
 
   private static int exitCode(Receipt receipt) {

@@ -33,6 +33,10 @@ final class Target implements AutoCloseable {
   private @Nullable NetworkFile network;
   private @Nullable Session session;
 
+  boolean isGiven() {
+    return path != null || System.getenv(VARIABLE) != null;
+  }
+
   NetworkFile network() throws IOException {
     if (network == null) {
       network = NetworkFile.read(locate());

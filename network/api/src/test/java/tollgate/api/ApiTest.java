@@ -1,0 +1,291 @@
+package tollgate.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import tollgate.api.Contract.Reply;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.CertifiedBalance;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Window;
+import tollgate.prover.Prover;
+import tollgate.schema.Answer;
+import tollgate.schema.Batch;
+import tollgate.schema.Cuts;
+import tollgate.schema.JsonValue;
+import tollgate.schema.Shapes;
+
+/** Every call here is also checked against the OpenAPI description. Each test has its own user. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ApiTest {
+  private static final String SUBMIT = "/v1/deployments?waitMs=60000";
+  private static final String PRINT = "param text\nnew out(`rho:io:stdout`) in { out!(text) }";
+  private static final String PUBLISH =
+      "param text: String\nnew bid in { publish bid as \"bid/\" ++ text | contract bid(@n: Nat) = { Nil } }";
+
+  private static LoneValidator validator;
+  private static Committee committee;
+  private static Contract api;
+  private static long nonce;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    validator = new LoneValidator(Optional.empty());
+    committee = validator.network.newCommittee();
+    api = new Contract(validator.port());
+    assertThat(api.get("/v1/health").status()).isEqualTo(200);
+    assertThat(api.get("/v1/ready").error()).isEqualTo("503 starting");
+    assertThat(api.get("/v1/status").error()).isEqualTo("503 starting");
+    assertThat(api.get("/v1/purses/" + purse(0)).error()).isEqualTo("503 behind");
+    assertThat(api.post(SUBMIT, body(call(0, PRINT, "early"))).error()).isEqualTo("503 behind");
+    assertThat(api.get("/metrics").status()).isEqualTo(200);
+    validator.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    api.close();
+    validator.close();
+  }
+
+  @Test
+  void oneRequestBringsACertifiedReceipt() throws Exception {
+    Deployment deployment = call(1, PRINT, "<b>貨物</b>\n");
+    JsonValue receipt = api.post(SUBMIT, body(deployment)).json();
+    assertThat(receipt.get("status").text()).isEqualTo("executed");
+    assertThat(receipt.get("output").list(JsonValue::text).getFirst()).contains("<b>貨物</b>");
+    CertifiedReceipt proof = Decoder.whole(receipt.get("proof").base64(), CertifiedReceipt::decode);
+    assertThat(proof.isValid(committee)).isTrue();
+    assertThat(proof.receipt().id()).isEqualTo(deployment.id());
+
+    for (Reply again :
+        List.of(
+            api.postBinary(SUBMIT, deployment.toBytes()),
+            api.getBinary("/v1/deployments/" + deployment.id()))) {
+      assertThat(Decoder.whole(again.body(), CertifiedReceipt::decode).receipt())
+          .isEqualTo(proof.receipt());
+    }
+    JsonValue purse = api.get("/v1/purses/" + purse(1)).json();
+    assertThat(purse.get("balance").nat())
+        .isEqualTo(DevelopmentPurses.BALANCE - proof.receipt().charge().spent());
+    assertThat(Decoder.whole(purse.get("proof").base64(), CertifiedBalance::decode))
+        .matches(balance -> balance.isValid(committee));
+  }
+
+  @Test
+  void aClientMaySubmitNowAndWaitLater() throws Exception {
+    Deployment deployment = call(2, PRINT, "later");
+    assertThat(api.get("/v1/deployments/" + deployment.id() + "?waitMs=5").error())
+        .isEqualTo("404 unknown");
+    assertThat(api.post("/v1/deployments", body(deployment)).status()).isEqualTo(202);
+    JsonValue receipt = api.get("/v1/deployments/" + deployment.id() + "?waitMs=60000").json();
+    assertThat(receipt.get("id").hash()).isEqualTo(deployment.id());
+  }
+
+  @Test
+  void aBatchAnswersEachDeploymentOnItsOwn() throws Exception {
+    List<byte[]> batch =
+        List.of(call(3, PRINT, "a").toBytes(), new byte[] {9}, call(3, PRINT, "b").toBytes());
+    ByteBuffer frames =
+        ByteBuffer.wrap(
+            api.postBinary("/v1/batches?waitMs=60000", Batch.encodeRequest(batch)).body());
+    List<Answer> answers = new ArrayList<>();
+    while (frames.hasRemaining()) {
+      byte[] frame = new byte[frames.getInt()];
+      frames.get(frame);
+      answers.addAll(Batch.decodeFrame(frame));
+    }
+    assertThat(answers)
+        .map(answer -> answer.index() + " " + answer.getClass().getSimpleName())
+        .containsExactlyInAnyOrder(
+            "0 Pending", "1 Rejected", "2 Pending", "0 Certified", "2 Certified");
+
+    Object json = Map.of("deployments", batch.stream().map(Shapes::base64).toList());
+    assertThat(api.post("/v1/batches?waitMs=60000", json).json().get("answers").toString())
+        .containsSubsequence("executed", "malformed", "executed");
+  }
+
+  @Test
+  void eachBadRequestIsToldWhatIsWrong() throws Exception {
+    Deployment good = call(4, PRINT, "x");
+    Deployment forged =
+        good.withSignature(DevelopmentPurses.key(4).publicKey(), Bytes.wrap(new byte[64]));
+    assertThat(api.post(SUBMIT, body(forged)).error()).isEqualTo("400 bad-signature");
+    assertThat(api.post(SUBMIT, Map.of("deployment", "!")).error()).isEqualTo("400 bad-request");
+    assertThat(api.postBinary(SUBMIT, new byte[65_537]).error()).isEqualTo("400 too-large");
+    assertThat(api.post(SUBMIT, body(call(4, "param a\nNil", "x").withoutProgram())).error())
+        .isEqualTo("409 program-needed");
+    assertThat(api.post(SUBMIT, body(call(999, PRINT, "x"))).error())
+        .isEqualTo("429 short-of-funds");
+    assertThat(api.post("/v1/batches", Map.of("deployments", Collections.nCopies(257, ""))).error())
+        .isEqualTo("400 bad-request");
+    assertThat(api.get("/v1/deployments/abc").error()).isEqualTo("400 bad-request");
+    assertThat(api.get("/v1/deployments/" + good.id() + "?waitMs=60001").status()).isEqualTo(400);
+    assertThat(api.get("/v1/checkpoints/-1").error()).isEqualTo("400 bad-request");
+    assertThat(api.get("/v1/checkpoints/99999999").error()).isEqualTo("404 behind");
+    assertThat(api.get("/explorer/..%2Fopenapi.json").error()).isEqualTo("404 no-such-path");
+    assertThat(api.get("/v1/purses/" + purse(4)).json().get("balance").nat())
+        .isEqualTo(DevelopmentPurses.BALANCE);
+  }
+
+  @Test
+  void aDryRunNeedsNoSignatureAndChangesNothing() throws Exception {
+    Deployment signed = call(5, PRINT, "dry");
+    Deployment unsigned =
+        Deployment.unsigned(signed.intent()).withProgram(signed.programBytes().orElseThrow());
+    JsonValue foreseen = api.post("/v1/dry-runs", body(unsigned)).json();
+    assertThat(foreseen.find("proof")).isEmpty();
+    JsonValue balances = api.post("/v1/balances", Map.of("addresses", List.of(purse(5)))).json();
+    assertThat(balances.get("balances").list(each -> each.get("balance").nat()))
+        .containsExactly(DevelopmentPurses.BALANCE);
+    assertThat(api.post(SUBMIT, body(signed)).json().get("charge").plain())
+        .isEqualTo(foreseen.get("charge").plain());
+  }
+
+  @Test
+  void aPublishedNameShowsItsSourceAndInterface() throws Exception {
+    String path = "/v1/names/" + purse(6) + "/bid%2F%E8%B2%A8";
+    assertThat(api.get(path).error()).isEqualTo("404 unknown");
+    Iterator<JsonValue> events = api.follow(path + "/events");
+    Deployment deployment = call(6, PUBLISH, "貨");
+    api.post(SUBMIT, body(deployment));
+
+    JsonValue name = api.get(path).json();
+    assertThat(name.get("deployment").hash()).isEqualTo(deployment.id());
+    assertThat(name.get("messages").toString()).contains("[\"Nat\"]");
+    assertThat(name.get("program").get("source").text()).isEqualTo(PUBLISH);
+    assertThat(api.get("/v1/programs/" + deployment.programHash()).json().plain())
+        .isEqualTo(name.get("program").plain());
+    assertThat(idsIn(api.get(path + "/history").json())).containsExactly(deployment.id());
+    assertThat(events.next().get("id").hash()).isEqualTo(deployment.id());
+  }
+
+  @Test
+  void anOpenNameHasATypeWhileItIsInUse() throws Exception {
+    Encoder name = new Encoder();
+    new Data.Text("board").write(name);
+    Object question = Map.of("name", Shapes.base64(name.toArray()));
+    assertThat(api.post("/v1/open-names", question).json().find("type")).isEmpty();
+    api.post(SUBMIT, body(call(9, "param a\ncontract @\"board\"(@x) = { Nil }", "")));
+    assertThat(api.post("/v1/open-names", question).json().find("type")).isPresent();
+  }
+
+  @Test
+  void historyPagesBothWaysAndAStreamResumesWhereItStopped() throws Exception {
+    String path = "/v1/purses/" + purse(7);
+    Iterator<JsonValue> live = api.follow(path + "/events");
+    List<Hash> ids = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      ids.add(api.post(SUBMIT, body(call(7, PRINT, "n" + i))).json().get("id").hash());
+    }
+    JsonValue newest = api.get(path + "/history?limit=2").json();
+    assertThat(idsIn(newest)).containsExactly(ids.get(2), ids.get(1));
+    JsonValue rest = api.get(path + "/history?cursor=" + newest.get("cursor").text()).json();
+    assertThat(idsIn(rest)).containsExactly(ids.get(0));
+    assertThat(rest.get("more").bool()).isFalse();
+    JsonValue oldest = api.get(path + "/history?order=oldest").json();
+    assertThat(idsIn(oldest)).isEqualTo(ids);
+
+    String cursor = live.next().get("cursor").text();
+    Iterator<JsonValue> resumed = api.follow(path + "/events", "last-event-id", cursor);
+    assertThat(resumed.next().get("id").hash()).isEqualTo(ids.get(1));
+    assertThat(resumed.next().get("id").hash()).isEqualTo(ids.get(2));
+    Deployment fourth = call(7, PRINT, "n3");
+    api.post("/v1/deployments", body(fourth));
+    String poll = "/history?order=oldest&waitMs=60000&cursor=" + oldest.get("cursor").text();
+    assertThat(idsIn(api.get(path + poll).json())).containsExactly(fourth.id());
+    assertThat(resumed.next().get("id").hash()).isEqualTo(fourth.id());
+  }
+
+  @Test
+  void cutsAndCheckpointsAgreeWithTheReceipt() throws Exception {
+    Iterator<JsonValue> live = api.follow("/v1/live");
+    JsonValue receipt = api.post(SUBMIT, body(call(8, PRINT, "x"))).json();
+    long height = receipt.get("height").nat();
+    JsonValue cut = live.next();
+    while (cut.get("height").nat() < height) {
+      cut = live.next();
+    }
+    assertThat(cut.get("receipts").get("executed").nat()).isEqualTo(1);
+    assertThat(api.get("/v1/checkpoints/" + height).json().get("stateHash").hash())
+        .isEqualTo(cut.get("stateHash").hash());
+    assertThat(api.get("/v1/checkpoints/latest").json().get("height").nat())
+        .isGreaterThanOrEqualTo(height);
+    assertThat(api.get("/v1/checkpoints/0").json().get("supply").get("spent").nat()).isZero();
+    assertThat(api.get("/v1/cuts?limit=1&from=" + height).json().toString())
+        .contains(receipt.get("id").text());
+    Cuts all = Decoder.whole(api.getBinary("/v1/cuts?from=1&limit=1000").body(), Cuts::decode);
+    assertThat(all.nextHeight()).isGreaterThan(height);
+    assertThat(all.isValid(votes -> committee.certify(votes).isPresent())).isTrue();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void theDescriptionListsExactlyTheRoutesAndAllHaveBeenCalled() throws Exception {
+    for (String path : List.of("/v1/ready", "/v1/status", "/v1/network", "/v1/openapi.json")) {
+      assertThat(api.get(path).status()).isEqualTo(200);
+    }
+    List<String> metrics = new String(api.get("/metrics").body(), UTF_8).lines().toList();
+    assertThat(metrics)
+        .contains("tollgate_ready 1")
+        .allMatch(line -> line.matches("# .*|tollgate_[a-z0-9_]+(\\{\\w+=\"[^\"]*\"})? -?[0-9.]+"));
+    assertThat(metrics)
+        .filteredOn(line -> line.startsWith("tollgate_http_requests_total"))
+        .map(line -> line.split("\"", -1)[1])
+        .containsExactlyInAnyOrderElementsOf(api.operations());
+    assertThat(api.operations())
+        .filteredOn(operation -> operation.contains(" /v1/"))
+        .isSubsetOf(api.exercised);
+  }
+
+  private static List<Hash> idsIn(JsonValue history) {
+    return history.get("receipts").list(each -> each.get("id").hash());
+  }
+
+  private static Hash purse(int user) {
+    return DevelopmentPurses.purse(user, 0).address();
+  }
+
+  private static Object body(Deployment deployment) {
+    return Map.of("deployment", Shapes.base64(deployment.toBytes()));
+  }
+
+  private static Deployment call(int user, String source, String argument) {
+    VerifiedProgram program = Prover.prove(source).orThrow().program();
+    Window window = Window.starting(System.currentTimeMillis(), 120_000);
+    Intent intent =
+        Intent.builder(validator.network.domain(), program.hash(), window, nonce++)
+            .signer(DevelopmentPurses.key(user).publicKey())
+            .purse(DevelopmentPurses.purse(user, 0))
+            .arguments(List.of(new Data.Text(argument)))
+            .build();
+    return Deployment.unsigned(intent)
+        .withProgram(Bytes.wrap(program.bytes()))
+        .signedBy(DevelopmentPurses.key(user));
+  }
+}

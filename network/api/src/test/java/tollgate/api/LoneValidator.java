@@ -1,0 +1,107 @@
+package tollgate.api;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tollgate.codec.Hash;
+import tollgate.crypto.SigningKey;
+import tollgate.crypto.ValidatorKey;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.host.Network;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.Genesis;
+import tollgate.schema.NetworkFile;
+import tollgate.validator.Settings;
+import tollgate.validator.Validator;
+
+/** A real validator that is its own committee, with its API on loopback and all on one thread. */
+final class LoneValidator implements AutoCloseable {
+  final NetworkFile network;
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final Validator validator;
+  private final ApiServer server;
+
+  /** It listens, but is not ready until it is started. */
+  LoneValidator(Optional<ApiServer.Tls> tls) throws IOException {
+    ValidatorKey key = new ValidatorKey(new SigningKey(Hash.ofText("lone").toBytes()));
+    NetworkFile.Seat seat = new NetworkFile.Seat(key.toMember("here"), "", URI.create("http://x"));
+    network =
+        new NetworkFile(
+            Hash.ofText("network"),
+            0,
+            new NetworkFile.Funding(100, Optional.empty()),
+            List.of(seat));
+    MemoryDisk disk = new MemoryDisk();
+    Validator.format(disk);
+    Host host = new Host(new OneThread(), new NoPeers(), disk, new SplittableRandom(1));
+    validator =
+        new Validator(
+            host, network.newCommittee(), key, Genesis.forDevelopment(100), Settings.STANDARD);
+    ApiServer.Options options =
+        new ApiServer.Options(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
+    server = ApiServer.start(options, group, NioServerSocketChannel.class, network, validator);
+  }
+
+  void start() throws InterruptedException {
+    group.execute(validator::start);
+    while (!group.submit(validator::isReady).sync().getNow()) {
+      Thread.sleep(20);
+    }
+  }
+
+  int port() {
+    return server.address().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private static final class NoPeers implements Network {
+    @Override
+    public void send(int peer, byte[] frame) {}
+
+    @Override
+    public boolean isLinked(int peer) {
+      return false;
+    }
+  }
+
+  private final class OneThread implements Loop {
+    @Override
+    public long wallMicros() {
+      return System.currentTimeMillis() * 1000;
+    }
+
+    @Override
+    public long nowMicros() {
+      return System.nanoTime() / 1000;
+    }
+
+    @Override
+    public void after(long delayMicros, Runnable task) {
+      group.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+    }
+
+    @Override
+    public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
+      group.execute(() -> done.accept(job.get()));
+    }
+  }
+}

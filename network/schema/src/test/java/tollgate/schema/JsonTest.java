@@ -1,0 +1,60 @@
+package tollgate.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.MalformedException;
+
+class JsonTest {
+  private record Sample(ErrorCode code, Bytes bytes, Optional<String> absent, List<?> numbers) {}
+
+  @Test
+  void writesRecordsByTheirComponents() {
+    Sample sample =
+        new Sample(
+            ErrorCode.NOT_READY,
+            Bytes.ofText("a"),
+            Optional.empty(),
+            List.of(Long.MAX_VALUE, 0.5, Double.POSITIVE_INFINITY));
+    assertThat(Json.toText(sample))
+        .isEqualTo(
+            """
+            {"code":"not-ready","bytes":"61","numbers":[9223372036854775807,0.5,"Infinity"]}\
+            """);
+  }
+
+  @Test
+  void anyTextSurvives() {
+    String text = "\"貨物\" \\ \n\0 \uD83D\uDE9A </script>";
+    assertThat(JsonValue.parse(Json.toBytes(text)).text()).isEqualTo(text);
+    assertThat(Json.toText(text)).doesNotContain("\n");
+  }
+
+  @Test
+  void aComplaintNamesTheField() {
+    JsonValue json = JsonValue.parse("{\"rows\": [{\"n\": 1}, {\"n\": \"two\"}]}");
+    assertThatThrownBy(() -> json.get("rows").list(row -> row.get("n").nat()))
+        .hasMessage("rows[1].n must be a whole number");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "{", "[1,", "{} {}", "{\"a\":1,\"a\":2}", "9223372036854775808", "nul", "]"})
+  void refusesWhatIsNotOneValue(String text) {
+    assertThatThrownBy(() -> JsonValue.parse(text)).isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void nestingHasACeiling() {
+    String deepest = "[".repeat(Json.DEPTH_MAX) + "]".repeat(Json.DEPTH_MAX);
+    assertThat(JsonValue.parse(deepest)).hasToString(deepest);
+    assertThatThrownBy(() -> JsonValue.parse("[" + deepest + "]"))
+        .isInstanceOf(MalformedException.class);
+  }
+}

@@ -1,0 +1,48 @@
+package tollgate.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TextFileTest {
+  @TempDir Path folder;
+
+  @Test
+  void aFileSavedOnWindowsReadsLikeAnyOther() throws IOException {
+    Path file = Files.writeString(folder.resolve("a"), "\uFEFFone\r\n貨物\r\n");
+    assertThat(TextFile.read(file)).isEqualTo("one\n貨物\n");
+  }
+
+  @Test
+  void anotherEncodingIsNamedAndNotGuessed() throws IOException {
+    Path file = Files.writeString(folder.resolve("a"), "café", StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> TextFile.read(file)).hasMessageContaining("save it as UTF-8");
+  }
+
+  @Test
+  void sizeHasACeiling() throws IOException {
+    Path file = Files.write(folder.resolve("a"), new byte[TextFile.BYTES_MAX]);
+    assertThat(TextFile.read(file).length()).isEqualTo(TextFile.BYTES_MAX);
+    Files.write(file, new byte[TextFile.BYTES_MAX + 1]);
+    assertThatThrownBy(() -> TextFile.read(file)).hasMessageContaining("over the limit");
+  }
+
+  @Test
+  void aSecretIsPrivateAndNeverReplaced() throws IOException {
+    Path file = folder.resolve("key");
+    TextFile.createPrivate(file, "first");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThatThrownBy(() -> TextFile.createPrivate(file, "second"))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    assertThat(file).hasContent("first");
+  }
+}

@@ -1,0 +1,63 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.schema.Interfaces;
+import tollgate.schema.Json;
+
+@Command(
+    name = "build",
+    description = "Proves a program once, for deploy to call with any arguments.",
+    footer = "A network is needed only to look up names whose source is not at hand.")
+final class BuildCommand implements Action {
+  @Parameters(paramLabel = "FILE", description = "The source.")
+  Path file;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "A name that ends in .json. Only an earlier build is replaced.")
+  Path out;
+
+  @Mixin Linking linking;
+
+  @Mixin Target target;
+
+  @Override
+  public int run(Console console) throws IOException {
+    if (!out.toString().endsWith(BuiltProgram.EXTENSION)) {
+      throw Failure.usage("--out must end in .json, which is how deploy tells it from source");
+    }
+    if (Files.exists(out) && !BuiltProgram.isIn(out)) {
+      throw Failure.of("exists", out + " exists, and is not a built program");
+    }
+    try (var _ = target) {
+      BuiltProgram built = linking.load(file, target, null);
+      Files.writeString(out, Json.toIndentedText(built.toJson()));
+      Map<String, @Nullable Object> json = Interfaces.of(built.program());
+      json.remove("source");
+      console.result(
+          json,
+          String.join(
+              "\n",
+              "Wrote " + out + ". " + Arguments.list(built.header()) + ".",
+              row("program", built.program().hash()),
+              row("purses", String.join(", ", built.header().purses())),
+              row("fuel", json.get("fuel") + ", and the unwrapping")));
+    }
+    return OK;
+  }
+}

@@ -1,0 +1,114 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.cli.Failure;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refusal;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.ImportSpec;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Proof;
+import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.Shapes;
+import tollgate.schema.TextFile;
+
+/** A proved program, and the labels of its imports, which its bytes do not hold. */
+record BuiltProgram(VerifiedProgram program, List<Label> imports) {
+  static final String EXTENSION = ".json";
+
+  private static final String FORMAT = "tollgate-program";
+  private static final int VERSION = 1;
+
+  /**
+   * How to find what an import means.
+   *
+   * @param suffix the parameter whose argument ends the label
+   */
+  record Label(String name, String label, @Nullable String suffix) {
+    static Label of(ImportSpec spec, List<String> parameters) {
+      int suffix = spec.suffixParameter();
+      boolean isWhole = suffix == Header.Publication.NO_SUFFIX;
+      return new Label(spec.name(), spec.label(), isWhole ? null : parameters.get(suffix));
+    }
+
+    private static Label fromJson(JsonValue json) {
+      return new Label(
+          json.get("name").text(),
+          json.get("label").text(),
+          json.find("suffix").map(JsonValue::text).orElse(null));
+    }
+  }
+
+  /** Reads a built program, or proves a source file. */
+  static BuiltProgram load(Path file, Options options) throws IOException {
+    if (file.toString().endsWith(EXTENSION)) {
+      return JsonValue.read(file, BuiltProgram::fromJson);
+    }
+    Proof proof = prove(file, options);
+    List<String> parameters =
+        proof.program().program().header().parameters().stream().map(each -> each.name()).toList();
+    return new BuiltProgram(
+        proof.program(), proof.imports().stream().map(spec -> Label.of(spec, parameters)).toList());
+  }
+
+  private static Proof prove(Path file, Options options) throws IOException {
+    Imports imports =
+        Imports.fromSources(
+                name -> {
+                  try {
+                    return TextFile.read(file.resolveSibling(name));
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                })
+            .orLookup(options.imports().lookup())
+            .withOpenNames(options.imports().openNames());
+    return switch (Prover.prove(TextFile.read(file), options.withImports(imports))) {
+      case Proof proof -> proof;
+      case Unproved no ->
+          throw Failure.of(no.code(), no.message())
+              .at(file, no.line(), no.column())
+              .explained(no.advice());
+    };
+  }
+
+  static boolean isIn(Path file) throws IOException {
+    try {
+      return JsonValue.read(file, json -> json.get("format").text()).equals(FORMAT);
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
+  Header header() {
+    return program.program().header();
+  }
+
+  Map<String, @Nullable Object> toJson() {
+    return Json.object(
+        "format", FORMAT,
+        "version", VERSION,
+        "imports", imports,
+        "program", Shapes.base64(program.bytes()));
+  }
+
+  private static BuiltProgram fromJson(JsonValue json) {
+    JsonValue bytes = json.checkFormat(FORMAT, VERSION).get("program");
+    return switch (Checker.check(bytes.base64())) {
+      case VerifiedProgram program ->
+          new BuiltProgram(program, json.get("imports").list(Label::fromJson));
+      case Refusal refusal -> throw bytes.complaint("does not check: " + refusal);
+    };
+  }
+}

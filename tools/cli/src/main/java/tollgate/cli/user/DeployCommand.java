@@ -1,0 +1,43 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.client.Draft;
+
+@Command(
+    name = "deploy",
+    description = "Proves a program, signs it, sends it, and waits for its certified receipt.",
+    footer = "Exits with 1 if it is refused or faults.")
+final class DeployCommand implements Action {
+  @Parameters(paramLabel = "FILE", description = "Source, or a .json file from: tollgate build.")
+  Path file;
+
+  @Option(
+      names = "--purse",
+      paramLabel = "NAME=PURSE",
+      description = References.PURSE_HELP + " Default: the payer.")
+  Map<String, String> purses = new LinkedHashMap<>();
+
+  @Mixin Linking linking;
+
+  @Mixin Signing signing;
+
+  @Override
+  public int run(Console console) throws IOException {
+    try (Target target = signing.sending.target) {
+      Signing.Party party = signing.gather(purses);
+      BuiltProgram built = linking.load(file, target, party.caller());
+      Draft draft = signing.draft(built.program(), party);
+      linking.addTo(draft, built, target, party.caller());
+      return signing.finish(draft, console);
+    }
+  }
+}

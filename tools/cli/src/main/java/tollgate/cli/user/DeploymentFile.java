@@ -1,0 +1,128 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.count;
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.cli.Console;
+import tollgate.crypto.PublicKey;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.protocol.Admitted;
+import tollgate.protocol.Call;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
+import tollgate.prover.draft.Notation;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.Shapes;
+
+/**
+ * A deployment on its way round its signers. The file is also a body that the API takes. It holds
+ * the bytes and no description of them, so a signer is shown what will really be signed.
+ */
+final class DeploymentFile {
+  private static final String FORMAT = "tollgate-deployment";
+  private static final int VERSION = 1;
+
+  private DeploymentFile() {}
+
+  static Deployment read(Path file) throws IOException {
+    return JsonValue.read(
+        file,
+        json ->
+            Deployment.read(json.checkFormat(FORMAT, VERSION).get("deployment").base64())
+                .orThrow());
+  }
+
+  static void create(Path file, Deployment deployment) throws IOException {
+    Files.writeString(file, textOf(deployment), StandardOpenOption.CREATE_NEW);
+  }
+
+  /** Replaces the file in one step, so that no signature can be lost. */
+  static void replace(Path file, Deployment deployment) throws IOException {
+    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".signing", "");
+    Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
+    Files.writeString(draft, textOf(deployment));
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Checks the proof, which is what makes the demand that is shown a true limit. */
+  static Call callOf(Deployment deployment) {
+    return Admitted.program(deployment).then(code -> Call.of(deployment.intent(), code)).orThrow();
+  }
+
+  static void show(Console console, Path file, Deployment deployment) {
+    Call call = callOf(deployment);
+    Intent intent = deployment.intent();
+    List<PublicKey> awaited = deployment.awaitedSigners();
+    Object json =
+        Json.object(
+            "id", deployment.id(),
+            "networkId", intent.domain().networkId(),
+            "program", intent.program(),
+            "window", intent.window(),
+            "arguments", arguments(call),
+            "purses", call.parties().purses(),
+            "imports", intent.imports(),
+            "demand", call.demand(),
+            "signers", intent.signers(),
+            "awaited", awaited);
+    String next =
+        awaited.isEmpty()
+            ? "All have signed. Next: tollgate submit " + file
+            : "Each signer who is awaited runs: tollgate sign " + file + " --key KEY";
+    console.result(json, String.join("\n", describe(call, awaited)) + "\n" + next);
+  }
+
+  private static List<String> describe(Call call, List<PublicKey> awaited) {
+    Intent intent = call.intent();
+    List<String> lines = new ArrayList<>(List.of("deployment " + call.id()));
+    lines.add(row("network", intent.domain().networkId()));
+    lines.add(row("valid from", Instant.ofEpochMilli(intent.window().fromMs())));
+    lines.add(row("until", Instant.ofEpochMilli(intent.window().untilMs())));
+    lines.add(row("program", intent.program()));
+    arguments(call).forEach(each -> lines.add(row("argument", each)));
+    for (int i = 0; i < intent.purses().size(); i++) {
+      Purse purse = intent.purses().get(i);
+      String name = call.program().program().header().purses().get(i);
+      lines.add(row("purse", name + " = " + purse.address() + ", " + PurseFile.describe(purse)));
+    }
+    for (var wanted : intent.imports()) {
+      lines.add(row("import", wanted.name().label() + " of " + wanted.name().publisher()));
+    }
+    for (var amount : call.demand()) {
+      lines.add(row("takes", "up to " + count(amount.tokens()) + " from " + amount.purse()));
+    }
+    intent
+        .signers()
+        .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key)));
+    return lines;
+  }
+
+  private static List<String> arguments(Call call) {
+    List<Header.Parameter> parameters = call.program().program().header().parameters();
+    List<Data> values = call.instance().arguments();
+    List<String> arguments = new ArrayList<>();
+    for (int i = 0; i < values.size(); i++) {
+      arguments.add(parameters.get(i).name() + " = " + Notation.of(values.get(i)));
+    }
+    return arguments;
+  }
+
+  private static String textOf(Deployment deployment) {
+    return Json.toIndentedText(
+        Json.object(
+            "format", FORMAT,
+            "version", VERSION,
+            "deployment", Shapes.base64(deployment.toBytes())));
+  }
+}

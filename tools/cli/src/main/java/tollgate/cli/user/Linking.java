@@ -1,0 +1,122 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Failure;
+import tollgate.client.Draft;
+import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.prover.ImportSpec;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.schema.TextFile;
+import tollgate.syntax.Parser;
+import tollgate.syntax.Source;
+
+/** Proves a program against the names that are on a network, and pins the ones that it imports. */
+final class Linking {
+  @Mixin Arguments arguments;
+
+  @Option(
+      names = "--import",
+      paramLabel = "NAME=PUBLISHER[@ID]",
+      description = {
+        "Whose name an import means. Default: the caller's.",
+        "ID pins the deployment that published it. Default: the present one."
+      })
+  Map<String, String> publishers = new LinkedHashMap<>();
+
+  @Option(
+      names = "--allow-faults",
+      description = "Accept a published contract that a caller can make fault.")
+  boolean allowsFaults;
+
+  /** With no network, open names are taken to be unused, and each import must name its source. */
+  BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
+    Map<Data, Optional<ChannelType>> openNames = new HashMap<>();
+    Imports onNetwork =
+        Imports.NONE
+            .orLookup(spec -> unchecked(() -> typeOf(spec, file, target, caller)))
+            .withOpenNames(
+                name ->
+                    openNames.computeIfAbsent(name, _ -> unchecked(() -> typeOf(name, target))));
+    Options options = Options.DEFAULT.withImports(target.isGiven() ? onNetwork : Imports.NONE);
+    return BuiltProgram.load(file, allowsFaults ? options.allowingFaults() : options);
+  }
+
+  void addTo(Draft draft, BuiltProgram built, Target target, Hash caller) throws IOException {
+    for (String name : publishers.keySet()) {
+      if (built.imports().stream().noneMatch(each -> each.name().equals(name))) {
+        throw Failure.of("bad-arguments", "the program has no import " + name);
+      }
+    }
+    arguments.addTo(draft, built.header());
+    for (BuiltProgram.Label label : built.imports()) {
+      Name name = nameOf(label, caller);
+      String[] given = publishers.getOrDefault(label.name(), "").split("@", 2);
+      Hash pin = given.length == 2 ? References.id(given[1]) : pinOf(label, name, target);
+      draft.importing(label.name(), new Import(name, pin));
+    }
+  }
+
+  private Hash pinOf(BuiltProgram.Label label, Name name, Target target) throws IOException {
+    try {
+      return target.session().read(validator -> validator.published(name)).deployment();
+    } catch (Failure failure) {
+      throw publishers.containsKey(label.name())
+          ? failure
+          : failure.explained("If it is another's, add: --import " + label.name() + "=PUBLISHER");
+    }
+  }
+
+  private Name nameOf(BuiltProgram.Label label, @Nullable Hash caller) throws IOException {
+    String given = publishers.get(label.name());
+    Hash publisher = given == null ? caller : References.address(given.split("@", 2)[0]);
+    if (publisher == null) {
+      throw Failure.usage("say whose name it is: --import " + label.name() + "=PUBLISHER");
+    }
+    String suffix = label.suffix();
+    return new Name(publisher, label.label() + (suffix == null ? "" : arguments.text(suffix)));
+  }
+
+  private Optional<ChannelType> typeOf(
+      ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
+    if (spec.file() != null) {
+      return Optional.empty();
+    }
+    List<String> parameters =
+        Parser.parse(TextFile.read(file)).parameters().stream()
+            .map(Source.Parameter::name)
+            .toList();
+    Name name = nameOf(BuiltProgram.Label.of(spec, parameters), caller);
+    return Optional.of(target.session().read(validator -> validator.published(name)).type());
+  }
+
+  private static Optional<ChannelType> typeOf(Data name, Target target) throws IOException {
+    return target.session().read(validator -> validator.openName(name));
+  }
+
+  private interface Lookup {
+    Optional<ChannelType> get() throws IOException;
+  }
+
+  private static Optional<ChannelType> unchecked(Lookup lookup) {
+    try {
+      return lookup.get();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.client.Subject;
+import tollgate.client.http.Call;
+import tollgate.protocol.Name;
+import tollgate.schema.JsonValue;
+
+@Command(name = "name", description = "Shows a published name's interface and source.")
+final class NameCommand implements Action {
+  @Parameters(index = "0", paramLabel = "PUBLISHER", description = References.ADDRESS_HELP)
+  String publisher;
+
+  @Parameters(index = "1", paramLabel = "LABEL", description = "Such as bid/lot-7.")
+  String label;
+
+  @Mixin Target target;
+
+  @Override
+  public int run(Console console) throws IOException {
+    Call call = Call.get(Subject.name(new Name(References.address(publisher), label)).path());
+    try (var _ = target) {
+      JsonValue name = target.session().read(validator -> validator.json(call));
+      StringJoiner lines = new StringJoiner("\n").add(label);
+      lines.add(row("publisher", name.get("publisher").text()));
+      lines.add(row("deployment", name.get("deployment").text()));
+      lines.add(row("program", name.get("program").get("hash").text()));
+      name.get("messages")
+          .list(NameCommand::describe)
+          .forEach(each -> lines.add(row("takes", each)));
+      lines.add(
+          "\nIts source, by its author's word. Validators check the proof, never the source.\n");
+      console.result(name, lines.add(name.get("program").get("source").text()).toString());
+    }
+    return OK;
+  }
+
+  private static String describe(JsonValue message) {
+    String fields = String.join(", ", message.get("fields").list(JsonValue::text));
+    return "(" + fields + ") for a toll of " + message.get("toll").text();
+  }
+}

@@ -1,0 +1,98 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Policy;
+import tollgate.protocol.Purse;
+import tollgate.prover.Options;
+import tollgate.schema.Json;
+
+@Command(
+    name = "purse",
+    description = "Creates and shows purses, shared and joint ones too.",
+    subcommands = {PurseCommand.New.class, PurseCommand.Show.class})
+final class PurseCommand {
+  @Command(
+      name = "new",
+      description = "Describes a purse in a file. It needs no opening: just pay into it.")
+  static final class New implements Action {
+    @Parameters(paramLabel = "FILE", description = "It must not exist yet.")
+    Path file;
+
+    @Option(
+        names = "--owner",
+        required = true,
+        paramLabel = "KEY",
+        description = "A public key, a key file or dev:N. Repeat it for each owner.")
+    List<String> owners;
+
+    @Option(
+        names = "--threshold",
+        paramLabel = "K",
+        description = "How many owners must sign: 1 for a shared purse, all for a joint one.")
+    @Nullable Integer threshold;
+
+    @Option(names = "--label", description = "Tells apart purses with the same owners.")
+    String label = "";
+
+    @Option(
+        names = "--only-program",
+        paramLabel = "PROGRAM",
+        description = "The only program that may spend it: a source file or a built one.")
+    @Nullable Path program;
+
+    @Override
+    public int run(Console console) throws IOException {
+      if (threshold == null && owners.size() > 1) {
+        throw Failure.usage(
+            "say how many owners must sign: --threshold 1 for any, " + owners.size() + " for all");
+      }
+      List<PublicKey> keys = new ArrayList<>();
+      for (String owner : owners) {
+        keys.add(References.publicKey(owner));
+      }
+      Policy policy = Policy.of(threshold == null ? 1 : threshold, keys);
+      if (program != null) {
+        policy = policy.onlyFor(BuiltProgram.load(program, Options.DEFAULT).program().hash());
+      }
+      Purse purse = new Purse(policy, label);
+      Files.writeString(
+          file, Json.toIndentedText(PurseFile.toJson(purse)), StandardOpenOption.CREATE_NEW);
+      return show(console, "Wrote " + file + ". Whoever spends from it needs a copy.", purse);
+    }
+  }
+
+  @Command(name = "show", description = "Shows a purse's address, and who may spend it.")
+  static final class Show implements Action {
+    @Parameters(paramLabel = "PURSE", description = References.PURSE_HELP)
+    String purse;
+
+    @Override
+    public int run(Console console) throws IOException {
+      return show(console, purse, References.purse(purse));
+    }
+  }
+
+  private static int show(Console console, String title, Purse purse) {
+    List<String> lines = new ArrayList<>(List.of(title));
+    lines.add(row("address", purse.address()));
+    lines.add(row("spent by", PurseFile.describe(purse)));
+    purse.policy().keys().forEach(key -> lines.add(row("owner", key)));
+    console.result(PurseFile.toJson(purse), String.join("\n", lines));
+    return Action.OK;
+  }
+}

@@ -1,0 +1,40 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.protocol.Deployment;
+
+@Command(
+    name = "sign",
+    description =
+        "Shows what a deployment file would take from which purse, and signs it. Offline.")
+final class SignCommand implements Action {
+  @Parameters(paramLabel = "FILE", description = "Written by deploy or transfer with --out.")
+  Path file;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = References.KEY_HELP + " Leave it out to look first.")
+  List<String> keys = List.of();
+
+  @Override
+  public int run(Console console) throws IOException {
+    Deployment deployment = DeploymentFile.read(file);
+    for (String key : keys) {
+      deployment = deployment.signedBy(References.key(key));
+    }
+    if (!keys.isEmpty()) {
+      DeploymentFile.callOf(deployment);
+      DeploymentFile.replace(file, deployment);
+    }
+    DeploymentFile.show(console, file, deployment);
+    return OK;
+  }
+}

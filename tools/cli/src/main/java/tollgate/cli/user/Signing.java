@@ -1,0 +1,151 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Draft;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Window;
+
+/** Who signs a new deployment, who pays for it, when it is valid, and where it then goes. */
+final class Signing {
+  @Mixin Sending sending;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = {
+        References.KEY_HELP + " The first is the caller. A key that names a purse signs too.",
+        "Default, on a development network: dev:0."
+      })
+  List<String> keys = List.of();
+
+  @Option(
+      names = "--signer",
+      paramLabel = "PUBLIC_KEY",
+      description = "Someone who will sign later. A joint purse's owners need no listing.")
+  List<String> coSigners = List.of();
+
+  @Option(
+      names = "--payer",
+      paramLabel = "PURSE",
+      description = "Pays the fuel. Default: the caller's main purse.")
+  @Nullable String payer;
+
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "Send nothing, but write a file for: tollgate sign, and tollgate submit.")
+  @Nullable Path out;
+
+  @Option(
+      names = "--valid-from",
+      paramLabel = "TIME",
+      description = "With --out: when its ten minutes start, such as 2027-03-01T09:00Z.")
+  @Nullable String validFrom;
+
+  /** The keys at hand, those who will sign later, and the purses by the program's names. */
+  record Party(List<SigningKey> keys, List<PublicKey> coSigners, Map<String, Purse> purses) {
+    Hash caller() {
+      return Purse.of(keys.isEmpty() ? coSigners.getFirst() : keys.getFirst().publicKey())
+          .address();
+    }
+  }
+
+  Party gather(Map<String, String> namedPurses) throws IOException {
+    Party party = new Party(new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>());
+    for (String key : keys) {
+      party.keys().add(References.key(key));
+    }
+    for (String coSigner : coSigners) {
+      party.coSigners().add(References.publicKey(coSigner));
+    }
+    if (payer != null) {
+      add(party, Draft.PAYER, payer);
+    }
+    for (Map.Entry<String, String> purse : namedPurses.entrySet()) {
+      add(party, purse.getKey(), purse.getValue());
+    }
+    if (party.keys().isEmpty() && party.coSigners().isEmpty()) {
+      party.keys().add(developmentKey());
+    }
+    if (out == null) {
+      // The client takes a while to start, and can do that while the program is proved.
+      sending.target.session();
+    }
+    return party;
+  }
+
+  Draft draft(VerifiedProgram program, Party party) throws IOException {
+    Draft draft = new Draft(sending.target.network().domain(), program).window(window());
+    party.keys().forEach(draft::signedBy);
+    party.coSigners().forEach(draft::coSigner);
+    party.purses().forEach(draft::purse);
+    return draft;
+  }
+
+  int finish(Draft draft, Console console) throws IOException {
+    Deployment deployment = draft.build();
+    for (Purse purse : deployment.intent().purses()) {
+      int missing = purse.policy().signersMissing(deployment.intent().signers());
+      if (missing > 0) {
+        throw Failure.of(
+                "too-few-signers",
+                "purse " + purse.address() + " needs " + missing + " more of its owners")
+            .explained("Name them with --key, or with --signer if they will sign later.");
+      }
+    }
+    if (out == null) {
+      return sending.send(deployment, console);
+    }
+    DeploymentFile.create(out, deployment);
+    DeploymentFile.show(console, out, deployment);
+    return Action.OK;
+  }
+
+  private static void add(Party party, String name, String purse) throws IOException {
+    party.purses().put(name, References.purse(purse));
+    References.ownerOf(purse).ifPresent(party.keys()::add);
+  }
+
+  private SigningKey developmentKey() throws IOException {
+    if (sending.target.network().funding().developmentPurses() == 0) {
+      throw Failure.usage("this network has no development keys, so say who signs: --key FILE");
+    }
+    return DevelopmentPurses.key(0);
+  }
+
+  private Window window() {
+    if (out == null ? validFrom != null : sending.isDryRun) {
+      throw Failure.usage("--valid-from needs --out, and --dry-run does not go with it");
+    }
+    if (validFrom == null) {
+      long longestMs = Window.LENGTH_MS_MAX - Window.CLOCK_SLACK_MS;
+      return Window.starting(
+          System.currentTimeMillis(), out == null ? Draft.LIFETIME_MS : longestMs);
+    }
+    try {
+      long fromMs = OffsetDateTime.parse(validFrom).toInstant().toEpochMilli();
+      return new Window(fromMs, fromMs + Window.LENGTH_MS_MAX);
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw Failure.usage("--valid-from takes a time with its zone, such as 2027-03-01T09:00Z");
+    }
+  }
+}

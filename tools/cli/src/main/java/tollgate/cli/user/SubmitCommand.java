@@ -1,0 +1,26 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+
+@Command(
+    name = "submit",
+    description = "Sends a signed deployment file. However often it is sent, it runs once.")
+final class SubmitCommand implements Action {
+  @Parameters(paramLabel = "FILE", description = "Written by deploy or transfer with --out.")
+  Path file;
+
+  @Mixin Sending sending;
+
+  @Override
+  public int run(Console console) throws IOException {
+    try (var _ = sending.target) {
+      return sending.send(DeploymentFile.read(file), console);
+    }
+  }
+}

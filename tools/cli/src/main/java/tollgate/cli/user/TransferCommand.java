@@ -1,0 +1,55 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Draft;
+import tollgate.kernel.Data;
+
+@Command(name = "transfer", description = "Moves tokens from one purse to another.")
+final class TransferCommand implements Action {
+  @Parameters(paramLabel = "TOKENS", description = "The fuel comes on top.")
+  long tokens;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "ADDRESS",
+      description = References.ADDRESS_HELP)
+  String to;
+
+  @Option(
+      names = "--from",
+      paramLabel = "PURSE",
+      description = References.PURSE_HELP + " It also pays the fuel, unless --payer does.")
+  @Nullable String from;
+
+  @Mixin Signing signing;
+
+  @Override
+  public int run(Console console) throws IOException {
+    if (tokens <= 0) {
+      throw Failure.usage("TOKENS must be above 0");
+    }
+    if (signing.payer == null) {
+      signing.payer = from;
+    }
+    try (var _ = signing.sending.target) {
+      Data recipient = Arguments.address(References.address(to));
+      Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
+      Draft draft =
+          signing
+              .draft(Examples.prove("transfer.rho"), party)
+              .argument("to", recipient)
+              .argument("amount", new Data.Int(tokens));
+      return signing.finish(draft, console);
+    }
+  }
+}

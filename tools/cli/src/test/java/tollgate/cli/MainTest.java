@@ -1,0 +1,51 @@
+package tollgate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class MainTest {
+  @Test
+  void aBadCallExitsWithTwoAndStillAnswersInJson() {
+    for (Call call :
+        new Call[] {
+          Call.of("--json"),
+          Call.of("nonsense", "--json"),
+          Call.of("key", "--json"),
+          Call.of("key", "new", "--json"),
+          Call.of("--json", "transfer", "many", "--to", "dev:1")
+        }) {
+      assertThat(call.exitCode()).isEqualTo(2);
+      assertThat(call.errorCode()).isEqualTo("usage");
+      assertThat(call.out().lines()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aReadableErrorGoesToStandardErrorWithAdvice() {
+    Call call = Call.of("balanse");
+    assertThat(call.out()).isEmpty();
+    assertThat(call.err()).contains("Did you mean balance?");
+  }
+
+  @Test
+  void everyCommandHasHelp() {
+    assertThat(Call.of("--help").out()).contains("deploy", "devnet");
+    for (Entry entry : tollgate.cli.user.Commands.ALL) {
+      Call call = Call.of(entry.name(), "--help");
+      assertThat(call.exitCode()).isZero();
+      assertThat(call.out()).startsWith("Usage: tollgate " + entry.name());
+    }
+  }
+
+  @Test
+  void aProgramsOutputCannotSteerTheTerminal() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    PrintStream out = new PrintStream(bytes, true, StandardCharsets.UTF_8);
+    new Console(out, out, false).result("", "貨\u001b[2J\rx");
+    assertThat(bytes.toString(StandardCharsets.UTF_8)).isEqualTo("貨\uFFFD[2J\uFFFDx\n");
+  }
+}
