@@ -4,10 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import tollgate.codec.MalformedException;
-import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Node;
@@ -115,9 +112,7 @@ public final class Checker {
           "a label ends in a parameter that is not text");
       slots.add(Known.name(each.type()));
     }
-    Set<Data> opens = new TreeSet<>();
     for (Header.Open each : header.opens()) {
-      Refused.unless(opens.add(each.name()), Cause.MALFORMED, "an open name is declared twice");
       Refused.unless(
           each.type().shapes().stream().noneMatch(Shape::hasStack),
           Cause.LINEARITY,

@@ -89,7 +89,7 @@ final class Bloat {
   }
 
   static Proc smallTexts(int n) {
-    return lists(n, new Data.Text("a"));
+    return lists(n, new Data.Text(""));
   }
 
   /** Sets of sets that differ only in their last leaf, so that ordering them reads everything. */
@@ -112,8 +112,15 @@ final class Bloat {
         count -> new Proc.New(1, nCopies(count, ChannelType.PLAIN), Proc.NIL));
   }
 
+  /** A receive with a deadline has two bodies, so each captured name is taken in twice. */
   static Proc manyCaptures(int n) {
-    return groups(n, Limits.SLOTS_MAX, count -> drop(quote(0, nCopies(count, 0), Proc.NIL)));
+    List<Proc.Bind> binds = List.of(bind(NIL, Shape.plain(0)));
+    Proc.Deadline deadline = new Proc.Deadline(NIL, Proc.NIL);
+    IntFunction<Proc> park =
+        count ->
+            new Proc.Receive(
+                NONE, binds, false, Linear.of(1), new Body(nCopies(count, 1), Proc.NIL), deadline);
+    return fresh(1, Shape.plain(0), groups(n, Limits.SLOTS_MAX, park));
   }
 
   static Proc stacksUnderBranches(int n) {
