@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -44,16 +45,17 @@ public final class Store {
 
   public long[] balances(List<Hash> addresses) {
     long[] balances = new long[addresses.size()];
-    inBatches(
-        PURSES,
-        balances.length,
-        false,
-        i -> StateTree.purseKey(addresses.get(i)),
-        (i, key, leaf) -> {
-          int index = nodes.search(leaf, PURSES, key);
-          balances[i] =
-              index < 0 ? 0 : nodes.arena.word(Nodes.entry(leaf, PURSES, index) + KEY_WORDS);
-        });
+    for (int start = 0; start < balances.length; start += Paths.BATCH) {
+      int size = Math.min(Paths.BATCH, balances.length - start);
+      for (int i = 0; i < size; i++) {
+        paths.keys[i] = StateTree.purseKey(addresses.get(start + i));
+      }
+      paths.descend(tree.root(), PURSES, size, false);
+      for (int i = 0; i < size; i++) {
+        int index = nodes.search(paths.leaves[i], PURSES, paths.keys[i]);
+        balances[start + i] = index < 0 ? 0 : nodes.arena.word(Nodes.entry(paths.leaves[i], PURSES, index) + KEY_WORDS);
+      }
+    }
     return balances;
   }
 
@@ -64,22 +66,15 @@ public final class Store {
 
   /** {@link #move} for each address, faster. */
   public void moveAll(List<Hash> addresses, long[] debits, long[] credits) {
-    inBatches(
-        PURSES,
-        addresses.size(),
-        true,
-        i -> StateTree.purseKey(addresses.get(i)),
-        (i, key, _) -> moveAt(key, debits[i], credits[i]));
+    Hash[] keys = new Hash[addresses.size()];
+    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
+    writeInBatches(PURSES, keys, i -> moveAt(keys[i], debits[i], credits[i]));
   }
 
   /** Credits very many purses. In the order of their keys, that is all done in the cache. */
   public void creditAll(List<Amount> amounts) {
-    long[] order = new long[amounts.size()];
-    Arrays.parallelSetAll(
-        order, i -> StateTree.purseKey(amounts.get(i).purse()).w0() >>> 33 << 32 | i);
-    Arrays.sort(order);
-    for (long item : order) {
-      Amount amount = amounts.get((int) item);
+    for (int index : inTreeOrder(amounts.size(), i -> StateTree.purseKey(amounts.get(i).purse()))) {
+      Amount amount = amounts.get(index);
       move(amount.purse(), 0, amount.tokens());
     }
   }
@@ -98,28 +93,22 @@ public final class Store {
   /** {@link #put} for each key, or {@link #remove} where it has no value, faster. */
   public void writeAll(
       RecordKind kind, int count, IntFunction<Hash> keyAt, IntFunction<byte @Nullable []> valueAt) {
-    inBatches(
-        RECORDS,
-        count,
-        true,
-        i -> new Part(kind, keyAt.apply(i), 0).treeKey(),
-        (i, treeKey, _) -> {
+    Hash[] treeKeys = new Hash[count];
+    Arrays.setAll(treeKeys, i -> new Part(kind, keyAt.apply(i), 0).treeKey());
+    writeInBatches(RECORDS, treeKeys, i -> {
           Part first = new Part(kind, keyAt.apply(i), 0);
           byte[] value = valueAt.apply(i);
           if (value == null) {
-            removeFrom(first, treeKey);
+            removeFrom(first, treeKeys[i]);
           } else {
-            putFrom(first, treeKey, value);
+            putFrom(first, treeKeys[i], value);
           }
         });
   }
 
   /** Hashes what has changed, and returns the state root. */
   public Hash commit() {
-    for (Long pin = closedPins.poll(); pin != null; pin = closedPins.poll()) {
-      nodes.reclaimer.unpin(pin);
-      blobs.reclaimer.unpin(pin);
-    }
+    reclaim();
     return rehasher.rehash(tree.root());
   }
 
@@ -190,23 +179,40 @@ public final class Store {
     return wasFollowed;
   }
 
-  /** Acts on the keys in order, each batch's paths having been fetched first. */
-  private void inBatches(
-      Section section, int count, boolean isWriting, IntFunction<Hash> keyAt, Visitor visitor) {
-    for (int start = 0; start < count; start += Paths.BATCH) {
-      int size = Math.min(Paths.BATCH, count - start);
+  /**
+   * Writes distinct keys in the tree's order, a batch at a time: fetch the paths, change them, and
+   * hash them while they are still in the cache. Only the few nodes between batches hash twice.
+   */
+  private void writeInBatches(Section section, Hash[] keys, IntConsumer write) {
+    reclaim();
+    int[] order = inTreeOrder(keys.length, i -> keys[i]);
+    for (int start = 0; start < keys.length; start += Paths.BATCH) {
+      int size = Math.min(Paths.BATCH, keys.length - start);
       for (int i = 0; i < size; i++) {
-        paths.keys[i] = keyAt.apply(start + i);
+        paths.keys[i] = keys[order[start + i]];
       }
-      paths.descend(tree.root(), section, size, isWriting);
+      paths.descend(tree.root(), section, size, true);
       for (int i = 0; i < size; i++) {
-        visitor.visit(start + i, paths.keys[i], paths.leaves[i]);
+        write.accept(order[start + i]);
       }
+      rehasher.refresh(tree.root());
     }
   }
 
-  private interface Visitor {
-    /** The leaf is where the key belonged before its batch began. */
-    void visit(int index, Hash key, int leaf);
+  /** Indexes ordered by their keys' first 31 bits, which is all that locality needs. */
+  private static int[] inTreeOrder(int count, IntFunction<Hash> keyAt) {
+    long[] items = new long[count];
+    Arrays.setAll(items, i -> keyAt.apply(i).w0() >>> 33 << 32 | i);
+    Arrays.sort(items);
+    int[] order = new int[count];
+    Arrays.setAll(order, i -> (int) items[i]);
+    return order;
+  }
+
+  private void reclaim() {
+    for (Long pin = closedPins.poll(); pin != null; pin = closedPins.poll()) {
+      nodes.reclaimer.unpin(pin);
+      blobs.reclaimer.unpin(pin);
+    }
   }
 }

@@ -25,12 +25,11 @@ import tollgate.state.Restorer;
 
 /** One run of a plan through a ledger, on the calling thread. Its first third is a warm-up. */
 public final class LedgerBench {
-  /** As many heights as a validator keeps readable while it waits for their certificates. */
-  private static final int VIEWS_OPEN = 8;
+  
 
   private final Ledger ledger;
   private final double genesisMs;
-  private final Deque<LedgerView> views = new ArrayDeque<>();
+  
   private final List<Double> cutMs = new ArrayList<>();
   private final Map<String, Integer> outcomes = new TreeMap<>();
   private long deployments;
@@ -80,10 +79,7 @@ public final class LedgerBench {
   private void apply(Cut cut, boolean isTimed) {
     long start = System.nanoTime();
     Applied applied = ledger.apply(cut);
-    views.add(ledger.view());
-    if (views.size() > VIEWS_OPEN) {
-      views.remove().close();
-    }
+    
     if (isTimed) {
       cutMs.add(msSince(start));
       cut.lanes().forEach(lane -> deployments += lane.entries().size());
@@ -107,7 +103,7 @@ public final class LedgerBench {
         outcomes,
         genesisMs,
         ledger.sizes().treeBytes(),
-        snapshot(views.getLast()),
+        snapshot(ledger.view()),
         ledger.checkpoint().stateRoot());
   }
 
