@@ -3,6 +3,7 @@ package tollgate.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
@@ -37,11 +38,11 @@ record Books(
   }
 
   /** For a call whose imports the merge has found. */
-  Accepted toAccepted(Call call) {
+  Accepted toAccepted(Hash id, Call call) {
     List<Publication> imports = new ArrayList<>(call.intent().imports().size());
     for (Import wanted : call.intent().imports()) {
       imports.add(published(wanted.name()).orElseThrow());
     }
-    return new Accepted(call.id(), call.instance(), imports, call.parties().signers());
+    return new Accepted(id, call.instance(), imports, call.parties().signers());
   }
 }

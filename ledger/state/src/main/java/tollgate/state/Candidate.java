@@ -15,7 +15,10 @@ import tollgate.protocol.Call;
  */
 record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nullable Origin origin)
     implements Claim {
-  private static final int OVERHEAD_BYTES = 512;
+  // A delayed candidate is examined again in every cut and pays nothing, so each thing to look up
+  // takes room in the queue as well.
+  private static final int LOOKUP_BYTES = 2048;
+  private static final int LOOKUPS_PER_OPEN_NAME = 8;
 
   record Origin(int lane, Authorized entry) {}
 
@@ -39,6 +42,10 @@ record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nulla
 
   @Override
   public int sizeBytes() {
-    return OVERHEAD_BYTES + call.intent().arguments().length() + call.program().bytes().length;
+    int opens = call.program().program().header().opens().size();
+    int lookups = demand.size() + call.intent().imports().size() + LOOKUPS_PER_OPEN_NAME * opens;
+    return LOOKUP_BYTES * lookups
+        + call.intent().arguments().length()
+        + call.program().bytes().length;
   }
 }

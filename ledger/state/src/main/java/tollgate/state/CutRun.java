@@ -132,7 +132,7 @@ final class CutRun {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
 
-        accepted.add(books.toAccepted(candidate.call()));
+        accepted.add(books.toAccepted(candidate.id(), candidate.call()));
         awaitingProgress.put(candidate.id(), candidate.call());
       }
       case Ruling.Refuse refuse -> {

@@ -59,21 +59,19 @@ final class CutStanding implements Standing<Candidate> {
   @Override
   public Ruling examine(Candidate candidate) {
     Header header = header(candidate);
+    List<Import> imports = candidate.call().intent().imports();
+    for (int i = 0; i < imports.size(); i++) {
+      Ruling ruling = examine(imports.get(i), header.imports().get(i).type(), candidate);
+      if (ruling != ACCEPT) {
+        return ruling;
+      }
+    }
     for (Header.Open open : header.opens()) {
       if (books.machine().conflicts(open) || conflictsWithinCut(open)) {
         return refuse(new Refusal.TypeConflict(describe(open.name())));
       }
     }
-    Ruling ruling = whenReady;
-    List<Import> imports = candidate.call().intent().imports();
-    for (int i = 0; i < imports.size(); i++) {
-      Ruling forImport = examine(imports.get(i), header.imports().get(i).type(), candidate);
-      if (forImport instanceof Ruling.Refuse) {
-        return forImport;
-      }
-      ruling = forImport == DELAY ? DELAY : ruling;
-    }
-    return ruling;
+    return whenReady;
   }
 
   @Override
@@ -92,7 +90,8 @@ final class CutStanding implements Standing<Candidate> {
           ? ACCEPT
           : refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
     }
-    if (hasEnded(wanted.pin())) {
+    // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
+    if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {
       return refuse(new Refusal.ImportRetired(wanted));
     }
     return timeMs - importer.sinceMs() < IMPORT_WAIT_MS_MAX

@@ -49,7 +49,7 @@ final class DelayedQueue {
 
   void add(Candidate candidate, long height, int position) {
     queue.put(candidate.id(), new Waiting(height, position, candidate.delayedFor(0)));
-    Encoder out = new Encoder(candidate.sizeBytes());
+    Encoder out = new Encoder(2048);
     out.nat(height).nat(position).nat(candidate.sinceMs());
     candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
     store.put(RecordKind.DELAYED, candidate.id(), out.toArray());

@@ -12,8 +12,6 @@ import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
-import tollgate.merge.Ruling;
-import tollgate.protocol.Amount;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -21,7 +19,6 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
 import tollgate.state.store.Store;
 
@@ -141,21 +138,6 @@ public final class Ledger {
    * not wait. Its window is not looked at, and nothing changes.
    */
   public Receipt dryRun(Call call) {
-    Receipts writer = new Receipts(checkpoint.height() + 1, checkpoint.timeMs());
-    Candidate impatient =
-        new Candidate(call, writer.timeMs() - CutStanding.IMPORT_WAIT_MS_MAX, null);
-    if (new CutStanding(books, writer.timeMs()).examine(impatient) instanceof Ruling.Refuse no) {
-      return writer.refused(call, no.refusal());
-    }
-    for (Amount part : call.demand()) {
-      long balance = balance(part.purse());
-      if (part.tokens() > balance) {
-        long outstanding = books.machine().heldByRunning(part.purse());
-        return writer.refused(
-            call, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
-      }
-    }
-    return writer.started(
-        call, books.machine().dryRun(writer.height(), writer.timeMs(), books.toAccepted(call)));
+    return new DryRun(books, checkpoint).of(call);
   }
 }

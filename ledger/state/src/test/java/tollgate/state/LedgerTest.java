@@ -164,6 +164,22 @@ class LedgerTest {
     assertThat(cutAt(exchange.nowMs, bid).receipts()).containsExactly(foretold);
   }
 
+  @Test
+  void aDryRunOfADeploymentThatAlreadyRanOrIsRunningChangesNothing() {
+    exchange = new Exchange(MergeCasesTest.SMALL_SLICES);
+    Cut.Entry auction = exchange.auction("lot", 10_000);
+    Cut.Entry slow =
+        exchange.deploy(
+            1, MergeCasesTest.SPEND_TEN, address(wallet(2)), new Data.Int(50), new Data.Int(40));
+    exchange.cut(auction, slow);
+
+    assertThat(List.of(dryRun(auction), dryRun(slow)))
+        .extracting(Receipt::id)
+        .containsExactly(auction.authorized().id(), slow.authorized().id());
+    exchange.settle();
+    assertThat(exchange.money(2)).isEqualTo(MONEY + 10);
+  }
+
   private Receipt dryRun(Cut.Entry entry) {
     return exchange.ledger.dryRun(
         Call.of(entry.authorized().deployment().intent(), entry.attached()).orThrow());

@@ -21,15 +21,20 @@ final class Rehasher {
     this.arena = nodes.arena;
   }
 
-  Hash rehash(int root) { refresh(root); feedBranch(root); return Hash.read(digest.digest(), 0); }
+  Hash rehash(int root) {
+    refresh(root);
+    feedBranch(root);
+    return Hash.read(digest.digest(), 0);
+  }
 
-void refresh(int root) {
+  void refresh(int root) {
     // With nothing stale the root may belong to a view, and must not be written.
     if (nodes.staleChildren(root) != 0) {
       for (Section section : SECTIONS) {
         refreshChild(root, section.ordinal(), section);
       }
-      weigh(root); }
+      weigh(root);
+    }
   }
 
   private void refreshChild(int branch, int digit, Section section) {

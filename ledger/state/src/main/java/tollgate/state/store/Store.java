@@ -53,7 +53,10 @@ public final class Store {
       paths.descend(tree.root(), PURSES, size, false);
       for (int i = 0; i < size; i++) {
         int index = nodes.search(paths.leaves[i], PURSES, paths.keys[i]);
-        balances[start + i] = index < 0 ? 0 : nodes.arena.word(Nodes.entry(paths.leaves[i], PURSES, index) + KEY_WORDS);
+        balances[start + i] =
+            index < 0
+                ? 0
+                : nodes.arena.word(Nodes.entry(paths.leaves[i], PURSES, index) + KEY_WORDS);
       }
     }
     return balances;
@@ -95,7 +98,10 @@ public final class Store {
       RecordKind kind, int count, IntFunction<Hash> keyAt, IntFunction<byte @Nullable []> valueAt) {
     Hash[] treeKeys = new Hash[count];
     Arrays.setAll(treeKeys, i -> new Part(kind, keyAt.apply(i), 0).treeKey());
-    writeInBatches(RECORDS, treeKeys, i -> {
+    writeInBatches(
+        RECORDS,
+        treeKeys,
+        i -> {
           Part first = new Part(kind, keyAt.apply(i), 0);
           byte[] value = valueAt.apply(i);
           if (value == null) {

@@ -2,10 +2,8 @@ package tollgate.bench.ledger;
 
 import static tollgate.bench.Stopwatch.msSince;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,11 +23,10 @@ import tollgate.state.Restorer;
 
 /** One run of a plan through a ledger, on the calling thread. Its first third is a warm-up. */
 public final class LedgerBench {
-  
 
   private final Ledger ledger;
   private final double genesisMs;
-  
+
   private final List<Double> cutMs = new ArrayList<>();
   private final Map<String, Integer> outcomes = new TreeMap<>();
   private long deployments;
@@ -79,7 +76,7 @@ public final class LedgerBench {
   private void apply(Cut cut, boolean isTimed) {
     long start = System.nanoTime();
     Applied applied = ledger.apply(cut);
-    
+
     if (isTimed) {
       cutMs.add(msSince(start));
       cut.lanes().forEach(lane -> deployments += lane.entries().size());

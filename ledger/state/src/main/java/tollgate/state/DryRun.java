@@ -1,0 +1,50 @@
+package tollgate.state;
+
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.machine.Accepted;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.protocol.Window;
+
+/** Foretells one deployment's receipt, and changes nothing. */
+final class DryRun {
+  private final Books books;
+  private final long timeMs;
+  private final Receipts writer;
+
+  DryRun(Books books, Checkpoint last) {
+    this.books = books;
+    this.timeMs = last.timeMs();
+    this.writer = new Receipts(last.height() + 1, timeMs);
+  }
+
+  Receipt of(Call call) {
+    Candidate impatient = new Candidate(call, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
+    if (new CutStanding(books, timeMs).examine(impatient) instanceof Ruling.Refuse refuse) {
+      return writer.refused(call, refuse.refusal());
+    }
+    for (Amount part : call.demand()) {
+      long balance = books.store().balance(part.purse());
+      if (part.tokens() > balance) {
+        long outstanding = books.machine().heldByRunning(part.purse());
+        return writer.refused(
+            call, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
+      }
+    }
+    Accepted accepted = books.toAccepted(unusedId(call), call);
+    return writer.started(call, books.machine().dryRun(writer.height(), timeMs, accepted));
+  }
+
+  /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */
+  private Hash unusedId(Call call) {
+    Window window = call.intent().window();
+    boolean mayHaveRun =
+        timeMs > window.untilMs() || books.judged().contains(call.id(), window.untilMs());
+    return mayHaveRun ? new Encoder().text("dry run").hash(call.id()).digest() : call.id();
+  }
+}
