@@ -128,6 +128,12 @@ public final class Devnet {
     heal();
   }
 
+  /** Stops the network, and removes its folder with all that is in it. */
+  public void delete() throws IOException, InterruptedException {
+    down();
+    Folders.delete(folder);
+  }
+
   /** For a network that should not outlive its maker, even on Ctrl-C. */
   public Lease lease() {
     return new Lease(this);
