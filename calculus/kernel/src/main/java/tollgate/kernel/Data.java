@@ -51,14 +51,14 @@ public sealed interface Data extends Comparable<Data> {
   /** A set. The constructor sorts its items and drops repeats. */
   record SetOf(List<Data> items) implements Data {
     public SetOf {
-      items = DataOrder.distinct(items, DataOrder.ITEMS);
+      items = DataOrder.distinct(items, DataOrder.ITEMS, Data[]::new);
     }
   }
 
   /** A map. The constructor sorts its entries by key, and the last entry for a key wins. */
   record MapOf(List<Entry> entries) implements Data {
     public MapOf {
-      entries = DataOrder.distinct(entries, DataOrder.KEYS);
+      entries = DataOrder.distinct(entries, DataOrder.KEYS, Entry[]::new);
     }
   }
 

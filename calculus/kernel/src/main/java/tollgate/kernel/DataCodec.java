@@ -1,7 +1,6 @@
 package tollgate.kernel;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -25,8 +24,8 @@ final class DataCodec {
 
   private static final Kind[] KINDS = Kind.values();
 
-  /** A collection whose children are still being read. */
-  private record Open(Kind kind, int count, List<Data> items, int depth, @Nullable Open outer) {}
+  /** A collection whose children are still being read, onto the stack from {@code first} on. */
+  private record Open(Kind kind, int first, int count, int depth, @Nullable Open outer) {}
 
   private DataCodec() {}
 
@@ -59,44 +58,43 @@ final class DataCodec {
   }
 
   static Data read(Decoder in) {
-    Open open = null;
+    Kind kind = in.tag(KINDS);
+    if (kind == Kind.NIL || kind == Kind.INT) {
+      return scalar(kind, in);
+    }
+    Data[] stack = new Data[4];
+    int size = 0;
     long weightBytes = 0;
-    while (true) {
-      Kind kind = in.tag(KINDS);
+    for (Open open = null; ; kind = in.tag(KINDS)) {
       int start = in.position();
-      Data done = null;
+      stack = size < stack.length ? stack : Arrays.copyOf(stack, 2 * size);
       if (kind.compareTo(Kind.LIST) < 0) {
-        done = scalar(kind, in);
+        stack[size++] = scalar(kind, in);
       } else {
-        open = begin(kind, in.count(Limits.VALUE_BYTES_MAX), open);
+        open = begin(kind, size, in.count(Limits.VALUE_BYTES_MAX), open);
       }
       weightBytes += Limits.NODE_BYTES + payloadBytes(kind, in.position() - start);
       if (weightBytes > Limits.VALUE_BYTES_MAX) {
         throw new MalformedException("a value weighs over " + Limits.VALUE_BYTES_MAX + " bytes");
       }
-      while (open != null) {
-        if (done != null) {
-          open.items().add(done);
-        }
-        if (open.items().size() < open.count()) {
-          break;
-        }
-        done = collection(open.kind(), open.items());
-        open = open.outer();
+      for (; open != null && size - open.first() == open.count(); open = open.outer()) {
+        Data[] items = new Data[open.count()];
+        System.arraycopy(stack, open.first(), items, 0, items.length);
+        size = open.first();
+        stack[size++] = collection(open.kind(), items);
       }
-      if (open == null && done != null) {
-        return done;
+      if (open == null) {
+        return stack[0];
       }
     }
   }
 
-  private static Open begin(Kind kind, int count, @Nullable Open outer) {
+  private static Open begin(Kind kind, int first, int count, @Nullable Open outer) {
     int depth = outer == null ? 1 : outer.depth() + 1;
     if (count > 0 && depth >= Limits.VALUE_DEPTH_MAX) {
       throw new MalformedException("a value is nested over " + Limits.VALUE_DEPTH_MAX + " deep");
     }
-    // The count is not yet backed by bytes at every level, so it does not size the list.
-    return new Open(kind, count, new ArrayList<>(Math.min(count, 8)), depth, outer);
+    return new Open(kind, first, count, depth, outer);
   }
 
   /** The bytes of a text or blob, given those of its encoding, which start with the length. */
@@ -118,22 +116,22 @@ final class DataCodec {
     };
   }
 
-  private static Data collection(Kind kind, List<Data> items) {
+  private static Data collection(Kind kind, Data[] items) {
     return switch (kind) {
-      case LIST -> new Data.ListOf(List.copyOf(items));
-      case TUPLE -> new Data.Tuple(List.copyOf(items));
+      case LIST -> new Data.ListOf(Frozen.of(items));
+      case TUPLE -> new Data.Tuple(Frozen.of(items));
       case SET -> new Data.SetOf(DataOrder.ascending(items, DataOrder.ITEMS));
       default -> new Data.MapOf(DataOrder.ascending(entries(items), DataOrder.KEYS));
     };
   }
 
-  private static List<Data.Entry> entries(List<Data> items) {
-    if (items.size() % 2 != 0) {
+  private static Data.Entry[] entries(Data[] items) {
+    if (items.length % 2 != 0) {
       throw new MalformedException("a map has a key without a value");
     }
-    List<Data.Entry> entries = new ArrayList<>(items.size() / 2);
-    for (int i = 0; i < items.size(); i += 2) {
-      entries.add(new Data.Entry(items.get(i), items.get(i + 1)));
+    Data.Entry[] entries = new Data.Entry[items.length / 2];
+    for (int i = 0; i < entries.length; i++) {
+      entries[i] = new Data.Entry(items[2 * i], items[2 * i + 1]);
     }
     return entries;
   }

@@ -1,10 +1,9 @@
 package tollgate.kernel;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.RandomAccess;
+import java.util.function.IntFunction;
 import tollgate.codec.MalformedException;
 
 /**
@@ -14,25 +13,6 @@ import tollgate.codec.MalformedException;
 final class DataOrder {
   static final Comparator<Data> ITEMS = DataOrder::compare;
   static final Comparator<Data.Entry> KEYS = (a, b) -> compare(a.key(), b.key());
-
-  /** A list that is known to be in order, so that no one pays to find that out again. */
-  private static final class Ascending<T> extends AbstractList<T> implements RandomAccess {
-    private final List<T> items;
-
-    Ascending(List<T> items) {
-      this.items = items;
-    }
-
-    @Override
-    public T get(int index) {
-      return items.get(index);
-    }
-
-    @Override
-    public int size() {
-      return items.size();
-    }
-  }
 
   private DataOrder() {}
 
@@ -55,8 +35,8 @@ final class DataOrder {
   }
 
   /** The items in order, with the last of those that are equal. */
-  static <T> List<T> distinct(List<T> items, Comparator<T> order) {
-    if (items instanceof Ascending<T>) {
+  static <T> List<T> distinct(List<T> items, Comparator<T> order, IntFunction<T[]> array) {
+    if (items instanceof Frozen<T> frozen && frozen.isAscending()) {
       return items;
     }
     List<T> sorted = new ArrayList<>(items);
@@ -68,17 +48,17 @@ final class DataOrder {
       }
       kept.add(item);
     }
-    return new Ascending<>(kept);
+    return Frozen.ascending(kept.toArray(array));
   }
 
   /** Refuses decoded items that are not strictly ascending. */
-  static <T> List<T> ascending(List<T> items, Comparator<T> order) {
-    for (int i = 1; i < items.size(); i++) {
-      if (order.compare(items.get(i - 1), items.get(i)) >= 0) {
+  static <T> List<T> ascending(T[] items, Comparator<T> order) {
+    for (int i = 1; i < items.length; i++) {
+      if (order.compare(items[i - 1], items[i]) >= 0) {
         throw new MalformedException("a set's items or a map's keys are not in ascending order");
       }
     }
-    return new Ascending<>(items);
+    return Frozen.ascending(items);
   }
 
   private static int compareItems(List<Data> a, List<Data> b) {

@@ -75,7 +75,7 @@ final class TermReader {
     for (int i = parts.length - 1; i >= 0; i--) {
       parts[i] = proc();
     }
-    return parts.length == 0 ? Proc.NIL : new Proc.Par(List.of(parts));
+    return parts.length == 0 ? Proc.NIL : new Proc.Par(Frozen.of(parts));
   }
 
   private Proc send(int at) {
@@ -105,7 +105,7 @@ final class TermReader {
       List<Pattern> patterns = patterns(shape.arity());
       binds[i] = new Proc.Bind(expr(), shape, patterns, peek);
     }
-    return new Proc.Receive(at, List.of(binds), persistent, reserve, body, deadline);
+    return new Proc.Receive(at, Frozen.of(binds), persistent, reserve, body, deadline);
   }
 
   private Proc conditional(int at, Proc otherwise, Proc then) {
@@ -118,7 +118,7 @@ final class TermReader {
       Proc body = proc();
       cases[i] = new Proc.Case(pattern(), body);
     }
-    return new Proc.Match(at, expr(), List.of(cases));
+    return new Proc.Match(at, expr(), Frozen.of(cases));
   }
 
   private Proc fund(int at, int stack, Proc otherwise) {
@@ -180,7 +180,7 @@ final class TermReader {
     for (int i = 0; i < captures.length; i++) {
       captures[i] = slot();
     }
-    return new Body(List.of(captures), proc());
+    return new Body(Frozen.of(captures), proc());
   }
 
   private int slot() {
@@ -196,7 +196,7 @@ final class TermReader {
     for (int i = count - 1; i >= 0; i--) {
       exprs[i] = expr();
     }
-    return List.of(exprs);
+    return Frozen.of(exprs);
   }
 
   private List<Pattern> patterns(int count) {
@@ -204,7 +204,7 @@ final class TermReader {
     for (int i = count - 1; i >= 0; i--) {
       patterns[i] = pattern();
     }
-    return List.of(patterns);
+    return Frozen.of(patterns);
   }
 
   private Proc proc() {

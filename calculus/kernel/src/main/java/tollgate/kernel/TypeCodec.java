@@ -1,6 +1,5 @@
 package tollgate.kernel;
 
-import java.util.List;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -53,7 +52,7 @@ final class TypeCodec {
         throw new MalformedException("a type's shapes are not in ascending order of arity");
       }
     }
-    return new ChannelType(List.of(shapes));
+    return new ChannelType(Frozen.of(shapes));
   }
 
   static Shape readShape(Decoder in) {
@@ -82,7 +81,7 @@ final class TypeCodec {
       }
       terms[i] = new Linear.Term(coefficient, new Measure(high, low, in.signed(), in.bool()));
     }
-    return new Linear(constant, List.of(terms));
+    return new Linear(constant, Frozen.of(terms));
   }
 
   private static Shape readShape(Decoder in, boolean mayHoldChan) {
@@ -99,6 +98,6 @@ final class TypeCodec {
         throw new MalformedException("a field has an unknown sort, or a Chan inside a Chan");
       }
     }
-    return new Shape(List.of(fields), readLinear(in, fields.length));
+    return new Shape(Frozen.of(fields), readLinear(in, fields.length));
   }
 }

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.soundness.Judge.Objection;
@@ -23,7 +25,10 @@ class WeakeningTest {
   @EnumSource(Weakening.class)
   void aWeakerRuleAcceptsAProgramThatBreaksAPromise(Weakening weakening, @TempDir Path scratch)
       throws Exception {
-    Function<byte[], Optional<Objection>> weak = WeakChecker.with(weakening, scratch);
+    Function<byte[], Optional<Objection>> weak =
+        new EditedKernel(
+                "check/" + weakening.className + ".java", weakening.sound, weakening.weak, scratch)
+            .create(Judge.class, "tollgate.kernel.check.");
     Optional<Scenario> broken =
         Exploits.of(weakening)
             .map(program -> List.of(new Scenario(List.of(program), List.of())).stream())
@@ -40,6 +45,28 @@ class WeakeningTest {
     assertThat(programs).allMatch(program -> weak.apply(ProgramCodec.encode(program)).isEmpty());
     assertThat(programs)
         .anyMatch(program -> new Judge().apply(ProgramCodec.encode(program)).isPresent());
+  }
+
+  /** The type test is the one rule that the machine applies, so this runs a copy of the machine. */
+  @ParameterizedTest
+  @ValueSource(strings = {"assumed.toll.covers(toll) &&", "toll.covers(assumed.toll) &&"})
+  void aWeakerTypeTestLetsAHandRunDry(String rule, @TempDir Path scratch) throws Exception {
+    LongPredicate runsDry =
+        new EditedKernel("Shape.java", rule, "", scratch).create(RunsDry.class, "tollgate.");
+    assertThat(LongStream.range(0, SEEDS_MAX).anyMatch(runsDry)).isTrue();
+  }
+
+  /** Whether a seed's scenario breaks a promise on the real machine. */
+  public static final class RunsDry implements LongPredicate {
+    @Override
+    public boolean test(long seed) {
+      try {
+        Fitter.fit(seed, new Judge()).ifPresent(scenario -> Exchange.run(scenario, 0, false));
+        return false;
+      } catch (Unsound e) {
+        return true;
+      }
+    }
   }
 
   private static boolean breaksAPromise(Scenario scenario) {

@@ -7,52 +7,47 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
-import tollgate.soundness.Judge.Objection;
 
 /**
- * Loads a copy of the checker that is compiled from edited source, so the real one has no switch.
+ * Loads a copy of the kernel that is compiled from edited source, so the real one has no switch.
  */
-final class WeakChecker extends ClassLoader {
-  private static final String PACKAGE = "tollgate.kernel.check.";
+final class EditedKernel extends ClassLoader {
   private static final Path SOURCES =
-      Path.of(
-          System.getProperty("tollgate.root"),
-          "calculus/kernel/src/main/java/tollgate/kernel/check");
+      Path.of(System.getProperty("tollgate.root"), "calculus/kernel/src/main/java/tollgate/kernel");
 
   private final Path compiled;
+  private String prefix = "";
+  private String entry = "";
 
-  private WeakChecker(Path compiled) {
-    super(WeakChecker.class.getClassLoader());
-    this.compiled = compiled;
+  /** Edits a file of the kernel, where a space stands for any white space, and compiles it. */
+  EditedKernel(String file, String sound, String weak, Path scratch) throws IOException {
+    super(EditedKernel.class.getClassLoader());
+    compiled = scratch;
+    String source = Files.readString(SOURCES.resolve(file));
+    String rule =
+        Arrays.stream(sound.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s+"));
+    String edited = source.replaceAll(rule, Matcher.quoteReplacement(weak));
+    assertThat(edited).as("the rule's text is in %s", file).isNotEqualTo(source);
+    Path copy = Files.writeString(scratch.resolve(Path.of(file).getFileName()), edited);
+    String[] options = {"-proc:none", "-d", scratch.toString(), copy.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
   }
 
-  @SuppressWarnings("unchecked") // The copy of Judge implements the same interface as the original.
-  static Function<byte[], Optional<Objection>> with(Weakening weakening, Path scratch)
-      throws IOException, ReflectiveOperationException {
-    String file = weakening.className + ".java";
-    String source = Files.readString(SOURCES.resolve(file));
-    String sound =
-        Arrays.stream(weakening.sound.split(" "))
-            .map(Pattern::quote)
-            .collect(Collectors.joining("\\s+"));
-    String edited = source.replaceAll(sound, Matcher.quoteReplacement(weakening.weak));
-    assertThat(edited).as("the rule's text is in %s", file).isNotEqualTo(source);
-    String path = Files.writeString(scratch.resolve(file), edited).toString();
-    String[] options = {"-proc:none", "-d", scratch.toString(), path};
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, options)).isZero();
-    Class<?> judge = new WeakChecker(scratch).loadClass(Judge.class.getName());
-    return (Function<byte[], Optional<Objection>>) judge.getConstructor().newInstance();
+  /** An instance of a copy of the entry class, which sees copies of the classes under a prefix. */
+  @SuppressWarnings("unchecked") // The copy implements the same JDK interface as the original.
+  <T> T create(Class<? extends T> entry, String prefix) throws ReflectiveOperationException {
+    this.entry = entry.getName();
+    this.prefix = prefix;
+    return (T) loadClass(entry.getName()).getConstructor().newInstance();
   }
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!name.startsWith(PACKAGE) && !name.equals(Judge.class.getName())) {
+    if (!name.startsWith(prefix) && !name.equals(entry)) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
