@@ -1,0 +1,110 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.node.launch.Devnet;
+import tollgate.schema.JsonValue;
+
+/** What needs no validator. The network here exists, and is never started. */
+class OfflineCommandsTest {
+  @TempDir Path folder;
+  private Path net;
+
+  @BeforeEach
+  void createNetwork() throws IOException {
+    net = Devnet.openOrCreate(folder.resolve("net"), Devnet.Shape.SMALL).folder();
+  }
+
+  @Test
+  void aKeyIsNeverReplacedPrintedOrUsedOnceExposed() throws IOException {
+    Path key = folder.resolve("ключ.key");
+    Call created = Call.of("key", "new", key, "--json");
+    String saved = Files.readString(key);
+    assertThat(created.out()).doesNotContain(JsonValue.parse(saved).get("seed").text());
+    assertThat(Call.of("key", "show", key, "--json").out()).isEqualTo(created.out());
+    assertThat(Call.of("key", "new", key, "--json").errorCode()).isEqualTo("exists");
+    assertThat(Call.of("purse", "new", key, "--owner", key, "--json").errorCode())
+        .isEqualTo("exists");
+    assertThat(transferTo(key).errorCode()).isEqualTo("exists");
+    assertThat(key).content().isEqualTo(saved);
+
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r-----"));
+    assertThat(Call.of("key", "show", key).err()).contains("chmod 600");
+  }
+
+  @Test
+  void aPurseIsTheSameInAnyOrderOfOwnersAndNoticesAnEdit() throws IOException {
+    Path purse = folder.resolve("a.purse");
+    assertThat(newPurse(purse, "dev:1", "dev:2", 2).out())
+        .isEqualTo(newPurse(folder.resolve("b.purse"), "dev:2", "dev:1", 2).out());
+    assertThat(newPurse(folder.resolve("c.purse"), "dev:1", "dev:2", 3).exitCode()).isEqualTo(1);
+
+    Files.writeString(purse, Files.readString(purse).replace("\"threshold\" : 2", "\"threshold\" : 1"));
+    assertThat(Call.of("purse", "show", purse).err()).contains("the file was changed");
+  }
+
+  @Test
+  void onlyADeploymentsSignersCanSignIt() {
+    Path file = folder.resolve("payment.json");
+    JsonValue written = transferTo(file, "--from", "dev:1", "--signer", "dev:2").json();
+    assertThat(written.get("awaited").list(JsonValue::text)).hasSize(1);
+    assertThat(Call.of("submit", file, "--dir", net, "--json").errorCode())
+        .isEqualTo("missing-signature");
+    assertThat(Call.of("sign", file, "--key", "dev:3").err()).contains("not a signer");
+
+    JsonValue signed = Call.of("sign", file, "--key", "dev:2", "--json").json();
+    assertThat(signed.get("awaited").list(JsonValue::text)).isEmpty();
+    assertThat(signed.get("id").text()).isEqualTo(written.get("id").text());
+  }
+
+  @Test
+  void aStrangersKeyCannotSpendAPurse() {
+    Path purse = folder.resolve("shared.purse");
+    newPurse(purse, "dev:1", "dev:2", 1);
+    assertThat(transferTo(folder.resolve("p.json"), "--from", purse, "--key", "dev:3").errorCode())
+        .isEqualTo("too-few-signers");
+  }
+
+  @Test
+  void badSourceAndBadArgumentsAreNamedBeforeAnythingIsSent() throws IOException {
+    Path broken = Files.writeString(folder.resolve("broken.rho"), "\uFEFFnew x in {\r\n  x!(\r\n}");
+    JsonValue error = Call.of("deploy", broken, "--dir", net, "--json").json().get("error");
+    assertThat(error.get("line").nat()).isEqualTo(3);
+
+    Path program = Files.writeString(folder.resolve("p.rho"), "param n: Nat\nNil");
+    assertThat(Call.of("deploy", program, "--dir", net).err()).contains("--arg n=");
+    assertThat(Call.of("deploy", program, "--dir", net, "--arg", "n=-1").err()).contains("Nat");
+    assertThat(Call.of("deploy", program, "--dir", net, "--arg", "m=1").err()).contains("n: Nat");
+  }
+
+  @Test
+  void aNetworkThatIsDownOrMissingIsSaidToBe() {
+    assertThat(Call.of("balance", "dev:0", "--dir", folder).err()).contains("devnet up");
+    assertThat(Call.of("balance", "dev:0", "--dir", net, "--validator", 4).exitCode()).isEqualTo(2);
+    assertThat(Call.of("balance", "dev:0", "--dir", net, "--json").errorCode())
+        .isEqualTo("unreachable");
+    Call sent = Call.of("transfer", 1, "--to", "dev:1", "--dir", net, "--timeout", 0.2, "--json");
+    assertThat(sent.exitCode()).isEqualTo(1);
+    assertThat(sent.errorCode()).isEqualTo("no-receipt");
+    assertThat(sent.json().get("error").find("id")).isPresent();
+  }
+
+  private static Call newPurse(Path file, String first, String second, int threshold) {
+    return Call.of(
+        "purse", "new", file, "--owner", first, "--owner", second, "--threshold", threshold, "--json");
+  }
+
+  private Call transferTo(Path file, Object... more) {
+    Object[] usual = {"transfer", 5, "--to", "dev:9", "--dir", net, "--out", file, "--json"};
+    return Call.of(Stream.concat(Stream.of(usual), Stream.of(more)).toArray());
+  }
+}
