@@ -39,7 +39,7 @@ public final class Client implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("tollgate-verifier", true),
-            new ThreadPoolExecutor.DiscardPolicy());
+            (task, _) -> task.run());
     Threads threads = new Threads(transport.loop(), checker, new Verifier(network::newCommittee));
     List<Peer> peers = new ArrayList<>();
     for (NetworkFile.Seat seat : network.validators()) {
@@ -134,7 +134,7 @@ public final class Client implements AutoCloseable {
   @Override
   public void close() {
     if (!checker.isShutdown()) {
-      checker.shutdownNow();
+      checker.shutdown();
       transport.loop().execute(dispatch::giveUpAll);
       transport.close();
     }

@@ -4,6 +4,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,14 @@ import tollgate.schema.Problem;
  * Carries one deployment to its fate. It keeps one timer, for the next thing to do if nothing is
  * heard. Attempts that it has moved on from stay open, and may still bring the receipt.
  */
-final class Delivery {
+final class Delivery implements Dispatch.Job {
+  private static final Set<String> REBUFFS = Set.of("short-of-funds", "too-early", "pruned");
   private static final int QUICK_RETRIES = 3;
   private static final long PAUSE_MS_MIN = 50;
   private static final long PAUSE_MS_MAX = 1_000;
+
+  /** A hedge that cannot be paid for is put off, but not for ever. */
+  private static final int HEDGE_ROUNDS_MAX = 4;
 
   private final Dispatch dispatch;
   private final Deployment deployment;
@@ -39,6 +44,8 @@ final class Delivery {
   private long hedgeMs;
   private int attempts;
   private int setbacks;
+  private int rebuffs;
+  private boolean isLate;
   private boolean isCheckedLocally;
 
   Delivery(
@@ -65,7 +72,8 @@ final class Delivery {
     tryNext();
   }
 
-  void giveUp() {
+  @Override
+  public void giveUp() {
     finish(new Fate.Unknown(lastProblem));
   }
 
@@ -73,13 +81,16 @@ final class Delivery {
     lastProblem = new Problem(ErrorCode.UNKNOWN, "it was admitted, but has no receipt yet");
     lastValidator = peer.index();
     if (peer.equals(current)) {
-      after(hedgeMs, () -> hedge(peer));
+      after(hedgeMs, () -> hedge(peer, 1));
     }
   }
 
   void onReceipt(Peer peer, CertifiedReceipt proof) {
     if (proof.receipt().status() != Receipt.Status.REFUSED) {
       dispatch.onProgramRun(deployment.programHash());
+    }
+    if (!isLate && !result.isDone()) {
+      dispatch.onPromptReceipt();
     }
     lastValidator = peer.index();
     finish(new Fate.Final(proof));
@@ -106,7 +117,15 @@ final class Delivery {
     switch (problem.code()) {
       case INVALID -> onCalledInvalid(peer, problem);
       case EXPIRED -> onCalledExpired(peer);
-      default -> retryIfCurrent(peer);
+      default -> onTurnedAway(peer, problem);
+    }
+  }
+
+  private void onTurnedAway(Peer peer, Problem problem) {
+    if (REBUFFS.contains(problem.reason()) && ++rebuffs >= dispatch.options().rebuffsMax()) {
+      giveUp();
+    } else {
+      retryIfCurrent(peer);
     }
   }
 
@@ -126,7 +145,7 @@ final class Delivery {
                   fault.ifPresentOrElse(
                       found -> finish(new Fate.Invalid(Problem.of(found))),
                       () -> retryIfCurrent(peer)),
-              threads.loop());
+              threads::onLoop);
     }
   }
 
@@ -157,20 +176,26 @@ final class Delivery {
     after(doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN << doublings, PAUSE_MS_MAX), this::tryNext);
   }
 
-  private void hedge(Peer slow) {
-    if (dispatch.tryHedge()) {
+  private void hedge(Peer slow, int round) {
+    isLate = true;
+    if (round == HEDGE_ROUNDS_MAX || !slow.isTrusted() || dispatch.tryHedge()) {
       hedgeMs *= 2;
       itinerary.doubtRegionOf(slow);
       tryNext();
     } else {
-      after(hedgeMs, () -> hedge(slow));
+      after(hedgeMs, () -> hedge(slow, round + 1));
     }
   }
 
   private void onSilence(Peer silent) {
-    silent.suspect();
-    itinerary.doubtRegionOf(silent);
-    tryNext();
+    long silenceMs = dispatch.options().silenceMs();
+    if (silent.wasHeardWithin(silenceMs / 2)) {
+      after(Math.max(0, hedgeMs - silenceMs), () -> hedge(silent, 1));
+    } else {
+      silent.suspect();
+      itinerary.doubtRegionOf(silent);
+      tryNext();
+    }
   }
 
   private void tryNext() {

@@ -12,18 +12,26 @@ import tollgate.crypto.Domain;
 final class Dispatch {
   private static final int PROGRAMS_MAX = 1024;
 
-  /** When the network is slow for everyone, copies make it slower, so few deliveries get one. */
-  private static final int DELIVERIES_PER_HEDGE = 10;
+  /**
+   * When the network is slow for everyone, copies make it slower. So only prompt receipts pay for
+   * them, at a rate that still covers a third of the validators sitting on what they admit.
+   */
+  private static final int RECEIPTS_PER_HEDGE = 2;
 
   private static final int SAVED_HEDGES_MAX = 200;
+
+  /** A submission or a read that is under way. */
+  interface Job {
+    void giveUp();
+  }
 
   private final List<Peer> peers;
   private final Domain domain;
   private final Options options;
   private final Threads threads;
   private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
-  private final Set<Delivery> open = new HashSet<>();
-  private int hedgeCredit = SAVED_HEDGES_MAX * DELIVERIES_PER_HEDGE;
+  private final Set<Job> open = new HashSet<>();
+  private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
   Dispatch(List<Peer> peers, Domain domain, Options options, Threads threads) {
     this.peers = peers;
@@ -53,22 +61,25 @@ final class Dispatch {
     return (peers.size() - 1) / 3 + 1;
   }
 
-  void onOpened(Delivery delivery) {
-    open.add(delivery);
-    hedgeCredit = Math.min(hedgeCredit + 1, SAVED_HEDGES_MAX * DELIVERIES_PER_HEDGE);
+  void onOpened(Job job) {
+    open.add(job);
   }
 
-  void onClosed(Delivery delivery) {
-    open.remove(delivery);
+  void onClosed(Job job) {
+    open.remove(job);
+  }
+
+  void onPromptReceipt() {
+    hedgeCredit = Math.min(hedgeCredit + 1, SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE);
   }
 
   void giveUpAll() {
-    List.copyOf(open).forEach(Delivery::giveUp);
+    List.copyOf(open).forEach(Job::giveUp);
   }
 
   boolean tryHedge() {
-    boolean affordable = hedgeCredit >= DELIVERIES_PER_HEDGE;
-    hedgeCredit -= affordable ? DELIVERIES_PER_HEDGE : 0;
+    boolean affordable = hedgeCredit >= RECEIPTS_PER_HEDGE;
+    hedgeCredit -= affordable ? RECEIPTS_PER_HEDGE : 0;
     return affordable;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
@@ -67,7 +68,19 @@ public final class Draft {
     return this;
   }
 
-  /** Left out, {@link #PAYER} is the caller's main purse, and any other purse is the payer. */
+  public Draft argument(String name, Hash address) {
+    return argument(name, new Data.Blob(Bytes.wrap(address.toBytes())));
+  }
+
+  public Draft argument(String name, long number) {
+    return argument(name, new Data.Int(number));
+  }
+
+  public Draft argument(String name, String text) {
+    return argument(name, new Data.Text(text));
+  }
+
+  /** A purse that is left out, {@link #PAYER} included, is the caller's main purse. */
   public Draft purse(String name, Purse purse) {
     purses.put(declared("purse", name, header.purses()), purse);
     return this;
@@ -118,7 +131,7 @@ public final class Draft {
     if (name.contains(JOINT)) {
       return jointPurse(name);
     }
-    return name.equals(PAYER) ? Purse.of(signers.getFirst()) : purseFor(PAYER);
+    return Purse.of(signers.getFirst());
   }
 
   /** {@code a (*) b} needs the keys of both, and {@code a (*) #P} is for this program alone. */

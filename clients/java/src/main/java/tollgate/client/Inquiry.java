@@ -11,7 +11,7 @@ import tollgate.schema.Problem;
  * Carries one read to its answer. It asks the next validator whenever one fails or is slow, each at
  * most once, and takes the first answer.
  */
-final class Inquiry<T> {
+final class Inquiry<T> implements Dispatch.Job {
   /** "Not here" proves nothing however many say it, so a few are as good as all. */
   private static final int DENIALS_MAX = 3;
 
@@ -39,7 +39,14 @@ final class Inquiry<T> {
   }
 
   void start() {
+    dispatch.onOpened(this);
     askNext(dispatch.options().silenceMs());
+  }
+
+  @Override
+  public void giveUp() {
+    dispatch.onClosed(this);
+    result.completeExceptionally(new ApiException(bestProblem));
   }
 
   private void askNext(long patienceMs) {
@@ -53,12 +60,13 @@ final class Inquiry<T> {
         .whenCompleteAsync(
             (value, thrown) -> {
               if (thrown == null) {
+                dispatch.onClosed(this);
                 result.complete(value);
               } else {
                 onProblem(peer, ApiException.problemOf(thrown));
               }
             },
-            dispatch.threads().loop());
+            dispatch.threads()::onLoop);
     Runnable hedge =
         () -> {
           if (asked == number) {
@@ -78,10 +86,10 @@ final class Inquiry<T> {
     }
     boolean isDenied = denials >= Math.min(DENIALS_MAX, dispatch.witnessesMin());
     if (!isDenied) {
-      start();
+      askNext(dispatch.options().silenceMs());
     }
     if (isDenied || failed == asked) {
-      result.completeExceptionally(new ApiException(bestProblem));
+      giveUp();
     }
   }
 }

@@ -5,36 +5,48 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * How long a client waits for what.
+ * How long a client waits for what, and whom it uses.
  *
  * @param silenceMs a validator that has said nothing for this long is passed over
- * @param hedgeMs a deployment that was admitted and has no receipt after this long also goes to a
- *     second validator, and to a third after twice as long again
+ * @param hedgeMs a deployment that has no receipt after this long also goes to a second validator,
+ *     and to a third after twice as long again
  * @param patienceMs after this long, a deployment's fate is reported as unknown
+ * @param rebuffsMax the same, once it has been turned away this often for a fault of its own, such
+ *     as an empty purse
  * @param authorities a PEM file of the certificate authorities to trust, in place of the system's
  * @param only the indexes of the validators that may be used; all if it is empty
  */
 public record Options(
-    long silenceMs, long hedgeMs, long patienceMs, Optional<Path> authorities, List<Integer> only) {
-  public static final Options DEFAULT = new Options(700, 1200, 30_000, Optional.empty(), List.of());
+    long silenceMs,
+    long hedgeMs,
+    long patienceMs,
+    int rebuffsMax,
+    Optional<Path> authorities,
+    List<Integer> only) {
+  public static final Options DEFAULT =
+      new Options(700, 1200, 30_000, Integer.MAX_VALUE, Optional.empty(), List.of());
 
   public Options withSilenceMs(long value) {
-    return new Options(value, hedgeMs, patienceMs, authorities, only);
+    return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only);
   }
 
   public Options withHedgeMs(long value) {
-    return new Options(silenceMs, value, patienceMs, authorities, only);
+    return new Options(silenceMs, value, patienceMs, rebuffsMax, authorities, only);
   }
 
   public Options withPatienceMs(long value) {
-    return new Options(silenceMs, hedgeMs, value, authorities, only);
+    return new Options(silenceMs, hedgeMs, value, rebuffsMax, authorities, only);
   }
 
-  public Options withAuthorities(Path pemFile) {
-    return new Options(silenceMs, hedgeMs, patienceMs, Optional.of(pemFile), only);
+  public Options withRebuffsMax(int value) {
+    return new Options(silenceMs, hedgeMs, patienceMs, value, authorities, only);
   }
 
-  public Options withOnly(List<Integer> validators) {
-    return new Options(silenceMs, hedgeMs, patienceMs, authorities, List.copyOf(validators));
+  public Options withAuthorities(Path value) {
+    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, Optional.of(value), only);
+  }
+
+  public Options withOnly(List<Integer> value) {
+    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, List.copyOf(value));
   }
 }

@@ -37,6 +37,7 @@ final class Peer {
   private long nextSendNanos;
   private boolean suspected;
   private long nextProbeNanos;
+  private long heardNanos;
 
   Peer(int index, String region, Endpoint endpoint, Threads threads) {
     this.index = index;
@@ -45,6 +46,7 @@ final class Peer {
     this.threads = threads;
     this.nextSendNanos = System.nanoTime();
     this.nextProbeNanos = nextSendNanos;
+    this.heardNanos = nextSendNanos - TimeUnit.DAYS.toNanos(1);
   }
 
   int index() {
@@ -61,6 +63,15 @@ final class Peer {
       probe();
     }
     return !suspected;
+  }
+
+  void onHeard() {
+    heardNanos = System.nanoTime();
+  }
+
+  /** A validator that is answering other requests is slow, and not dead. */
+  boolean wasHeardWithin(long ms) {
+    return System.nanoTime() - heardNanos < TimeUnit.MILLISECONDS.toNanos(ms);
   }
 
   void suspect() {

@@ -48,6 +48,7 @@ final class Shipment implements Listener {
 
   @Override
   public void onData(ByteBuf received) {
+    attempts.getFirst().peer().onHeard();
     while (received.readableBytes() >= Integer.BYTES
         && received.getUnsignedInt(received.readerIndex())
             <= received.readableBytes() - Integer.BYTES) {
@@ -111,7 +112,7 @@ final class Shipment implements Listener {
   }
 
   private void deliver(List<Answer> answers) {
-    threads.loop().execute(() -> answers.forEach(this::deliver));
+    threads.onLoop(() -> answers.forEach(this::deliver));
   }
 
   private void deliver(Answer answer) {

@@ -2,10 +2,20 @@ package tollgate.client;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * A client's two threads.
  *
  * @param checker runs its tasks in order, and keeps the verifier's slow work off the loop
  */
-record Threads(EventLoop loop, Executor checker, Verifier verifier) {}
+record Threads(EventLoop loop, Executor checker, Verifier verifier) {
+  /** Does nothing once the client is closed, since closing has ended every job. */
+  void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException _) {
+      // Closed.
+    }
+  }
+}

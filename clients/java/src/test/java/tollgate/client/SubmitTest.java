@@ -82,6 +82,17 @@ class SubmitTest {
   }
 
   @Test
+  void copiesStillGoOutOnceTheirBudgetIsSpent() {
+    reopen(PATIENT.withHedgeMs(20));
+    network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
+    Stream.generate(this::deployment)
+        .limit(300)
+        .map(each -> client.submit(each, IN_ORDER))
+        .toList()
+        .forEach(result -> receiptOf(result.join()));
+  }
+
+  @Test
   void falseReceiptsAreNotBelieved() {
     network.get(0).onSubmit = gives(each -> network.receipt(each.id(), network.quorum() - 1));
     network.get(1).onSubmit = gives(_ -> network.receipt(Hash.ofText("other"), network.quorum()));

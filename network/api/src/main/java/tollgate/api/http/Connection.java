@@ -128,16 +128,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     crowd.leave(this, phase);
     unread.forEach(ReferenceCountUtil::release);
     unread.clear();
-    if (giveUpTurn != null) {
-      giveUpTurn.run();
-    }
+    leaveQueue();
     if (exchange != null) {
       exchange.abandon();
     }
     channel.close();
   }
 
+  private void leaveQueue() {
+    if (giveUpTurn != null) {
+      giveUpTurn.run();
+      giveUpTurn = null;
+    }
+  }
+
+  /** An answer can come while a read waits for its turn, and then takes that read's place. */
   private void pay(Budget budget, long costMicros, Runnable proceed) {
+    leaveQueue();
     if (costMicros == 0 || budget.tryTake(costMicros)) {
       proceed.run();
     } else if (!closed) {

@@ -80,7 +80,7 @@ public final class Crowd {
   /** Makes room for a new connection, and returns its number. */
   long join(Connection connection) {
     if (count >= limits.connectionsMax()) {
-      drop(phases.values().stream().flatMap(each -> each.keySet().stream()).iterator().next());
+      drop(leastDeserving());
     }
     count++;
     in(Phase.IDLE).put(connection, nowMicros());
@@ -122,6 +122,18 @@ public final class Crowd {
     List<Connection> all = new ArrayList<>(count);
     phases.values().forEach(each -> all.addAll(each.keySet()));
     return all;
+  }
+
+  /**
+   * The oldest in the first phase that is crowded, so that no one kind can squeeze out the rest.
+   */
+  private Connection leastDeserving() {
+    return phases.values().stream()
+        .filter(connections -> connections.size() * phases.size() >= count)
+        .findFirst()
+        .orElseThrow()
+        .firstEntry()
+        .getKey();
   }
 
   private void dropOlderThan(Phase phase, long ageMs) {

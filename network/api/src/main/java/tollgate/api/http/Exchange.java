@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -175,9 +176,12 @@ public final class Exchange {
         });
   }
 
-  /** Ends the response with its last piece, which may also be its first. */
+  /** Ends the response with its last piece, which may be its first, and is never held back. */
   public void end(String mediaType, byte[] piece) {
-    if (streaming) {
+    if (wastedMicros > 0) {
+      send(mediaType, piece, () -> {});
+      conclude(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+    } else if (streaming) {
       conclude(new DefaultLastHttpContent(Unpooled.wrappedBuffer(piece)), piece.length);
     } else {
       reply(HttpResponseStatus.OK.code(), mediaType, piece);

@@ -70,6 +70,29 @@ class FloodTest {
     assertThat(answers).isBetween(2_400, 2_800);
   }
 
+  @Test
+  void anAnswerThatOvertakesAHeldReadLeavesTheConnectionUsable() {
+    Socket socket = bench.connect().get("/wait");
+    Exchange exchange = bench.waiting.getFirst();
+    exchange.afterPaying(50_000, () -> {});
+    exchange.afterPaying(50_000, () -> {});
+    exchange.replyJson("early");
+    for (int ms = 0; ms < 1_000; ms++) {
+      bench.advanceMs(1);
+    }
+    assertThat(socket.received()).contains("early");
+    assertThat(socket.get("/echo/next").received()).contains("next");
+  }
+
+  @Test
+  void waitersThatFillEveryPlaceDoNotSqueezeOutNewcomers() {
+    Bench small = new Bench(new Limits(20, 1_000, 100_000, 10_000, 60_000, 2, 25));
+    Stream.generate(small::connect).limit(20).forEach(each -> each.get("/wait"));
+    Socket honest = small.connect();
+    Stream.generate(small::connect).limit(50).forEach(each -> each.get("/wait"));
+    assertThat(honest.post("/good", 10).received()).contains("200 OK");
+  }
+
   private List<Socket> startFlood(int connections) {
     return Stream.generate(() -> bench.connect().post("/junk", LARGE)).limit(connections).toList();
   }

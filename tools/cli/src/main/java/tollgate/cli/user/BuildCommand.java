@@ -53,7 +53,7 @@ final class BuildCommand implements Action {
           json,
           String.join(
               "\n",
-              "Wrote " + out + ". " + Arguments.list(built.header()) + ".",
+              "Wrote " + out + ". " + ArgumentOptions.list(built.header()) + ".",
               row("program", built.program().hash()),
               row("purses", String.join(", ", built.header().purses())),
               row("fuel", json.get("fuel") + ", and the unwrapping")));

@@ -1,27 +1,22 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tollgate.cli.Failure;
+import tollgate.cli.language.SourceFile;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.ImportSpec;
-import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
-import tollgate.prover.Prover;
-import tollgate.prover.Unproved;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
-import tollgate.schema.TextFile;
 
 /** A proved program, and the labels of its imports, which its bytes do not hold. */
 record BuiltProgram(VerifiedProgram program, List<Label> imports) {
@@ -55,32 +50,11 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports) {
     if (file.toString().endsWith(EXTENSION)) {
       return JsonValue.read(file, BuiltProgram::fromJson);
     }
-    Proof proof = prove(file, options);
+    Proof proof = SourceFile.prove(file, options);
     List<String> parameters =
         proof.program().program().header().parameters().stream().map(each -> each.name()).toList();
     return new BuiltProgram(
         proof.program(), proof.imports().stream().map(spec -> Label.of(spec, parameters)).toList());
-  }
-
-  private static Proof prove(Path file, Options options) throws IOException {
-    Imports imports =
-        Imports.fromSources(
-                name -> {
-                  try {
-                    return TextFile.read(file.resolveSibling(name));
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                })
-            .orLookup(options.imports().lookup())
-            .withOpenNames(options.imports().openNames());
-    return switch (Prover.prove(TextFile.read(file), options.withImports(imports))) {
-      case Proof proof -> proof;
-      case Unproved no ->
-          throw Failure.of(no.code(), no.message())
-              .at(file, no.line(), no.column())
-              .explained(no.advice());
-    };
   }
 
   static boolean isIn(Path file) throws IOException {

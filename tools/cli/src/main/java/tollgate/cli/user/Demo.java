@@ -10,7 +10,6 @@ import tollgate.cli.ReceiptText;
 import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
-import tollgate.kernel.Data;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
@@ -74,10 +73,10 @@ final class Demo {
     console.say("\n1. A freight auction. Each step goes to another validator.");
     Draft opening =
         draft("auction.rho", SELLER)
-            .argument("lot", new Data.Text(LOT))
-            .argument("proceeds", Arguments.address(wallet(SELLER).address()))
-            .argument("reserve", new Data.Int(400))
-            .argument("closeAt", new Data.Int(System.currentTimeMillis() + AUCTION_MS));
+            .argument("lot", LOT)
+            .argument("proceeds", wallet(SELLER).address())
+            .argument("reserve", 400)
+            .argument("closeAt", System.currentTimeMillis() + AUCTION_MS);
     Hash auction = show("A carrier auctions space on " + LOT + ".", send(opening, 0)).id();
     show("Heron bids 500, which is held in escrow.", send(bid(HERON, 500, auction), 1));
     show("Osprey bids 650, and Heron's 500 go home.", send(bid(OSPREY, 650, auction), 2));
@@ -141,20 +140,20 @@ final class Demo {
   private Draft caller(String example, int user, String name, Hash auction) {
     Hash seller = DevelopmentPurses.purse(SELLER, 0).address();
     return draft(example, user)
-        .argument("lot", new Data.Text(LOT))
+        .argument("lot", LOT)
         .importing(name, new Import(seller, name + "/" + LOT, auction));
   }
 
   private Draft bid(int user, long amount, Hash auction) {
     return caller("bid.rho", user, "bid", auction)
-        .argument("amount", new Data.Int(amount))
+        .argument("amount", amount)
         .purse("wallet", wallet(user));
   }
 
   private Draft payment(Purse company, int clerk) {
     return draft("transfer.rho", clerk)
-        .argument("to", Arguments.address(wallet(clerk).address()))
-        .argument("amount", new Data.Int(OVERDRAFT))
+        .argument("to", wallet(clerk).address())
+        .argument("amount", OVERDRAFT)
         .purse("wallet", company);
   }
 

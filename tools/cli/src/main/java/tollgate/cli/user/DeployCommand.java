@@ -23,7 +23,7 @@ final class DeployCommand implements Action {
   @Option(
       names = "--purse",
       paramLabel = "NAME=PURSE",
-      description = References.PURSE_HELP + " Default: the payer.")
+      description = References.PURSE_HELP + " Default: the caller's main purse.")
   Map<String, String> purses = new LinkedHashMap<>();
 
   @Mixin Linking linking;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
+import tollgate.cli.language.ProofOptions;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
@@ -20,14 +21,15 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
-import tollgate.prover.Options;
 import tollgate.schema.TextFile;
 import tollgate.syntax.Parser;
 import tollgate.syntax.Source;
 
 /** Proves a program against the names that are on a network, and pins the ones that it imports. */
 final class Linking {
-  @Mixin Arguments arguments;
+  private static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
+
+  @Mixin ArgumentOptions arguments;
 
   @Option(
       names = "--import",
@@ -38,10 +40,7 @@ final class Linking {
       })
   Map<String, String> publishers = new LinkedHashMap<>();
 
-  @Option(
-      names = "--allow-faults",
-      description = "Accept a published contract that a caller can make fault.")
-  boolean allowsFaults;
+  @Mixin ProofOptions proving;
 
   /** With no network, open names are taken to be unused, and each import must name its source. */
   BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
@@ -52,8 +51,7 @@ final class Linking {
             .withOpenNames(
                 name ->
                     openNames.computeIfAbsent(name, _ -> unchecked(() -> typeOf(name, target))));
-    Options options = Options.DEFAULT.withImports(target.isGiven() ? onNetwork : Imports.NONE);
-    return BuiltProgram.load(file, allowsFaults ? options.allowingFaults() : options);
+    return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
   }
 
   void addTo(Draft draft, BuiltProgram built, Target target, Hash caller) throws IOException {
@@ -65,7 +63,7 @@ final class Linking {
     arguments.addTo(draft, built.header());
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
-      String[] given = publishers.getOrDefault(label.name(), "").split("@", 2);
+      String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);
       Hash pin = given.length == 2 ? References.id(given[1]) : pinOf(label, name, target);
       draft.importing(label.name(), new Import(name, pin));
     }
@@ -83,7 +81,7 @@ final class Linking {
 
   private Name nameOf(BuiltProgram.Label label, @Nullable Hash caller) throws IOException {
     String given = publishers.get(label.name());
-    Hash publisher = given == null ? caller : References.address(given.split("@", 2)[0]);
+    Hash publisher = given == null ? caller : References.address(given.split(BEFORE_PIN, 2)[0]);
     if (publisher == null) {
       throw Failure.usage("say whose name it is: --import " + label.name() + "=PUBLISHER");
     }

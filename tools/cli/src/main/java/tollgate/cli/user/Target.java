@@ -13,6 +13,10 @@ import tollgate.schema.NetworkFile;
 /** The options that say which network a command is for, and how to reach it. */
 final class Target implements AutoCloseable {
   private static final String VARIABLE = "TOLLGATE_NETWORK";
+
+  /** About a second of tries, which outlasts a validator that is a little behind. */
+  private static final int REBUFFS_MAX = 8;
+
   private static final double TIMEOUT_SECONDS_MAX = 86_400;
 
   @Option(
@@ -77,7 +81,10 @@ final class Target implements AutoCloseable {
     if (!(timeoutSeconds > 0 && timeoutSeconds <= TIMEOUT_SECONDS_MAX)) {
       throw Failure.usage("--timeout takes a number of seconds above 0, and at most a day");
     }
-    Options options = Options.DEFAULT.withPatienceMs(Math.round(timeoutSeconds * 1000));
+    Options options =
+        Options.DEFAULT
+            .withRebuffsMax(REBUFFS_MAX)
+            .withPatienceMs(Math.round(timeoutSeconds * 1000));
     if (validator != null) {
       int size = network().validators().size();
       if (validator < 0 || validator >= size) {

@@ -11,7 +11,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Draft;
-import tollgate.kernel.Data;
+import tollgate.codec.Hash;
 
 @Command(name = "transfer", description = "Moves tokens from one purse to another.")
 final class TransferCommand implements Action {
@@ -42,13 +42,13 @@ final class TransferCommand implements Action {
       signing.payer = from;
     }
     try (var _ = signing.sending.target) {
-      Data recipient = Arguments.address(References.address(to));
+      Hash recipient = References.address(to);
       Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
       Draft draft =
           signing
               .draft(Examples.prove("transfer.rho"), party)
               .argument("to", recipient)
-              .argument("amount", new Data.Int(tokens));
+              .argument("amount", tokens);
       return signing.finish(draft, console);
     }
   }

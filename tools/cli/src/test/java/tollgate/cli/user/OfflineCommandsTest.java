@@ -48,7 +48,8 @@ class OfflineCommandsTest {
         .isEqualTo(newPurse(folder.resolve("b.purse"), "dev:2", "dev:1", 2).out());
     assertThat(newPurse(folder.resolve("c.purse"), "dev:1", "dev:2", 3).exitCode()).isEqualTo(1);
 
-    Files.writeString(purse, Files.readString(purse).replace("\"threshold\" : 2", "\"threshold\" : 1"));
+    Files.writeString(
+        purse, Files.readString(purse).replace("\"threshold\" : 2", "\"threshold\" : 1"));
     assertThat(Call.of("purse", "show", purse).err()).contains("the file was changed");
   }
 
@@ -100,7 +101,16 @@ class OfflineCommandsTest {
 
   private static Call newPurse(Path file, String first, String second, int threshold) {
     return Call.of(
-        "purse", "new", file, "--owner", first, "--owner", second, "--threshold", threshold, "--json");
+        "purse",
+        "new",
+        file,
+        "--owner",
+        first,
+        "--owner",
+        second,
+        "--threshold",
+        threshold,
+        "--json");
   }
 
   private Call transferTo(Path file, Object... more) {

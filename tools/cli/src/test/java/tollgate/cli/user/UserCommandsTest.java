@@ -60,8 +60,15 @@ class UserCommandsTest {
     }
     assertThat(said)
         .containsSubsequence(
-            "dry run: would be executed", "verified: executed", "20,000 tokens", "-20,0", "awaited",
-            "All have signed", "(Stack) for a toll", "300 more", "(\"sold\", \"7\", 300)",
+            "dry run: would be executed",
+            "verified: executed",
+            "20,000 tokens",
+            "-20,0",
+            "awaited",
+            "All have signed",
+            "(Stack) for a toll",
+            "300 more",
+            "(\"sold\", \"7\", 300)",
             "(\"won\", \"7\", 300)");
   }
 
@@ -82,6 +89,13 @@ class UserCommandsTest {
     Call call = run("transfer 2000000000 --from dev:22 --payer dev:23 --to dev:24 --json");
     assertThat(call.exitCode()).isEqualTo(1);
     assertThat(call.json().get("refusal").get("shortfall").nat()).isEqualTo(1_000_000_000);
+  }
+
+  @Test
+  void anEmptyPurseIsNamedWithoutWaitingOutTheTimeout() {
+    run("key new empty.key");
+    Call call = run("transfer 1 --from empty.key --to dev:0 --timeout 86400 --json");
+    assertThat(call.json().get("error").get("reason").text()).isEqualTo("short-of-funds");
   }
 
   @Test

@@ -1,0 +1,60 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+import tollgate.cli.Failure;
+import tollgate.cli.language.Arguments;
+import tollgate.client.Draft;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.prover.draft.Notation;
+import tollgate.schema.TextFile;
+
+/** The values that a command line gives to a program's parameters. */
+final class ArgumentOptions {
+  @Option(names = "--arg", paramLabel = "NAME=VALUE", description = Arguments.HELP)
+  Map<String, String> texts = new LinkedHashMap<>();
+
+  @Option(names = "--arg-file", paramLabel = "NAME=FILE", description = "The same, from a file.")
+  Map<String, Path> files = new LinkedHashMap<>();
+
+  String text(String name) throws IOException {
+    String text = given().get(name);
+    if (text == null) {
+      throw Failure.usage("the program needs --arg " + name + "=VALUE");
+    }
+    return text;
+  }
+
+  void addTo(Draft draft, Header header) throws IOException {
+    Map<String, String> given = given();
+    List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
+    for (String name : given.keySet()) {
+      if (!declared.contains(name)) {
+        throw Failure.usage("there is no parameter " + name + ". " + list(header));
+      }
+    }
+    List<Data> values = Arguments.parse(header, given, References::address);
+    for (int i = 0; i < values.size(); i++) {
+      draft.argument(declared.get(i), values.get(i));
+    }
+  }
+
+  static String list(Header header) {
+    List<String> each =
+        header.parameters().stream().map(it -> it.name() + ": " + Notation.of(it.sort())).toList();
+    return "The program takes " + (each.isEmpty() ? "no arguments" : String.join(", ", each));
+  }
+
+  private Map<String, String> given() throws IOException {
+    Map<String, String> given = new LinkedHashMap<>(texts);
+    for (Map.Entry<String, Path> file : files.entrySet()) {
+      given.put(file.getKey(), TextFile.read(file.getValue()).stripTrailing());
+    }
+    return given;
+  }
+}
