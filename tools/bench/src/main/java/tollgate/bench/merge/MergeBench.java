@@ -2,7 +2,6 @@ package tollgate.bench.merge;
 
 import static tollgate.bench.Stopwatch.msSince;
 
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +22,10 @@ public final class MergeBench {
   private static final int WARM_UP_BLOCKS = 20;
 
   private final Market market;
+
+  // Written so that no timed work can be optimized away.
+  @SuppressWarnings("UnusedVariable")
+  private volatile Object lastResult = 0;
 
   /**
    * What was measured, in milliseconds.
@@ -104,7 +107,7 @@ public final class MergeBench {
       // Otherwise the merge would be charged for collecting the generator's garbage.
       System.gc();
       long start = System.nanoTime();
-      Reference.reachabilityFence(work.apply(cut));
+      lastResult = work.apply(cut);
       ms[run] = msSince(start);
     }
     Arrays.sort(ms);

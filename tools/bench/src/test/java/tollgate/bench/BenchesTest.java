@@ -1,0 +1,45 @@
+package tollgate.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.bench.ledger.LedgerBench;
+import tollgate.bench.merge.GrowthPlot;
+import tollgate.bench.merge.MergeBench;
+import tollgate.load.plan.Plan;
+import tollgate.load.plan.Population;
+import tollgate.load.plan.Schedule;
+
+/** The benchmarks must time real work. How long it takes is not judged here. */
+class BenchesTest {
+  @Test
+  void theMergedCutIsContendedAndAgreesWithTheOracle() {
+    MergeBench.Report report = new MergeBench(20_000, 1).run(30, 200);
+    assertThat(report.agreesWithOracle()).isTrue();
+    assertThat(report.rulings()).containsKeys("accepted", "delayed", "duplicate", "short-of-funds");
+    assertThat(report.rulings().values().stream().mapToInt(Integer::intValue).sum())
+        .isEqualTo(6000);
+  }
+
+  @Test
+  void thePlotNamesEachCurvesLastTime() {
+    List<MergeBench.GrowthPoint> points =
+        List.of(
+            new MergeBench.GrowthPoint(10, 0, 2, 3),
+            new MergeBench.GrowthPoint(300, 40, 5000, 6000));
+    assertThat(GrowthPlot.of(points, 2000))
+        .contains("merge rule, 40 ms", "pairwise, 5,000 ms")
+        .doesNotContain("NaN", "Infinity");
+  }
+
+  @Test
+  void theFreightWorkloadRunsToTheSameStateEachTime() {
+    Plan plan = new Plan(1, Schedule.steady(300, 6), new Population(2000, 4));
+    LedgerBench.Report report = LedgerBench.run(plan, _ -> {});
+    assertThat(report.outcomes().get("executed")).isGreaterThan(1000);
+    assertThat(report.outcomes())
+        .doesNotContainKeys("invalid", "unknown_program", "early", "stale");
+    assertThat(LedgerBench.run(plan, _ -> {}).stateHash()).isEqualTo(report.stateHash());
+  }
+}
