@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
@@ -23,12 +24,7 @@ import tollgate.schema.NetworkFile;
     sortOptions = false,
     description = "Checks a run's record, and the validators, against every promise.")
 final class AuditCommand implements Action {
-  @Option(
-      names = {"--dir", "--network"},
-      required = true,
-      paramLabel = "D",
-      description = "A development network's folder, or a network file.")
-  Path networkPath;
+  @Mixin NetworkOption networkOption;
 
   @Option(
       names = "--history",
@@ -46,7 +42,7 @@ final class AuditCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    NetworkFile network = NetworkFile.read(networkPath);
+    NetworkFile network = networkOption.read();
     Run run = Run.read(histories);
     if (!run.header().networkId().equals(network.networkId())) {
       throw Failure.of("wrong_network", "the record is of a run on another network");

@@ -35,12 +35,7 @@ final class LoadCommand implements Action {
   /** Time to sign the first deployments. */
   private static final long LEAD_MS = 1_000;
 
-  @Option(
-      names = {"--dir", "--network"},
-      required = true,
-      paramLabel = "D",
-      description = "A development network's folder, or a network file.")
-  Path networkPath;
+  @Mixin NetworkOption networkOption;
 
   @Option(
       names = "--history",
@@ -63,7 +58,7 @@ final class LoadCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException, InterruptedException {
-    NetworkFile network = NetworkFile.read(networkPath);
+    NetworkFile network = networkOption.read();
     Request request = request(network);
     Optional<FloodReport> flooded;
     try (Client client =

@@ -32,12 +32,14 @@ final class EscrowCheck implements Check {
   }
 
   boolean isOpen(Hash opening) {
-    return byDeployment.get(opening) instanceof Escrow escrow && !escrow.isClosed();
+    Escrow escrow = byDeployment.get(opening);
+    return escrow != null && !escrow.isClosed();
   }
 
   /** Whether a program closed before a cut, or was refused by then. */
   boolean isOver(Hash opening, Witness.Cut cut) {
-    return byDeployment.get(opening) instanceof Escrow escrow
+    Escrow escrow = byDeployment.get(opening);
+    return escrow != null
         ? escrow.isClosed()
         : refused.contains(opening)
             || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
@@ -49,7 +51,10 @@ final class EscrowCheck implements Check {
     for (Receipt receipt : cut.receipts()) {
       if (receipt.refusal() != null) {
         refused.add(receipt.id());
-      } else if (escrowOf(receipt) instanceof Escrow escrow) {
+        continue;
+      }
+      Escrow escrow = escrowOf(receipt);
+      if (escrow != null) {
         escrow.add(
             receipt,
             subject.money(receipt.movements().debits()),
@@ -61,9 +66,13 @@ final class EscrowCheck implements Check {
   @Override
   public void finish() {
     for (Line.Sent sent : subject.run().sent()) {
-      if (sent.planned().action() instanceof Action.Opening opening
-          && byDeployment.get(sent.id()) instanceof Escrow escrow) {
-        judge(subject.describe(sent.id()), opening, escrow);
+      if (sent.planned().action() instanceof Action.Opening opening) {
+        Escrow escrow = byDeployment.get(sent.id());
+        if (escrow != null) {
+          judge(subject.describe(sent.id()), opening, escrow);
+        } else if (sent.answer() != null && !sent.answer().refused()) {
+          findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
+        }
       }
     }
   }

@@ -31,7 +31,8 @@ final class PaymentCheck implements Check {
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
       boolean ran = receipt.refusal() == null && receipt.status() != Receipt.Status.FOLLOW_UP;
-      if (ran && subject.sent(receipt.id()) instanceof Line.Sent sent) {
+      Line.Sent sent = subject.sent(receipt.id());
+      if (ran && sent != null) {
         follow(sent, receipt);
       }
     }

@@ -29,8 +29,9 @@ final class RefusalCheck implements Check {
   @Override
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
-      if (receipt.refusal() instanceof Refusal refusal
-          && subject.sent(receipt.id()) instanceof Line.Sent sent) {
+      Refusal refusal = receipt.refusal();
+      Line.Sent sent = subject.sent(receipt.id());
+      if (refusal != null && sent != null) {
         findings.checked("refusals", 1);
         if (!receipt.movements().equals(Movements.NONE)) {
           complain(sent, cut, "and was charged", refusal);

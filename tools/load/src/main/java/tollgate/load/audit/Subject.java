@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
 import tollgate.load.plan.Population;
-import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.load.record.Run;
 import tollgate.protocol.Amount;
@@ -32,8 +31,8 @@ final class Subject {
     answered = run.sent().stream().filter(sent -> sent.answer() != null).toList();
     for (Line.Sent sent : run.sent()) {
       sentById.put(sent.id(), sent);
-      if (sent.answer() instanceof Answer answer) {
-        lastAnswerHeight = Math.max(lastAnswerHeight, answer.height());
+      if (sent.answer() != null) {
+        lastAnswerHeight = Math.max(lastAnswerHeight, sent.answer().height());
       }
       if (sent.planned().action() instanceof Action.Opening opening) {
         lastTimerMs = Math.max(lastTimerMs, run.header().startMs() + opening.closesAtMs());

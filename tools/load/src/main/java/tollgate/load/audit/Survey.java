@@ -2,9 +2,9 @@ package tollgate.load.audit;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
@@ -35,7 +35,7 @@ record Survey(int validator, Witness witness, Findings findings) {
     for (Line.Sent sent : sample) {
       Optional<Receipt> found = witness.receipt(sent.id());
       findings.checked("receiptsSampled", 1);
-      if (!(sent.answer() instanceof Answer answer && found.filter(answer::isOf).isPresent())) {
+      if (found.filter(Objects.requireNonNull(sent.answer())::isOf).isEmpty()) {
         String what = found.isEmpty() ? "no" : "another";
         findings.broke(
             Promise.SAVED,

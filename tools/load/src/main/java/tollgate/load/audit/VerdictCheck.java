@@ -42,7 +42,8 @@ final class VerdictCheck implements Check {
   @Override
   public void finish() {
     for (Line.Sent sent : subject.run().sent()) {
-      if (sent.answer() instanceof Answer answer && !ended.contains(sent.id())) {
+      Answer answer = sent.answer();
+      if (answer != null && !ended.contains(sent.id())) {
         findings.broke(
             Promise.SAVED,
             "%s was certified at height %d, and is not in the history"
@@ -56,7 +57,8 @@ final class VerdictCheck implements Check {
     if (sent == null) {
       return;
     }
-    if (sent.answer() instanceof Answer answer) {
+    Answer answer = sent.answer();
+    if (answer != null) {
       findings.checked("answers", 1);
       if (!answer.isOf(receipt)) {
         findings.broke(

@@ -71,7 +71,8 @@ public final class LoadRun {
   }
 
   private List<Integer> nearbyValidators() {
-    return share.region() instanceof Integer region
+    Integer region = share.region();
+    return region != null
         ? Regions.of(client.network()).validators().get(region)
         : IntStream.range(0, client.network().validators().size()).boxed().toList();
   }

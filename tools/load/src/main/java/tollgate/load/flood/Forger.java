@@ -34,7 +34,7 @@ final class Forger {
   private boolean wakesNext;
 
   /** Junk has the id zero. */
-  record Forgery(Hash id, byte[] bytes) {}
+  record Forgery(Hash id, Bytes bytes) {}
 
   Forger(FloodPlan plan, Armoury armoury, Population population, Domain domain, long seed) {
     this.plan = plan;
@@ -72,7 +72,7 @@ final class Forger {
   private Forgery junk() {
     byte[] bytes = new byte[pick(armoury.valid()).length];
     random.nextBytes(bytes);
-    return new Forgery(Hash.ZERO, bytes);
+    return new Forgery(Hash.ZERO, Bytes.wrap(bytes));
   }
 
   private Deployment impersonation(long nowMs) {
@@ -120,6 +120,6 @@ final class Forger {
   }
 
   private static Forgery of(Deployment deployment) {
-    return new Forgery(deployment.id(), deployment.toBytes());
+    return new Forgery(deployment.id(), Bytes.wrap(deployment.toBytes()));
   }
 }

@@ -55,9 +55,9 @@ record Hose(FloodPlan plan, List<URI> targets, Forger forger, Tally tally) {
   private void send(Abuse abuse, Door door, long nowMs) {
     Forger.Forgery forgery = forger.forge(abuse, nowMs);
     Hash id = forgery.id();
-    int bytes = forgery.bytes().length;
+    int bytes = forgery.bytes().length();
     door.endpoint()
-        .fetch(Call.post("/v1/deployments", forgery.bytes()), TIMEOUT_MS)
+        .fetch(Call.post("/v1/deployments", forgery.bytes().array()), TIMEOUT_MS)
         .whenComplete(
             (response, _) -> {
               tally.sent(abuse, id, bytes, wordFor(response));

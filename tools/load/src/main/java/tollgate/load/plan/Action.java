@@ -1,7 +1,6 @@
 package tollgate.load.plan;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
@@ -11,17 +10,17 @@ import java.util.List;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
 @JsonSubTypes({
-  @Type(Action.Transfer.class),
-  @Type(Action.CompanySpend.class),
-  @Type(Action.Payout.class),
-  @Type(Action.Settle.class),
-  @Type(Action.OpenAuction.class),
-  @Type(Action.Bid.class),
-  @Type(Action.Close.class),
-  @Type(Action.OpenLane.class),
-  @Type(Action.Post.class),
-  @Type(Action.Claim.class),
-  @Type(Action.Cancel.class)
+  @JsonSubTypes.Type(Action.Transfer.class),
+  @JsonSubTypes.Type(Action.CompanySpend.class),
+  @JsonSubTypes.Type(Action.Payout.class),
+  @JsonSubTypes.Type(Action.Settle.class),
+  @JsonSubTypes.Type(Action.OpenAuction.class),
+  @JsonSubTypes.Type(Action.Bid.class),
+  @JsonSubTypes.Type(Action.Close.class),
+  @JsonSubTypes.Type(Action.OpenLane.class),
+  @JsonSubTypes.Type(Action.Post.class),
+  @JsonSubTypes.Type(Action.Claim.class),
+  @JsonSubTypes.Type(Action.Cancel.class)
 })
 public sealed interface Action {
   default String kind() {

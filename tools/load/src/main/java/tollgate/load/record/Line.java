@@ -1,7 +1,6 @@
 package tollgate.load.record;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +11,10 @@ import tollgate.load.plan.Planned;
 /** One line of a record. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "line")
 @JsonSubTypes({
-  @Type(Line.Header.class),
-  @Type(Line.Opening.class),
-  @Type(Line.Sent.class),
-  @Type(Line.End.class)
+  @JsonSubTypes.Type(Line.Header.class),
+  @JsonSubTypes.Type(Line.Opening.class),
+  @JsonSubTypes.Type(Line.Sent.class),
+  @JsonSubTypes.Type(Line.End.class)
 })
 public sealed interface Line {
   int VERSION = 1;

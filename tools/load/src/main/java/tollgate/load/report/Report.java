@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.load.record.Run;
 
@@ -58,7 +57,7 @@ public record Report(
             .map(Line.Sent::unserved)
             .filter(Objects::nonNull)
             .collect(groupingBy(reason -> reason, TreeMap::new, counting())),
-        measured.stream().filter(s -> s.answer() instanceof Answer a && a.attempts() > 1).count(),
+        measured.stream().filter(s -> s.answer() != null && s.answer().attempts() > 1).count(),
         lateness(measured),
         longestSilence(measured),
         perSecond(run.sent()));
@@ -111,8 +110,8 @@ public record Report(
     return sent.stream()
         .mapMultiToLong(
             (one, times) -> {
-              if (one.answer() instanceof Answer answer) {
-                times.accept(atMs(one) + answer.waitMs());
+              if (one.answer() != null) {
+                times.accept(atMs(one) + one.answer().waitMs());
               }
             });
   }

@@ -1,7 +1,6 @@
 package tollgate.load.report;
 
 import java.util.Collection;
-import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 
 /** What became of some deployments. A percentile among the unserved is infinite. */
@@ -18,7 +17,7 @@ public record Waits(
     double[] waitsMs = sent.stream().mapToDouble(Waits::waitMs).sorted().toArray();
     long unserved = sent.stream().filter(one -> one.answer() == null).count();
     long refused =
-        sent.stream().filter(one -> one.answer() instanceof Answer it && it.refused()).count();
+        sent.stream().filter(one -> one.answer() != null && one.answer().refused()).count();
     return new Waits(
         sent.size(),
         sent.size() - refused - unserved,
@@ -38,6 +37,6 @@ public record Waits(
   }
 
   private static double waitMs(Line.Sent sent) {
-    return sent.answer() instanceof Answer answer ? answer.waitMs() : Double.POSITIVE_INFINITY;
+    return sent.answer() != null ? sent.answer().waitMs() : Double.POSITIVE_INFINITY;
   }
 }

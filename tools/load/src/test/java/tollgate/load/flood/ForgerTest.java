@@ -58,11 +58,11 @@ class ForgerTest {
   }
 
   private Deployment forge(Abuse abuse) {
-    return Deployment.read(forger.forge(abuse, desk.nowMs()).bytes()).orThrow();
+    return Deployment.read(forger.forge(abuse, desk.nowMs()).bytes().array()).orThrow();
   }
 
   private List<Invalid> faults(Abuse abuse) {
-    return Stream.generate(() -> forger.forge(abuse, desk.nowMs()).bytes())
+    return Stream.generate(() -> forger.forge(abuse, desk.nowMs()).bytes().array())
         .limit(20)
         .map(bytes -> Deployment.read(bytes).then(read -> Authorized.check(read, Desk.DOMAIN)))
         .map(verdict -> verdict.then(signed -> Admitted.program(signed.deployment())))
