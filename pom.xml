@@ -26,8 +26,8 @@
     <module>network/validator</module>
     <module>network/api</module>
     <module>network/node</module>
-    <module>network/sim</module>
     <module>tools/load</module>
+    <module>tools/sim</module>
     <module>tools/bench</module>
     <module>tools/cli</module>
   </modules>

@@ -22,7 +22,7 @@ public final class Payload {
         .toArray();
   }
 
-  static List<byte[]> decode(Decoder in) {
+  public static List<byte[]> decode(Decoder in) {
     in.version(VERSION, "a block's payload");
     return in.list(ENTRIES_MAX, next -> next.bytes(Deployment.BYTES_MAX));
   }

@@ -22,12 +22,12 @@ public final class Allowance {
   }
 
   /** Takes the amount, whether or not it is there. A negative amount gives some back. */
-  public void spend(double amount, long nowMicros) {
+  public void spend(long amount, long nowMicros) {
     left = Math.min(burst, left(nowMicros) - amount);
   }
 
   /** Takes the amount only if it is there. */
-  public boolean trySpend(double amount, long nowMicros) {
+  public boolean trySpend(long amount, long nowMicros) {
     if (left(nowMicros) < amount) {
       return false;
     }
@@ -36,7 +36,7 @@ public final class Allowance {
   }
 
   /** How long until the amount has accrued. Zero if it is there now. */
-  public long waitMicros(double amount, long nowMicros) {
+  public long waitMicros(long amount, long nowMicros) {
     return (long) Math.ceil(Math.max(0, amount - left(nowMicros)) / perMicro);
   }
 }

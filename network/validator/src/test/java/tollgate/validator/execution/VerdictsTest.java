@@ -8,32 +8,34 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Block;
+import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.SigningKey;
 import tollgate.kernel.hostile.Family;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
-import tollgate.validator.Deployments;
 
 class VerdictsTest {
-  private static final Window WINDOW = new Window(0, 1000);
+  private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
+  private static final SigningKey KEY = new SigningKey(new byte[32]);
 
-  private final Deployments deployments = new Deployments();
-  private final Verdicts verdicts = new Verdicts(Deployments.DOMAIN);
-  private final Deployment good = deployments.pay(1, Hash.ZERO, 1, WINDOW);
+  private final Verdicts verdicts = new Verdicts(DOMAIN);
+  private final Deployment good = signed(Family.WIDE_DATA.program(1000, 1));
 
   @Test
   void aBlockKeepsExactlyItsValidEntriesWhateverWasCheckedBefore() {
     Deployment forged =
         good.withSignature(good.intent().signers().getFirst(), Bytes.wrap(new byte[64]));
-    Bytes unsound = Bytes.wrap(Family.COPIED_STACK.program(2000, 1));
     byte[] payload =
         Payload.of(
             List.of(
                 forged.toBytes(),
                 good.toBytes(),
                 new byte[] {9},
-                good.withProgram(Deployments.payProgram("another")).toBytes(),
-                deployments.run(unsound, 1, WINDOW).toBytes(),
+                good.withProgram(Bytes.wrap(Family.WIDE_DATA.program(1000, 2))).toBytes(),
+                signed(Family.COPIED_STACK.program(2000, 1)).toBytes(),
                 good.withoutProgram().toBytes()));
 
     for (int pass = 0; pass < 2; pass++) {
@@ -60,7 +62,16 @@ class VerdictsTest {
     assertThat(check(later)).isEqualTo(new CheckedBlock(0, List.of(), 1));
   }
 
+  private static Deployment signed(byte[] program) {
+    Intent intent =
+        Intent.builder(DOMAIN, Hash.of(program), new Window(0, 1000), 0)
+            .signer(KEY.publicKey())
+            .purse(Purse.of(KEY.publicKey()))
+            .build();
+    return Deployment.unsigned(intent).signedBy(KEY).withProgram(Bytes.wrap(program));
+  }
+
   private CheckedBlock check(byte[] payload) {
-    return verdicts.check(Block.sign(0, 1, payload, Deployments.DOMAIN, FakeSignatures.signer(0)));
+    return verdicts.check(Block.sign(0, 1, payload, DOMAIN, FakeSignatures.signer(0)));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.protocol.Amount;
@@ -16,12 +17,11 @@ import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
-import tollgate.validator.Deployments;
 
 /** A made-up certified history with no ledger behind it: a cut a second, every third certified. */
 final class Records {
   static final Committee COMMITTEE =
-      FakeSignatures.committee(Deployments.DOMAIN, 4, List.of("here"));
+      FakeSignatures.committee(new Domain(Hash.ofText("validator tests"), 0), 4, List.of("here"));
   static final long START_MS = 1_000_000;
   static final int PURSES = 7;
 

@@ -1,9 +1,8 @@
-package tollgate.validator;
+package tollgate.sim.stories;
 
 import java.util.List;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
@@ -17,22 +16,22 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Window;
+import tollgate.sim.world.Cluster;
 
 /** Signed deployments for tests. Each has a nonce of its own. */
-public final class Deployments {
-  public static final Domain DOMAIN = new Domain(Hash.ofText("validator tests"), 0);
+final class Deployments {
 
   /** Pays an amount out of its second purse to an address. */
-  public static final Bytes PAY = payProgram("pay");
+  static final Bytes PAY = payProgram("pay");
 
   private long nonce;
 
-  public static Hash address(int user) {
+  static Hash address(int user) {
     return DevelopmentPurses.purse(user, 0).address();
   }
 
   /** The same code under a hash of its own. */
-  public static Bytes payProgram(String source) {
+  static Bytes payProgram(String source) {
     Header header =
         new Header(
             List.of(
@@ -51,12 +50,12 @@ public final class Deployments {
     return Bytes.wrap(ProgramCodec.encode(new Program(header, Linear.of(10), body, source)));
   }
 
-  public Deployment pay(int user, Hash to, long amount, Window window) {
+  Deployment pay(int user, Hash to, long amount, Window window) {
     return pay(PAY, user, to, amount, window);
   }
 
   /** The fuel comes from the user's main purse, and the amount from the other. */
-  public Deployment pay(Bytes program, int user, Hash to, long amount, Window window) {
+  Deployment pay(Bytes program, int user, Hash to, long amount, Window window) {
     List<Data> arguments = List.of(new Data.Blob(Bytes.wrap(to.toBytes())), new Data.Int(amount));
     return sign(
         intent(program, user, window).purse(DevelopmentPurses.purse(user, 1)).arguments(arguments),
@@ -65,12 +64,12 @@ public final class Deployments {
   }
 
   /** Runs a program that takes one purse and no arguments. */
-  public Deployment run(Bytes program, int user, Window window) {
+  Deployment run(Bytes program, int user, Window window) {
     return sign(intent(program, user, window), program, user);
   }
 
   private Intent.Builder intent(Bytes program, int user, Window window) {
-    return Intent.builder(DOMAIN, Hash.of(program.array()), window, nonce++)
+    return Intent.builder(Cluster.DOMAIN, Hash.of(program.array()), window, nonce++)
         .signer(DevelopmentPurses.key(user).publicKey())
         .purse(DevelopmentPurses.purse(user, 0));
   }

@@ -1,7 +1,7 @@
-package tollgate.validator;
+package tollgate.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tollgate.validator.Cluster.SECOND;
+import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +20,12 @@ import tollgate.validator.metrics.Count;
 
 /** What the door says to one deployment at a time. */
 class DoorTest {
-  private final Cluster cluster = new Cluster(1);
-  private final Deployments deployments = cluster.deployments;
+  private final Rig rig = new Rig(1);
+  private final Deployments deployments = rig.deployments;
 
   @Test
   void bytesThatCanNeverBeAcceptedAreInvalidAndReachNoLane() {
-    Deployment good = cluster.payment();
+    Deployment good = rig.payment();
     Intent intent = good.intent();
     Intent elsewhere =
         Intent.builder(new Domain(Hash.ZERO, 0), intent.program(), intent.window(), 0)
@@ -41,21 +41,21 @@ class DoorTest {
     assertThat(answerTo(good.withProgram(underfunded))).isEqualTo("program-mismatch");
     assertThat(answerTo(deployments.run(underfunded, 1, window()))).isEqualTo("bad-program");
     assertThat(answerTo(deployments.run(Deployments.PAY, 1, window()))).isEqualTo("bad-arguments");
-    cluster.world.runFor(2 * SECOND);
-    assertThat(cluster.count(0, Count.INVALID)).isEqualTo(7);
-    assertThat(cluster.count(0, Count.ENTRIES)).isZero();
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.count(0, Count.INVALID)).isEqualTo(7);
+    assertThat(rig.count(0, Count.ENTRIES)).isZero();
   }
 
   @Test
   void aBadlySignedCopyDoesNotSpoilTheGoodOne() {
-    Deployment good = cluster.payment();
+    Deployment good = rig.payment();
     assertThat(answerTo(withBadSignature(good))).isEqualTo("bad-signature");
-    assertThat(cluster.deploy(0, good).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(rig.deploy(0, good).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
   }
 
   @Test
   void whatMayYetRunIsOnlyNotAdmitted() {
-    long nowMs = cluster.world.nowMicros() / 1000;
+    long nowMs = rig.world.nowMicros() / 1000;
     Deployment early =
         deployments.pay(1, Deployments.address(2), 1, new Window(nowMs + 2_000, nowMs + 30_000));
     int stranger = DevelopmentPurses.USERS_MAX - 1;
@@ -63,9 +63,9 @@ class DoorTest {
     assertThat(answerTo(early)).isEqualTo("too-early");
     assertThat(answerTo(deployments.pay(stranger, Hash.ZERO, 0, window())))
         .isEqualTo("short-of-funds");
-    assertThat(answerTo(cluster.payment().withoutProgram())).isEqualTo("program-needed");
+    assertThat(answerTo(rig.payment().withoutProgram())).isEqualTo("program-needed");
 
-    cluster.world.runFor(3 * SECOND);
+    rig.world.runFor(3 * SECOND);
     assertThat(answerTo(early)).isEqualTo("admitted");
   }
 
@@ -73,13 +73,13 @@ class DoorTest {
   void theFuelMustBeThereToTheLastToken() {
     int newcomer = DevelopmentPurses.USERS_MAX - 1;
     Hash purse = Deployments.address(newcomer);
-    long fuel = cluster.deploy(0, deployments.pay(1, purse, 1, window())).receipt().bound();
+    long fuel = rig.deploy(0, deployments.pay(1, purse, 1, window())).receipt().bound();
     Deployment wanted = deployments.pay(newcomer, Hash.ZERO, 0, window());
 
-    cluster.deploy(0, deployments.pay(1, purse, fuel - 2, window()));
+    rig.deploy(0, deployments.pay(1, purse, fuel - 2, window()));
     assertThat(answerTo(wanted)).isEqualTo("short-of-funds");
-    cluster.deploy(0, deployments.pay(1, purse, 1, window()));
-    assertThat(cluster.deploy(0, wanted).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+    rig.deploy(0, deployments.pay(1, purse, 1, window()));
+    assertThat(rig.deploy(0, wanted).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
   }
 
   @Test
@@ -88,14 +88,14 @@ class DoorTest {
     List<Deployment> batch = new ArrayList<>();
     for (int user = 0; user < 20; user++) {
       batch.add(deployments.pay(large, user, Hash.ZERO, 1, window()));
-      cluster.at(0).submit(0, batch.getLast().toBytes(), _ -> {});
+      rig.at(0).submit(0, batch.getLast().toBytes(), _ -> {});
     }
-    batch.forEach(each -> cluster.receipt(1, each.id()));
-    cluster.deploy(2, deployments.pay(large, 1, Hash.ZERO, 1, window()));
-    cluster.deploy(1, deployments.pay(large, 1, Hash.ZERO, 1, window()).withoutProgram());
+    batch.forEach(each -> rig.receipt(1, each.id()));
+    rig.deploy(2, deployments.pay(large, 1, Hash.ZERO, 1, window()));
+    rig.deploy(1, deployments.pay(large, 1, Hash.ZERO, 1, window()).withoutProgram());
 
-    assertThat(cluster.count(1, Count.ENTRY_BYTES))
-        .isLessThan(large.length() + 300 * cluster.count(1, Count.ENTRIES));
+    assertThat(rig.count(1, Count.ENTRY_BYTES))
+        .isLessThan(large.length() + 300 * rig.count(1, Count.ENTRIES));
   }
 
   @Test
@@ -106,24 +106,24 @@ class DoorTest {
     Deployment largest = deployments.run(Bytes.wrap(program), 1, window());
 
     assertThat(largest.toBytes().length).isGreaterThan(Deployment.BYTES_MAX - 100);
-    assertThat(cluster.deploy(0, largest).receipt().status()).isNotEqualTo(Receipt.Status.REFUSED);
+    assertThat(rig.deploy(0, largest).receipt().status()).isNotEqualTo(Receipt.Status.REFUSED);
   }
 
   @Test
   void aCopyThatAnotherLaneAlreadyCarriesIsNotProposedAgain() {
-    cluster.links.setWeather((_, _, _) -> 40_000);
-    Deployment payment = cluster.payment();
-    cluster.submit(0, payment);
-    cluster.world.runFor(70_000);
+    rig.cluster.weather().add((_, _, _) -> 40_000);
+    Deployment payment = rig.payment();
+    rig.submit(0, payment);
+    rig.world.runFor(70_000);
 
-    assertThat(cluster.submit(1, payment)).isEqualTo(new Admission.Admitted(payment.id(), true));
-    cluster.receipt(1, payment.id());
-    cluster.world.runFor(10 * SECOND);
-    assertThat(cluster.count(1, Count.ENTRIES)).isEqualTo(1);
+    assertThat(rig.submit(1, payment)).isEqualTo(new Admission.Admitted(payment.id(), true));
+    rig.receipt(1, payment.id());
+    rig.world.runFor(10 * SECOND);
+    assertThat(rig.count(1, Count.ENTRIES)).isEqualTo(1);
   }
 
   private Window window() {
-    return cluster.window(30_000);
+    return rig.window(30_000);
   }
 
   private static Deployment withBadSignature(Deployment good) {
@@ -135,7 +135,7 @@ class DoorTest {
   }
 
   private String answerTo(byte[] bytes) {
-    Admission admission = cluster.result(answer -> cluster.at(0).submit(0, bytes, answer));
+    Admission admission = rig.result(answer -> rig.at(0).submit(0, bytes, answer));
     return switch (admission) {
       case Admission.Rejected(var reason) -> reason.code();
       case Admission.NotAdmitted(var why) -> why.code();

@@ -1,6 +1,7 @@
-package tollgate.validator;
+package tollgate.sim.world;
 
 import java.lang.reflect.Field;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.state.Ledger;
 import tollgate.state.store.Store;
 
@@ -11,8 +12,9 @@ final class Tampering {
   /** Keeps the supply as it is, so that only the comparison with the quorum can notice. */
   static boolean moveOneToken(Ledger ledger) {
     Store store = (Store) field(field(ledger, "books"), "store");
-    store.move(Deployments.address(0), 1, 0);
-    store.move(Deployments.address(1), 0, 1);
+    store.move(DevelopmentPurses.purse(0, 0).address(), 1, 0);
+    store.move(DevelopmentPurses.purse(1, 0).address(), 0, 1);
+    store.commit();
     return true;
   }
 

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-prover</artifactId>
+      <artifactId>tollgate-load</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -1,7 +1,7 @@
-package tollgate.validator;
+package tollgate.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tollgate.validator.Cluster.SECOND;
+import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.host.fake.FakeLinks;
-import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -18,6 +17,7 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
+import tollgate.validator.Phase;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Unavailable;
@@ -33,25 +33,19 @@ import tollgate.validator.metrics.Stage;
 class ServiceTest {
   private static final Hash SHOP = Hash.ofText("a shop");
 
-  private final Cluster cluster = new Cluster(1);
+  private final Rig rig = new Rig(1);
 
   @Test
   void everyValidatorProvesTheSameReceipt() {
-    Deployment payment = cluster.payment();
-    Receipt receipt = cluster.deploy(0, payment).receipt();
+    Deployment payment = rig.payment();
+    Receipt receipt = rig.deploy(0, payment).receipt();
 
     assertThat(receipt.status()).isEqualTo(Receipt.Status.EXECUTED);
-    cluster
-        .members()
+    rig.members()
         .forEach(
-            member ->
-                assertThat(cluster.receipt(member, payment.id()).receipt()).isEqualTo(receipt));
+            member -> assertThat(rig.receipt(member, payment.id()).receipt()).isEqualTo(receipt));
     for (Stage stage : Stage.values()) {
-      assertThat(
-              cluster
-                  .members()
-                  .mapToLong(each -> cluster.at(each).metrics().of(stage).count())
-                  .sum())
+      assertThat(rig.members().mapToLong(each -> rig.at(each).metrics().of(stage).count()).sum())
           .as(stage.name())
           .isPositive();
     }
@@ -59,23 +53,22 @@ class ServiceTest {
 
   @Test
   void oneValidatorAloneIsANetwork() {
-    Cluster alone = new Cluster(1, 1, Cluster.SETTINGS);
+    Rig alone = new Rig(1, 1, Rig.SETTINGS);
     alone.payFor(10);
-    alone.restartWith(0, alone.disks[0]);
+    alone.start(0);
     alone.assertHasAllSaved(0);
   }
 
   @Test
   void ofTwoThatOverdrawTogetherOneIsRefusedWithAProof() {
     long most = DevelopmentPurses.BALANCE * 2 / 3;
-    Deployment first = cluster.deployments.pay(7, SHOP, most, cluster.window(30_000));
-    Deployment second = cluster.deployments.pay(7, SHOP, most, cluster.window(30_000));
-    cluster.submit(0, first);
-    cluster.submit(1, second);
+    Deployment first = rig.deployments.pay(7, SHOP, most, rig.window(30_000));
+    Deployment second = rig.deployments.pay(7, SHOP, most, rig.window(30_000));
+    rig.submit(0, first);
+    rig.submit(1, second);
 
     List<Receipt> receipts =
-        List.of(
-            cluster.receipt(2, first.id()).receipt(), cluster.receipt(3, second.id()).receipt());
+        List.of(rig.receipt(2, first.id()).receipt(), rig.receipt(3, second.id()).receipt());
 
     assertThat(receipts)
         .extracting(Receipt::status)
@@ -85,31 +78,31 @@ class ServiceTest {
 
   @Test
   void aDeploymentSentEverywhereAgainAndAgainPaysOnce() {
-    Deployment payment = cluster.deployments.pay(3, SHOP, 11, cluster.window(30_000));
-    cluster.members().forEach(member -> cluster.at(member).submit(0, payment.toBytes(), _ -> {}));
-    long height = cluster.receipt(0, payment.id()).receipt().height();
+    Deployment payment = rig.deployments.pay(3, SHOP, 11, rig.window(30_000));
+    rig.members().forEach(member -> rig.at(member).submit(0, payment.toBytes(), _ -> {}));
+    long height = rig.receipt(0, payment.id()).receipt().height();
 
-    assertThat(cluster.submit(1, payment)).isEqualTo(new Admission.Admitted(payment.id(), false));
-    cluster.world.runFor(2 * SECOND);
+    assertThat(rig.submit(1, payment)).isEqualTo(new Admission.Admitted(payment.id(), false));
+    rig.world.runFor(2 * SECOND);
     assertThat(balance(2, height).proof().balance()).isEqualTo(11);
-    cluster.members().forEach(member -> assertThat(cluster.at(member).status().mempool()).isZero());
+    rig.members().forEach(member -> assertThat(rig.at(member).status().mempool()).isZero());
   }
 
   @Test
   void aReadWaitsForItsMinimumHeightButNotForEver() {
-    long soon = cluster.at(0).status().height() + 3;
+    long soon = rig.at(0).status().height() + 3;
     assertThat(balance(0, soon).certified().checkpoint().height()).isGreaterThanOrEqualTo(soon);
     assertThat(whyWithheld(0, Long.MAX_VALUE)).isEqualTo(Unavailable.Reason.BEHIND);
   }
 
   @Test
   void everyHeightFromTheGenesisHasACertifiedCheckpoint() {
-    cluster.payFor(2);
-    long top = cluster.at(1).status().height();
+    rig.payFor(2);
+    long top = rig.at(1).status().height();
     for (long height = 0; height <= top; height++) {
       CertifiedCheckpoint found = checkpoint(height).orElseThrow();
       assertThat(found.checkpoint().height()).isEqualTo(height);
-      assertThat(found.isValid(cluster.committee)).isTrue();
+      assertThat(found.isValid(rig.committee)).isTrue();
     }
     assertThat(checkpoint(Long.MAX_VALUE)).isEmpty();
   }
@@ -117,14 +110,14 @@ class ServiceTest {
   @Test
   void theFeedAndTheSubscriptionShowTheSameHeights() {
     List<CutRecord> live = new ArrayList<>();
-    var subscription = cluster.at(0).subscribe(cut -> live.add(cut.record()));
-    cluster.payFor(2);
+    var subscription = rig.at(0).subscribe(cut -> live.add(cut.record()));
+    rig.payFor(2);
     subscription.cancel();
-    cluster.payFor(1);
+    rig.payFor(1);
 
     List<CutRecord> feed =
-        cluster.given(
-            answer -> cluster.at(0).receipts().cuts(live.getFirst().height(), live.size(), answer));
+        rig.given(
+            answer -> rig.at(0).receipts().cuts(live.getFirst().height(), live.size(), answer));
 
     assertThat(feed).isEqualTo(live).anyMatch(record -> !record.receipts().isEmpty());
   }
@@ -133,10 +126,10 @@ class ServiceTest {
   void aPursesHistoryResumesOnAnotherValidator() {
     List<Hash> ids = new ArrayList<>();
     for (int user = 0; user < 5; user++) {
-      Deployment payment = cluster.deployments.pay(user, SHOP, 1, cluster.window(30_000));
-      ids.add(cluster.deploy(0, payment).receipt().id());
+      Deployment payment = rig.deployments.pay(user, SHOP, 1, rig.window(30_000));
+      ids.add(rig.deploy(0, payment).receipt().id());
     }
-    cluster.world.runFor(SECOND);
+    rig.world.runFor(SECOND);
 
     Page first = page(1, Cursor.START);
     Page rest = page(2, first.next());
@@ -144,43 +137,46 @@ class ServiceTest {
     assertThat(first.items()).extracting(ServiceTest::idOf).isEqualTo(ids.subList(0, 3));
     assertThat(rest.items()).extracting(ServiceTest::idOf).isEqualTo(ids.subList(3, 5));
     assertThat(rest.next()).isNull();
-    assertThat(rest.items()).allMatch(item -> item.receipt().isValid(cluster.committee));
+    assertThat(rest.items()).allMatch(item -> item.receipt().isValid(rig.committee));
   }
 
   @Test
   void aCutOffValidatorSaysSoAndWhatItAdmittedIsJudgedOnceAfterHealing() {
-    CertifiedReceipt old = cluster.deploy(0, cluster.payment());
-    cluster.links.setWeather((from, to, _) -> from == 0 || to == 0 ? FakeLinks.Weather.LOST : 1000);
-    Deployment stranded = cluster.deployments.pay(3, SHOP, 11, cluster.window(60_000));
-    assertThat(cluster.submit(0, stranded)).isInstanceOf(Admission.Admitted.class);
-    cluster.deploy(1, stranded);
-    cluster.world.runFor(Freshness.SILENCE_MICROS_MAX + SECOND);
+    CertifiedReceipt old = rig.deploy(0, rig.payment());
+    Runnable heal =
+        rig.cluster
+            .weather()
+            .add((from, to, _) -> from == 0 || to == 0 ? FakeLinks.Weather.LOST : 0);
+    Deployment stranded = rig.deployments.pay(3, SHOP, 11, rig.window(60_000));
+    assertThat(rig.submit(0, stranded)).isInstanceOf(Admission.Admitted.class);
+    rig.deploy(1, stranded);
+    rig.world.runFor(6 * SECOND);
 
-    assertThat(cluster.at(0).phase()).isEqualTo(Phase.STALE);
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.STALE);
     assertThat(whyWithheld(0, 0)).isEqualTo(Unavailable.Reason.STALE);
-    assertThat(cluster.submit(0, cluster.payment())).isInstanceOf(Admission.NotAdmitted.class);
-    assertThat(cluster.receipt(0, old.receipt().id()).receipt()).isEqualTo(old.receipt());
+    assertThat(rig.submit(0, rig.payment())).isInstanceOf(Admission.NotAdmitted.class);
+    assertThat(rig.receipt(0, old.receipt().id()).receipt()).isEqualTo(old.receipt());
 
-    cluster.links.setWeather((_, _, _) -> 1000);
-    cluster.awaitReady(0);
-    cluster.world.runFor(3 * SECOND);
+    heal.run();
+    rig.awaitReady(0);
+    rig.world.runFor(3 * SECOND);
     assertThat(balance(0, 0).proof().balance()).isEqualTo(11);
   }
 
   @Test
   void aValidatorThatWakesFromAPauseDoesNotPassOffOldBalances() {
-    cluster.loops[2].pause();
-    cluster.world.runFor(20 * SECOND);
-    cluster.deploy(0, cluster.deployments.pay(3, SHOP, 11, cluster.window(30_000)));
-    cluster.loops[2].resume();
+    rig.member(2).loop().pause();
+    rig.world.runFor(20 * SECOND);
+    rig.deploy(0, rig.deployments.pay(3, SHOP, 11, rig.window(30_000)));
+    rig.member(2).loop().resume();
 
     List<Answer<Reading<Long>>> answers = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
-      cluster.at(2).read(0, ledger -> ledger.balance(SHOP), answers::add);
-      cluster.world.runFor(SECOND / 100);
+      rig.at(2).read(0, ledger -> ledger.balance(SHOP), answers::add);
+      rig.world.runFor(SECOND / 100);
     }
 
-    long wokeMs = cluster.world.nowMicros() / 1000 - 3_000;
+    long wokeMs = rig.world.nowMicros() / 1000 - 3_000;
     assertThat(answers.getFirst()).isInstanceOf(Answer.Withheld.class);
     assertThat(answers.getLast().map(Reading::value)).isEqualTo(new Answer.Given<>(11L));
     for (Answer<Reading<Long>> answer : answers) {
@@ -194,38 +190,36 @@ class ServiceTest {
   void aSeedReplaysExactly() {
     List<List<?>> runs = new ArrayList<>();
     for (int run = 0; run < 2; run++) {
-      Cluster twin = new Cluster(9);
+      Rig twin = new Rig(9);
       twin.payFor(6);
-      twin.restartWith(1, new MemoryDisk());
+      twin.wipe(1);
       twin.payFor(4);
-      runs.add(List.of(twin.saved, twin.links.framesSent(), twin.count(1, Count.CUTS)));
+      runs.add(List.of(twin.saved, twin.cluster.trace(), twin.count(1, Count.CUTS)));
     }
     assertThat(runs.get(0)).isEqualTo(runs.get(1));
   }
 
   private CertifiedBalance balance(int member, long minHeight) {
     Reading<BalanceProof> reading =
-        cluster.given(
-            answer -> cluster.at(member).read(minHeight, ledger -> ledger.prove(SHOP), answer));
+        rig.given(answer -> rig.at(member).read(minHeight, ledger -> ledger.prove(SHOP), answer));
     CertifiedBalance balance = new CertifiedBalance(reading.value(), reading.certified());
-    assertThat(balance.isValid(cluster.committee)).isTrue();
+    assertThat(balance.isValid(rig.committee)).isTrue();
     return balance;
   }
 
   private Unavailable.Reason whyWithheld(int member, long minHeight) {
     Answer<Reading<Long>> answer =
-        cluster.result(
-            done -> cluster.at(member).read(minHeight, ledger -> ledger.balance(SHOP), done));
+        rig.result(done -> rig.at(member).read(minHeight, ledger -> ledger.balance(SHOP), done));
     return ((Answer.Withheld<?>) answer).why().reason();
   }
 
   private Optional<CertifiedCheckpoint> checkpoint(long height) {
-    return cluster.given(answer -> cluster.at(1).receipts().checkpoint(height, answer));
+    return rig.given(answer -> rig.at(1).receipts().checkpoint(height, answer));
   }
 
   private Page page(int member, Cursor cursor) {
-    return cluster.given(
-        answer -> cluster.at(member).receipts().about(SHOP, cursor, Order.OLDEST_FIRST, 3, answer));
+    return rig.given(
+        answer -> rig.at(member).receipts().about(SHOP, cursor, Order.OLDEST_FIRST, 3, answer));
   }
 
   private static Hash idOf(Page.Item item) {

@@ -1,7 +1,7 @@
-package tollgate.validator;
+package tollgate.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tollgate.validator.Cluster.SECOND;
+import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +12,8 @@ import tollgate.codec.Hash;
 import tollgate.kernel.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.validator.Settings;
+import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 
@@ -22,11 +24,11 @@ import tollgate.validator.metrics.Count;
 class FloodTest {
   private static final int DOORS = 4;
   private static final long HOSTILE_SOURCE = 666;
-  private static final int FIRST_HOSTILE_USER = Cluster.USERS / 2;
+  private static final int FIRST_HOSTILE_USER = Rig.USERS / 2;
   private static final int STEPS_PER_SECOND = 50;
   private static final int SECONDS = 3;
 
-  private final Cluster cluster = new Cluster(1, DOORS, Settings.STANDARD);
+  private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
   private final List<Admission> honest = new ArrayList<>();
   private int served;
   private int sent;
@@ -43,10 +45,10 @@ class FloodTest {
             door ->
                 send(
                     door,
-                    cluster.deployments.run(
+                    rig.deployments.run(
                         Bytes.wrap(Family.reseed(bloated, sent)),
                         hostileUser(),
-                        cluster.window(30_000))));
+                        rig.window(30_000))));
 
     assertThat(leak.bytes()).isLessThan(500_000);
   }
@@ -58,14 +60,12 @@ class FloodTest {
         door ->
             send(
                 door,
-                cluster.deployments.run(
-                    Bytes.wrap(Family.reseed(bloated, sent)),
-                    hostileUser(),
-                    cluster.window(30_000)));
+                rig.deployments.run(
+                    Bytes.wrap(Family.reseed(bloated, sent)), hostileUser(), rig.window(30_000)));
     assertThat(flood(600, hostile).entries()).isLessThan(100);
 
     Bytes fresh = Deployments.payProgram("new");
-    cluster.deploy(0, cluster.deployments.pay(fresh, 1, Hash.ZERO, 1, cluster.window(30_000)));
+    rig.deploy(0, rig.deployments.pay(fresh, 1, Hash.ZERO, 1, rig.window(30_000)));
   }
 
   @Test
@@ -76,11 +76,11 @@ class FloodTest {
             door ->
                 send(
                     door,
-                    cluster.deployments.pay(
+                    rig.deployments.pay(
                         hostileUser(),
                         Hash.ZERO,
                         2 * DevelopmentPurses.BALANCE,
-                        cluster.window(30_000))));
+                        rig.window(30_000))));
 
     assertThat(leak.entries()).isLessThan(350);
   }
@@ -91,9 +91,8 @@ class FloodTest {
         flood(
             400,
             _ -> {
-              Deployment one =
-                  cluster.deployments.pay(hostileUser(), Hash.ZERO, 1, cluster.window(30_000));
-              cluster.members().forEach(door -> send(door, one));
+              Deployment one = rig.deployments.pay(hostileUser(), Hash.ZERO, 1, rig.window(30_000));
+              rig.members().forEach(door -> send(door, one));
             });
 
     assertThat(leak.entries()).isLessThan(400 * DOORS / 2);
@@ -107,26 +106,25 @@ class FloodTest {
             door ->
                 send(
                     door,
-                    cluster.deployments.pay(
-                        FIRST_HOSTILE_USER, Hash.ZERO, 1, cluster.window(30_000))));
+                    rig.deployments.pay(FIRST_HOSTILE_USER, Hash.ZERO, 1, rig.window(30_000))));
 
     assertThat(leak.entries()).isBetween(700L, 1200L);
   }
 
   private Leak flood(int perSecond, IntConsumer sendOne) {
-    cluster.deploy(0, cluster.payment());
+    rig.deploy(0, rig.payment());
     run(2, perSecond, sendOne);
-    long entries = cluster.count(0, Count.ENTRIES);
-    long bytes = cluster.count(0, Count.ENTRY_BYTES);
+    long entries = rig.count(0, Count.ENTRIES);
+    long bytes = rig.count(0, Count.ENTRY_BYTES);
     run(SECONDS, perSecond, sendOne);
     Leak leak =
         new Leak(
-            (cluster.count(0, Count.ENTRIES) - entries) / SECONDS - STEPS_PER_SECOND,
-            (cluster.count(0, Count.ENTRY_BYTES) - bytes) / SECONDS);
+            (rig.count(0, Count.ENTRIES) - entries) / SECONDS - STEPS_PER_SECOND,
+            (rig.count(0, Count.ENTRY_BYTES) - bytes) / SECONDS);
 
-    cluster.await("every honest payment is served", () -> served == honest.size());
+    rig.await("every honest payment is served", () -> served == honest.size());
     assertThat(honest).allMatch(Admission.Admitted.class::isInstance);
-    assertThat(cluster.count(0, Count.LANES_HELD_BACK)).isZero();
+    assertThat(rig.count(0, Count.LANES_HELD_BACK)).isZero();
     return leak;
   }
 
@@ -135,23 +133,23 @@ class FloodTest {
       for (int i = 0; i < perSecond / STEPS_PER_SECOND; i++) {
         sendOne.accept(sent++ % DOORS);
       }
-      payHonestly(cluster.at(step % DOORS));
-      cluster.world.runFor(SECOND / STEPS_PER_SECOND);
+      payHonestly(rig.at(step % DOORS));
+      rig.world.runFor(SECOND / STEPS_PER_SECOND);
     }
   }
 
   private void payHonestly(Validator door) {
-    int user = cluster.world.random().nextInt(FIRST_HOSTILE_USER);
-    Deployment payment = cluster.deployments.pay(user, Hash.ZERO, 1, cluster.window(30_000));
+    int user = rig.world.random().nextInt(FIRST_HOSTILE_USER);
+    Deployment payment = rig.deployments.pay(user, Hash.ZERO, 1, rig.window(30_000));
     door.submit(1, payment.toBytes(), honest::add);
     door.receipts().await(payment.id(), _ -> served++);
   }
 
   private void send(int door, Deployment hostile) {
-    cluster.at(door).submit(HOSTILE_SOURCE, hostile.toBytes(), _ -> {});
+    rig.at(door).submit(HOSTILE_SOURCE, hostile.toBytes(), _ -> {});
   }
 
   private int hostileUser() {
-    return cluster.world.random().nextInt(FIRST_HOSTILE_USER, Cluster.USERS);
+    return rig.world.random().nextInt(FIRST_HOSTILE_USER, Rig.USERS);
   }
 }

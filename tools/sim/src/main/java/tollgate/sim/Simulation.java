@@ -1,0 +1,203 @@
+package tollgate.sim;
+
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tollgate.codec.Hash;
+import tollgate.host.fake.World;
+import tollgate.load.audit.Audit;
+import tollgate.load.audit.AuditResult;
+import tollgate.load.audit.Witness;
+import tollgate.load.plan.Plan;
+import tollgate.load.plan.Population;
+import tollgate.load.plan.Schedule;
+import tollgate.load.record.Line;
+import tollgate.load.record.Run;
+import tollgate.load.record.Share;
+import tollgate.load.workload.Example;
+import tollgate.load.workload.Invocation;
+import tollgate.load.workload.Workload;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Receipt;
+import tollgate.sim.faults.Liar;
+import tollgate.sim.faults.Nemesis;
+import tollgate.sim.world.BrokenPromise;
+import tollgate.sim.world.Cluster;
+import tollgate.sim.world.Member;
+import tollgate.sim.world.Weather;
+import tollgate.validator.ValidatorStatus;
+import tollgate.validator.metrics.Count;
+
+/** One seed's run. */
+public final class Simulation {
+  private static final Population POPULATION = new Population(96, Weather.REGIONS.size());
+  private static final List<Amount> OPENING = List.copyOf(POPULATION.purses().balances());
+  private static final Genesis GENESIS = Genesis.of(OPENING);
+
+  /** The longest that an auction or a lane of the workload stays open. */
+  private static final long LAST_TIMER_MS = 25_000;
+
+  private static final int PROBES_MAX = 4;
+
+  private final Scenario scenario;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Plan plan;
+  private final List<String> story = new ArrayList<>();
+  private int awaited;
+
+  private Simulation(Scenario scenario) {
+    this.scenario = scenario;
+    cluster =
+        new Cluster(
+            scenario.seed(), scenario.size(), scenario.hasRegions(), GENESIS, scenario.settings());
+    List<Member> doors = new ArrayList<>();
+    scenario
+        .liars()
+        .forEach((index, lie) -> doors.addAll(Liar.turn(cluster, cluster.member(index), lie)));
+    doors.addAll(cluster.honest());
+    clients = new Clients(cluster, doors);
+    plan =
+        new Plan(scenario.seed(), Schedule.steady(scenario.rate(), scenario.seconds()), POPULATION);
+  }
+
+  public static Outcome run(Scenario scenario) {
+    Simulation simulation = new Simulation(scenario);
+    String failure = null;
+    try {
+      simulation.play();
+    } catch (BrokenPromise broken) {
+      failure = broken.getMessage();
+      simulation.tellEnd(broken);
+    }
+    return new Outcome(
+        scenario,
+        failure,
+        List.copyOf(simulation.story),
+        simulation.clients.receipts().size(),
+        simulation.cluster.trace());
+  }
+
+  private void play() {
+    awaitAllReady();
+    long startMs = cluster.nowMs();
+    clients.schedule(new Workload(plan, Cluster.DOMAIN, startMs));
+    Nemesis nemesis = new Nemesis(cluster, scenario.faults(), this::tell);
+    nemesis.start(scenario.faultGapMs() * 1000);
+    cluster.world().runFor(scenario.seconds() * SECOND);
+    nemesis.stop();
+
+    awaitAllReady();
+    cluster.await("every client had an answer", clients::areAllAnswered);
+    probe();
+    for (Member member : cluster.honest()) {
+      BrokenPromise.unless(
+          member.isTampered() || member.count(Count.DRIFTS) == 0,
+          "validator " + member.index() + " drifted by itself");
+    }
+    audit(startMs, testify(startMs + scenario.seconds() * 1000L + LAST_TIMER_MS));
+  }
+
+  private void awaitAllReady() {
+    for (Member member : cluster.honest()) {
+      cluster.await("validator " + member.index() + " was ready", member::isReady);
+    }
+    tell("every honest validator has been ready");
+  }
+
+  /** Answers of "expired" are no progress. A censor's term may cost a new deployment or two. */
+  private void probe() {
+    for (int nonce = 0; nonce < PROBES_MAX; nonce++) {
+      Deployment transfer =
+          new Invocation(Example.TRANSFER.program(), DevelopmentPurses.key(0))
+              .purse(DevelopmentPurses.purse(0, 1))
+              .arguments(OPENING.getFirst().purse(), 0L)
+              .sign(Cluster.DOMAIN, Workload.window(cluster.nowMs()), nonce);
+      if (clients.deploy(transfer).isPresent()) {
+        tell("a new deployment has run");
+        return;
+      }
+    }
+    throw new BrokenPromise("no progress: new deployments keep expiring");
+  }
+
+  private List<Testimony> testify(long endMs) {
+    Member first = cluster.honest().getFirst();
+    cluster.await("the last timers were due", () -> certifiedTimeMs(first) >= endMs);
+    List<Testimony> all = cluster.honest().stream().map(it -> new Testimony(cluster, it)).toList();
+    List<Hash> purses = OPENING.stream().map(Amount::purse).toList();
+    List<Receipt> saved = clients.receipts();
+    all.forEach(one -> expect(done -> one.takeBalances(purses, done)));
+    all.forEach(one -> saved.forEach(receipt -> expect(done -> one.takeReceipt(receipt, done))));
+    cluster.await("every honest validator showed its balances and receipts", () -> awaited == 0);
+    long top = all.stream().mapToLong(Testimony::balancesHeight).max().orElseThrow();
+    all.forEach(one -> expect(done -> one.takeCutsUpTo(top, done)));
+    cluster.await("every honest validator showed all of history", () -> awaited == 0);
+    return all;
+  }
+
+  private void audit(long startMs, List<? extends Witness> witnesses) {
+    Line.Header header =
+        new Line.Header(
+            Line.VERSION,
+            Cluster.DOMAIN.networkId(),
+            plan,
+            startMs,
+            0,
+            0,
+            Weather.REGIONS,
+            Share.ALL);
+    Line.Opening opening =
+        new Line.Opening(
+            0,
+            IntStream.range(0, OPENING.size()).boxed().toList(),
+            OPENING.stream().map(Amount::tokens).toList());
+    AuditResult result;
+    try {
+      Run run = new Run(header, List.of(opening), clients.record());
+      result = new Audit(run, List.copyOf(witnesses), Duration.ZERO, _ -> {}).run();
+    } catch (IOException e) {
+      throw new BrokenPromise("the audit could not run: " + e.getMessage());
+    }
+    if (!result.isClean() || !result.unreachable().isEmpty()) {
+      throw new BrokenPromise("the audit found " + result.violations() + result.unreachable());
+    }
+    tell("the audit is clean: " + result.checked() + ", less " + result.unchecked());
+  }
+
+  private void expect(Consumer<Runnable> task) {
+    awaited++;
+    task.accept(() -> awaited--);
+  }
+
+  private static long certifiedTimeMs(Member member) {
+    ValidatorStatus status = member.validator().status();
+    return status.checkpoint() == null ? 0 : status.checkpoint().timeMs();
+  }
+
+  private void tellEnd(BrokenPromise broken) {
+    tell(String.valueOf(broken.getMessage()));
+    if (broken.getCause() != null) {
+      List.of(broken.getCause().getStackTrace()).stream()
+          .limit(12)
+          .forEach(at -> story.add("  at " + at));
+    }
+    for (Member member : cluster.members()) {
+      story.add((member.isUp() ? "up: " : "down: ") + member.validator().status());
+    }
+  }
+
+  private void tell(String event) {
+    double seconds = (cluster.world().nowMicros() - World.START_MICROS) / 1e6;
+    story.add(String.format(Locale.ROOT, "%8.3f s  %s", seconds, event));
+  }
+}

@@ -1,0 +1,136 @@
+package tollgate.sim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tollgate.codec.Hash;
+import tollgate.load.audit.Witness;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.sim.world.BrokenPromise;
+import tollgate.sim.world.Cluster;
+import tollgate.sim.world.Member;
+import tollgate.validator.Trail;
+import tollgate.validator.Validator;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.history.CutRecord;
+
+/** What one validator says at the end. It is taken beforehand, since the audit uses threads. */
+final class Testimony implements Witness {
+  private final Cluster cluster;
+  private final Member member;
+  private final List<Cut> cuts = new ArrayList<>();
+  private final Map<Hash, Receipt> receipts = new HashMap<>();
+  private final Map<Hash, Long> balances = new HashMap<>();
+  private long balancesHeight;
+
+  Testimony(Cluster cluster, Member member) {
+    this.cluster = cluster;
+    this.member = member;
+  }
+
+  void takeBalances(List<Hash> purses, Runnable done) {
+    insist(
+        (Validator validator,
+            Consumer<Answer<tollgate.validator.answer.Reading<List<Long>>>> answer) ->
+            validator.read(0, ledger -> purses.stream().map(ledger::balance).toList(), answer),
+        reading -> {
+          balancesHeight = reading.certified().checkpoint().height();
+          for (int i = 0; i < purses.size(); i++) {
+            balances.put(purses.get(i), reading.value().get(i));
+          }
+          done.run();
+        });
+  }
+
+  long balancesHeight() {
+    return balancesHeight;
+  }
+
+  /** Every saved receipt must be there, with a proof. */
+  void takeReceipt(Receipt saved, Runnable done) {
+    insist(
+        (Validator validator, Consumer<Answer<Trail>> answer) ->
+            validator.receipts().find(saved.id(), answer),
+        trail -> {
+          Optional<CertifiedReceipt> proof = trail.receipts().stream().findFirst();
+          if (proof.isEmpty() && trail.retainedFromMs() > saved.timeMs()) {
+            // It has just found damage in its history, and is fetching that part again.
+            cluster.world().after(Cluster.SECOND, () -> takeReceipt(saved, done));
+            return;
+          }
+          BrokenPromise.unless(
+              proof
+                  .filter(it -> it.receipt().equals(saved) && it.isValid(cluster.committee()))
+                  .isPresent(),
+              "validator " + member.index() + " lacks the saved receipt of " + saved.id());
+          receipts.put(saved.id(), saved);
+          done.run();
+        });
+  }
+
+  void takeCutsUpTo(long height, Runnable done) {
+    if (height() >= height) {
+      done.run();
+      return;
+    }
+    insist(
+        (Validator validator, Consumer<Answer<List<CutRecord>>> answer) ->
+            validator.receipts().cuts(cuts.size(), (int) (height - height()), answer),
+        records -> {
+          records.stream()
+              .takeWhile(record -> record.height() == cuts.size())
+              .forEach(record -> cuts.add(new Cut(record.checkpoint(), record.receipts())));
+          cluster.world().after(Cluster.SECOND / 10, () -> takeCutsUpTo(height, done));
+        });
+  }
+
+  @Override
+  public long height() {
+    return cuts.size() - 1L;
+  }
+
+  @Override
+  public Checkpoint checkpoint(long height) {
+    return cuts.get((int) height).checkpoint();
+  }
+
+  @Override
+  public List<Cut> cuts(long fromHeight) {
+    return cuts.subList((int) fromHeight, cuts.size());
+  }
+
+  @Override
+  public Optional<Receipt> receipt(Hash id) {
+    return Optional.ofNullable(receipts.get(id));
+  }
+
+  @Override
+  public Reading balances(List<Hash> purses) {
+    return new Reading(
+        balancesHeight,
+        purses,
+        purses.stream().map(purse -> Objects.requireNonNull(balances.get(purse))).toList());
+  }
+
+  /** Asks until the answer is given. Liars can still stall the network now and then. */
+  private <T> void insist(BiConsumer<Validator, Consumer<Answer<T>>> question, Consumer<T> then) {
+    member.call(
+        validator ->
+            question.accept(
+                validator,
+                answer -> {
+                  if (answer instanceof Answer.Given<T>(T value)) {
+                    then.accept(value);
+                  } else {
+                    cluster.world().after(Cluster.SECOND / 4, () -> insist(question, then));
+                  }
+                }));
+  }
+}

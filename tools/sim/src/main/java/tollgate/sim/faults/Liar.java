@@ -1,0 +1,191 @@
+package tollgate.sim.faults;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.consensus.Block;
+import tollgate.consensus.Message;
+import tollgate.consensus.Standing;
+import tollgate.consensus.Terms;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Votes;
+import tollgate.sim.world.Cluster;
+import tollgate.sim.world.Member;
+import tollgate.validator.execution.Payload;
+
+/** Tells one {@link Lie}, by rewriting what the real code sends. */
+public final class Liar implements Member.Mouth {
+  private static final int REPLAYED_MAX = 256;
+  private static final long SKEW_MICROS_MAX = 300 * Cluster.SECOND;
+
+  private final Cluster cluster;
+  private final int self;
+  private final Lie lie;
+  private final RandomGenerator random;
+  private final Terms terms;
+  private final Forgery forgery;
+  private final List<byte[]> said = new ArrayList<>();
+
+  private Liar(Cluster cluster, int self, Lie lie) {
+    this.cluster = cluster;
+    this.self = self;
+    this.lie = lie;
+    this.random = cluster.world().random();
+    this.terms = new Terms(cluster.committee(), cluster.settings().tuning());
+    this.forgery = new Forgery(self);
+  }
+
+  /** Turns a member, and returns the machines that now answer to its name. */
+  public static List<Member> turn(Cluster cluster, Member member, Lie lie) {
+    member.corrupt(new Liar(cluster, member.index(), lie));
+    if (lie == Lie.SKEW_TIME) {
+      member.setClockSkewMicros(
+          cluster.world().random().nextLong(-SKEW_MICROS_MAX, SKEW_MICROS_MAX));
+    }
+    return lie == Lie.TWINS
+        ? List.of(
+            member, member.twin((peer, frame) -> isDeceived(peer) ? List.of(frame) : List.of()))
+        : List.of(member);
+  }
+
+  @Override
+  public List<byte[]> say(int peer, byte[] honest) {
+    boolean isConsensus = honest[0] < Message.TAG_END;
+    return switch (lie) {
+      case SILENCE -> List.of();
+      case TWINS -> isDeceived(peer) ? List.of() : List.of(honest);
+      case REPLAY -> withAnOldOne(honest);
+      case GARBLE -> List.of(random.nextInt(50) == 0 ? flipped(honest) : honest);
+      case BAD_SNAPSHOTS -> List.of(isConsensus ? honest : badOldData(honest));
+      default ->
+          isConsensus
+              ? rewrite(peer, Message.fromFrame(honest)).stream().map(Message::toFrame).toList()
+              : List.of(honest);
+    };
+  }
+
+  private List<Message> rewrite(int peer, Message honest) {
+    return switch (honest) {
+      case Message.Vote vote -> rewriteVotes(vote.votes());
+      case Message.Blocks blocks -> rewriteBlocks(peer, blocks);
+      case Message.Proposal proposal -> rewriteProposal(peer, proposal);
+      case Message.Appeal _ when lie == Lie.WITHHOLD_VOTES || lie == Lie.INVALID_VOTES -> List.of();
+      case Message.Answer answer when lie == Lie.FALSE_ANSWERS ->
+          List.of(new Message.Answer(answer.nonce(), Standing.READY, List.of(), 0));
+      case Message.Cuts _ when lie == Lie.FALSE_ANSWERS ->
+          List.of(new Message.Cuts(List.of(), Integer.MAX_VALUE));
+      default -> List.of(honest);
+    };
+  }
+
+  private List<Message> rewriteVotes(Votes votes) {
+    Message honest = new Message.Vote(votes);
+    Ballot ballot = votes.ballot();
+    return switch (lie) {
+      case WITHHOLD_VOTES -> List.of();
+      case BAD_RELAY -> votes.count() > 1 ? List.of() : List.of(honest);
+      case INVALID_VOTES -> List.of(new Message.Vote(falsified(votes)));
+      case VOTE_TWICE ->
+          List.of(
+              forgery.vote(new Ballot(ballot.kind(), ballot.number(), Hash.ofText("no such cut"))),
+              honest,
+              forgery.vote(new Ballot(Ballot.Kind.SKIP, ballot.number(), Hash.ZERO)),
+              forgery.vote(new Ballot(Ballot.Kind.FINALIZE, ballot.number(), ballot.digest())));
+      default -> List.of(honest);
+    };
+  }
+
+  private List<Message> rewriteBlocks(int peer, Message.Blocks honest) {
+    List<Block> blocks =
+        switch (lie) {
+          case WITHHOLD_BLOCKS -> peer % 3 == 0 ? honest.blocks() : List.of();
+          case BAD_RELAY -> honest.blocks().stream().filter(each -> each.lane() == self).toList();
+          case FORK_LANE ->
+              isDeceived(peer) ? replaceOwn(honest, _ -> Payload.of(List.of())) : honest.blocks();
+          case INVALID_ENTRIES -> replaceOwn(honest, Junk::mixedInto);
+          default -> honest.blocks();
+        };
+    return blocks.isEmpty() ? List.of() : List.of(new Message.Blocks(honest.hop(), blocks));
+  }
+
+  private List<Message> rewriteProposal(int peer, Message.Proposal honest) {
+    if (terms.leaderOf(honest.cut().view()) != self) {
+      return lie == Lie.BAD_RELAY ? List.of() : List.of(honest);
+    }
+    Message.Proposal told =
+        switch (lie) {
+          case CENSOR -> forgery.rival(honest, true);
+          case EQUIVOCATE -> isDeceived(peer) ? forgery.rival(honest, false) : honest;
+          case WITHHOLD_BLOCKS ->
+              new Message.Proposal(
+                  honest.cut(), honest.signature(), honest.certificates(), List.of(), false);
+          default -> honest;
+        };
+    if (lie == Lie.EQUIVOCATE || lie == Lie.CENSOR) {
+      conspire(peer, told.cut().view(), told.cut().hash());
+    }
+    return List.of(told);
+  }
+
+  /** Every liar tells a peer that it backs whichever cut that peer was shown. */
+  private void conspire(int peer, long view, Hash cut) {
+    for (Member liar : cluster.members()) {
+      if (liar.isLiar() && liar.index() != peer) {
+        for (Ballot.Kind kind : List.of(Ballot.Kind.NOTARIZE, Ballot.Kind.FINALIZE)) {
+          Message vote = new Forgery(liar.index()).vote(new Ballot(kind, view, cut));
+          cluster.links().networkOf(liar.index()).send(peer, vote.toFrame());
+        }
+      }
+    }
+  }
+
+  private List<Block> replaceOwn(Message.Blocks honest, UnaryOperator<byte[]> payload) {
+    return honest.blocks().stream()
+        .map(
+            each ->
+                each.lane() == self
+                    ? forgery.withPayload(each, payload.apply(each.payload()))
+                    : each)
+        .toList();
+  }
+
+  private Votes falsified(Votes votes) {
+    if (random.nextBoolean()) {
+      return new Votes(
+          votes.ballot(), votes.voters(), Bytes.wrap(flipped(votes.signature().array())));
+    }
+    BitSet claimed = (BitSet) votes.voters().clone();
+    claimed.set(0, random.nextInt(cluster.committee().size()) + 1);
+    return new Votes(votes.ballot(), claimed, votes.signature());
+  }
+
+  private byte[] badOldData(byte[] honest) {
+    return random.nextInt(4) == 0
+        ? new tollgate.validator.peers.Message.Offers(List.of(1L << 40), false).toFrame()
+        : flipped(honest);
+  }
+
+  private List<byte[]> withAnOldOne(byte[] honest) {
+    if (said.size() < REPLAYED_MAX) {
+      said.add(honest);
+    } else if (random.nextInt(8) == 0) {
+      said.set(random.nextInt(REPLAYED_MAX), honest);
+    }
+    return List.of(honest, cluster.anyOf(said));
+  }
+
+  private byte[] flipped(byte[] bytes) {
+    byte[] copy = bytes.clone();
+    copy[random.nextInt(copy.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    return copy;
+  }
+
+  /** Half of every region. */
+  private static boolean isDeceived(int peer) {
+    return (peer + peer / 4) % 2 == 1;
+  }
+}

@@ -1,0 +1,194 @@
+package tollgate.sim.world;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tollgate.crypto.FakeSignatures;
+import tollgate.host.Host;
+import tollgate.host.Network;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.Genesis;
+import tollgate.validator.Validator;
+import tollgate.validator.metrics.Count;
+
+/** One validator's machine, through all its restarts. */
+public final class Member {
+  /** Stands between a liar and its links. */
+  public interface Mouth {
+    /** The frames that go to a peer in place of an honest one. */
+    List<byte[]> say(int peer, byte[] honest);
+  }
+
+  private record Life(FakeLoop loop, Validator validator) {}
+
+  private final Cluster cluster;
+  private final int index;
+  private MemoryDisk disk = new MemoryDisk();
+  private Life life;
+  private @Nullable Mouth liar;
+  private boolean isTampered;
+  private long skewMicros;
+
+  /** Formats a disk, as for a new network. */
+  Member(Cluster cluster, int index) {
+    this.cluster = cluster;
+    this.index = index;
+    Validator.format(disk);
+    life = launch(cluster.genesis());
+  }
+
+  public int index() {
+    return index;
+  }
+
+  public Validator validator() {
+    return life.validator();
+  }
+
+  public FakeLoop loop() {
+    return life.loop();
+  }
+
+  public MemoryDisk disk() {
+    return disk;
+  }
+
+  public long count(Count what) {
+    return validator().metrics().of(what);
+  }
+
+  public boolean isUp() {
+    return loop().isAlive();
+  }
+
+  public boolean isReady() {
+    return isUp() && validator().isReady();
+  }
+
+  public boolean isLiar() {
+    return liar != null;
+  }
+
+  /** Whether this process was given a false state, and so may rightly sign false checkpoints. */
+  public boolean isTampered() {
+    return isTampered;
+  }
+
+  /**
+   * Calls the validator on its loop, as a client does: late if it is paused, never if it is down.
+   */
+  public void call(Consumer<Validator> action) {
+    Validator called = validator();
+    loop().after(0, () -> action.accept(called));
+  }
+
+  public void kill() {
+    loop().kill();
+  }
+
+  public void losePower() {
+    kill();
+    disk.losePower(cluster.world().random());
+  }
+
+  /** Starts it again, first killing it if it is up. */
+  public void restart() {
+    restart(cluster.genesis());
+  }
+
+  /** With a genesis that is not the network's, it will drift. */
+  public void restart(Genesis genesis) {
+    kill();
+    life = launch(genesis);
+  }
+
+  /** Kills it and gives it an empty disk. */
+  public void wipe() {
+    kill();
+    disk = new MemoryDisk();
+    cluster.referee().onWiped(index);
+  }
+
+  /** Kills it and gives it a disk that looks whole, but may lack votes. */
+  public void rollBack(MemoryDisk older) {
+    kill();
+    disk = older;
+    cluster.referee().forgetVotesOf(index);
+  }
+
+  public void setClockSkewMicros(long micros) {
+    skewMicros = micros;
+    loop().setClockSkewMicros(micros);
+  }
+
+  /** Changes one balance behind the ledger's back, if it is ready. */
+  public void tamper() {
+    isTampered = true;
+    call(validator -> validator.read(0, Tampering::moveOneToken, _ -> {}));
+  }
+
+  /** From now on all that it sends passes through {@code mouth}, and nothing it does is judged. */
+  public void corrupt(Mouth mouth) {
+    liar = mouth;
+  }
+
+  /** Lets the liar's peers hear from a second, independent validator with its keys. */
+  public Member twin(Mouth twinsMouth) {
+    Member twin = new Member(cluster, index);
+    twin.corrupt(twinsMouth);
+    cluster
+        .links()
+        .attach(
+            index,
+            loop(),
+            (peer, frame) -> {
+              validator().onFrame(peer, frame);
+              twin.call(second -> second.onFrame(peer, frame));
+            });
+    return twin;
+  }
+
+  private Life launch(Genesis genesis) {
+    FakeLoop loop = new FakeLoop(cluster.world());
+    loop.setClockSkewMicros(skewMicros);
+    loop.setOnFailure(this::onHalt);
+    Host host = new Host(loop, network(), disk, cluster.world().random().split());
+    Validator validator =
+        new Validator(
+            host, cluster.committee(), FakeSignatures.signer(index), genesis, cluster.settings());
+    validator.subscribe(cut -> cluster.referee().onCertified(index, cut.record().checkpoint()));
+    cluster.links().attach(index, loop, validator);
+    loop.after(0, validator::start);
+    isTampered = !genesis.equals(cluster.genesis());
+    return new Life(loop, validator);
+  }
+
+  private Network network() {
+    Network wire = cluster.links().networkOf(index);
+    return new Network() {
+      @Override
+      public void send(int peer, byte[] frame) {
+        if (liar == null) {
+          cluster.referee().onSent(Member.this, frame);
+          wire.send(peer, frame);
+        } else {
+          liar.say(peer, frame).forEach(said -> wire.send(peer, said));
+        }
+      }
+
+      @Override
+      public boolean isLinked(int peer) {
+        return wire.isLinked(peer);
+      }
+    };
+  }
+
+  /** A liar's own code may well trip over what the liar said. */
+  private void onHalt(RuntimeException failure) {
+    if (!isLiar() && !(failure instanceof UncheckedIOException)) {
+      throw new BrokenPromise("validator " + index + " halted: " + failure, failure);
+    }
+  }
+}

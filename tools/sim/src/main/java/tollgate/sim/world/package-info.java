@@ -1,0 +1,2 @@
+/** Whole validators on fake machines and links, and the referee that watches them. */
+package tollgate.sim.world;

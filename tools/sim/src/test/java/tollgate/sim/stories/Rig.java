@@ -1,0 +1,175 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
+import tollgate.host.fake.World;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Window;
+import tollgate.sim.world.Cluster;
+import tollgate.sim.world.Member;
+import tollgate.validator.Settings;
+import tollgate.validator.Trail;
+import tollgate.validator.Validator;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.door.Admission;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
+
+/** A small network for scripted stories, with a client that sends payments. */
+final class Rig {
+  static final int USERS = 1000;
+  static final Settings SETTINGS = Settings.STANDARD.withSnapshotIntervalMs(4_000);
+  private static final Genesis GENESIS = Genesis.of(new DevelopmentPurses(2 * USERS).balances());
+
+  final Cluster cluster;
+  final World world;
+  final Committee committee;
+  final Deployments deployments = new Deployments();
+
+  /** Every receipt that {@link #payFor} was given. */
+  final List<CertifiedReceipt> saved = new ArrayList<>();
+
+  Rig(long seed) {
+    this(seed, 4, SETTINGS);
+  }
+
+  Rig(long seed, int size, Settings settings) {
+    cluster = new Cluster(seed, size, false, GENESIS, settings);
+    world = cluster.world();
+    committee = cluster.committee();
+    members().forEach(this::awaitReady);
+  }
+
+  IntStream members() {
+    return IntStream.range(0, committee.size());
+  }
+
+  Member member(int index) {
+    return cluster.member(index);
+  }
+
+  Validator at(int member) {
+    return member(member).validator();
+  }
+
+  long count(int member, Count what) {
+    return member(member).count(what);
+  }
+
+  void start(int member) {
+    member(member).restart();
+  }
+
+  void kill(int member) {
+    member(member).kill();
+  }
+
+  void wipe(int member) {
+    member(member).wipe();
+    start(member);
+  }
+
+  /** Changes what a member says to its peers, consensus apart. Returning null drops it. */
+  void lie(int member, UnaryOperator<Message> change) {
+    member(member)
+        .corrupt(
+            (_, frame) ->
+                frame[0] < Message.FIRST_KIND
+                    ? List.of(frame)
+                    : Stream.ofNullable(change.apply(Decoder.whole(frame, Message::decode)))
+                        .map(Message::toFrame)
+                        .toList());
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    cluster.await(what, condition);
+  }
+
+  void awaitReady(int member) {
+    await("validator " + member + " is ready", member(member)::isReady);
+  }
+
+  <T> T result(Consumer<Consumer<T>> call) {
+    return cluster.result(call);
+  }
+
+  <T> T given(Consumer<Consumer<Answer<T>>> call) {
+    return cluster.given(call);
+  }
+
+  Window window(long lifetimeMs) {
+    return Window.starting(world.nowMicros() / 1000, lifetimeMs);
+  }
+
+  Deployment payment() {
+    int user = world.random().nextInt(USERS);
+    return deployments.pay(user, Deployments.address((user + 1) % USERS), 5, window(30_000));
+  }
+
+  Admission submit(int member, Deployment deployment) {
+    return result(answer -> at(member).submit(0, deployment.toBytes(), answer));
+  }
+
+  CertifiedReceipt receipt(int member, Hash id) {
+    CertifiedReceipt proof = result(answer -> at(member).receipts().await(id, answer));
+    assertThat(proof.isValid(committee)).isTrue();
+    assertThat(proof.receipt().id()).isEqualTo(id);
+    return proof;
+  }
+
+  CertifiedReceipt deploy(int member, Deployment deployment) {
+    assertThat(submit(member, deployment)).isInstanceOf(Admission.Admitted.class);
+    return receipt(member, deployment.id());
+  }
+
+  /** Sends twenty payments a second to members that are up and ready. */
+  void payFor(int seconds) {
+    for (int i = 0; i < 20 * seconds; i++) {
+      Deployment payment = payment();
+      cluster
+          .anyOf(cluster.members())
+          .call(
+              validator ->
+                  validator.submit(
+                      0,
+                      payment.toBytes(),
+                      admission -> {
+                        if (admission instanceof Admission.Admitted) {
+                          validator.receipts().await(payment.id(), saved::add);
+                        }
+                      }));
+      world.runFor(SECOND / 20);
+    }
+  }
+
+  /** Asserts that a member proves every receipt that any client was given. */
+  void assertHasAllSaved(int member) {
+    awaitReady(member);
+    world.runFor(SECOND);
+    assertThat(saved).isNotEmpty();
+    for (CertifiedReceipt known : List.copyOf(saved)) {
+      Trail trail = given(answer -> at(member).receipts().find(known.receipt().id(), answer));
+      assertThat(trail.receipts()).hasSize(1);
+      assertThat(trail.receipts().getFirst().receipt()).isEqualTo(known.receipt());
+      assertThat(trail.receipts().getFirst().isValid(committee)).isTrue();
+    }
+  }
+
+  List<String> files(int member, String prefix) {
+    return member(member).disk().names().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+}
