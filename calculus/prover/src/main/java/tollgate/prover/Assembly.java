@@ -92,8 +92,7 @@ final class Assembly {
       if (opens.size() < Limits.HEADER_ENTRIES_MAX) {
         SortedMap<Integer, Shape> shapes = shapes(each.getValue());
         ledger
-            .openNames()
-            .apply(each.getKey())
+            .openName(each.getKey())
             .ifPresent(type -> type.shapes().forEach(it -> shapes.put(it.arity(), it)));
         opens.add(new Header.Open(each.getKey(), new ChannelType(List.copyOf(shapes.values()))));
       }

@@ -109,13 +109,16 @@ final class Search {
     }
   }
 
-  /** Lowers the source, and again until each {@code ...@rest} has the arities that reach it. */
+  /** Lowers the source, and again while its flow shows more about quotes and {@code ...@rest}. */
   private void lower() {
     boolean hasNews = true;
     while (hasNews) {
       hasNews = false;
       draft = Lowering.lower(source, rewrites);
       flow = Flow.of(draft);
+      for (int quote : flow.quotesNeverRun()) {
+        hasNews |= rewrites.treatAsData(quote);
+      }
       for (Map.Entry<Proc.Bind, Draft.Variadic> entry : draft.variadic().entrySet()) {
         for (int arity : flow.arities(entry.getKey()).tailSet(entry.getValue().arityMin())) {
           hasNews |= rewrites.addArity(entry.getValue().at(), arity);
@@ -128,7 +131,7 @@ final class Search {
     Set<Integer> naturalLoops = new TreeSet<>();
     while (true) {
       Routes routes = Routes.of(flow, separating);
-      Sorts.assign(flow, routes, importTypes, options.imports().openNames());
+      Sorts.assign(flow, routes, importTypes, options.imports());
       Tolls tolls = new Tolls(draft, flow, routes, naturalLoops);
       if (lift(tolls.captures())) {
         lower();

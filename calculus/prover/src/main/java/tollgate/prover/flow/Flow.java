@@ -1,6 +1,7 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -171,8 +172,7 @@ public final class Flow {
 
   /** Whether a channel is told from others by where it came from, and not by its contents. */
   static boolean hasIdentity(Value channel) {
-    return channel.kind() == Kind.NAME
-        || (channel instanceof Value.Foreign && channel.kind() == Kind.ANY);
+    return channel.kind() == Kind.NAME || Store.mayBeAnyName(channel);
   }
 
   /** Whether other deployments may both send and listen on a channel. */
@@ -231,9 +231,34 @@ public final class Flow {
     return quotes(values(expr));
   }
 
-  /** The quotes that other deployments may run. */
-  public List<Expr.Quote> escapedQuotes() {
-    return quotes(escaped);
+  /** The processes that may run: all but those in quotes that no running {@code *x} can be. */
+  public Set<Proc> running(boolean isRunByOthers) {
+    Set<Proc> running = Collections.newSetFromMap(new IdentityHashMap<>());
+    addRunning(draft.body(), running);
+    if (isRunByOthers) {
+      quotes(escaped).forEach(quote -> addRunning(quote.body().proc(), running));
+    }
+    return running;
+  }
+
+  private void addRunning(Proc proc, Set<Proc> running) {
+    if (running.add(proc)) {
+      Terms.children(proc).forEach(child -> addRunning(child, running));
+      if (proc instanceof Proc.Eval eval) {
+        quotes(eval.code()).forEach(quote -> addRunning(quote.body().proc(), running));
+      }
+    }
+  }
+
+  /** The positions of the quotes that this program never runs. */
+  public SortedSet<Integer> quotesNeverRun() {
+    Set<Proc> running = running(false);
+    SortedSet<Integer> positions = new TreeSet<>();
+    codes.keySet().forEach(quote -> positions.add(quote.at()));
+    codes.keySet().stream()
+        .filter(it -> running.contains(it.body().proc()))
+        .forEach(it -> positions.remove(it.at()));
+    return positions;
   }
 
   private static List<Expr.Quote> quotes(Set<Value> values) {

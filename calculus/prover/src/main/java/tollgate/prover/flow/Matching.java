@@ -85,7 +85,7 @@ final class Matching {
       if (value instanceof Value.Code code) {
         pieces.addAll(code.contents);
         pieces.add(new Value.Computed(Kind.ANY));
-      } else if (value instanceof Value.Foreign) {
+      } else if (Store.mayBeAnyName(value)) {
         pieces.add(Store.derived(value, Kind.ANY));
       }
       Terms.children(pattern).forEach(part -> bind(part, pieces));

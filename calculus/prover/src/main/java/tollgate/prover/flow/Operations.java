@@ -77,7 +77,11 @@ final class Operations {
       }
       case LOOKUP -> {
         Set<Value> found = new LinkedHashSet<>(registered);
-        found.add(new Value.Foreign(Kind.ANY, Value.Origin.REGISTRY, false));
+        first.forEach(
+            uri ->
+                found.add(
+                    new Value.Registered(
+                        uri instanceof Value.Constant(Data known) ? known : null)));
         yield found;
       }
     };

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -22,6 +21,13 @@ import tollgate.prover.draft.Variables;
 
 /** Gives each field of each route its sort: another deployment's, the author's, or by flow. */
 public final class Sorts {
+  /** The types that the ledger has, for names that a program reaches without an import. */
+  public interface Settled {
+    Optional<ChannelType> openName(Data name);
+
+    Optional<ChannelType> registered(Data uri);
+  }
+
   private final Flow flow;
   private final Routes routes;
   private final Variables variables;
@@ -37,16 +43,12 @@ public final class Sorts {
    * Fills in the routes.
    *
    * @param imports the type of each imported name's variable
-   * @param openNames the type of a literal open name, if it is in use
    */
   public static void assign(
-      Flow flow,
-      Routes routes,
-      Map<Integer, ChannelType> imports,
-      Function<Data, Optional<ChannelType>> openNames) {
+      Flow flow, Routes routes, Map<Integer, ChannelType> imports, Settled settled) {
     Sorts sorts = new Sorts(flow, routes);
     imports.forEach(sorts::adoptImport);
-    sorts.adoptOpenNames(openNames);
+    sorts.adoptSettled(settled);
     routes.all().forEach(sorts::adoptDeclarations);
     sorts.findStacks();
     routes.all().forEach(sorts::infer);
@@ -69,14 +71,19 @@ public final class Sorts {
     }
   }
 
-  private void adoptOpenNames(Function<Data, Optional<ChannelType>> openNames) {
+  private void adoptSettled(Settled settled) {
     for (Route route : routes.all()) {
       for (Value channel : route.channels) {
-        if (channel instanceof Value.Constant(Data name)) {
-          openNames.apply(name).stream()
-              .flatMap(type -> type.shapes().stream())
-              .filter(shape -> shape.arity() == route.arity())
-              .forEach(shape -> adopt(route, shape));
+        Data name =
+            channel instanceof Value.Registered(Data uri)
+                ? uri
+                : channel instanceof Value.Constant(Data literal) ? literal : null;
+        if (name != null) {
+          (channel instanceof Value.Registered ? settled.registered(name) : settled.openName(name))
+              .stream()
+                  .flatMap(type -> type.shapes().stream())
+                  .filter(shape -> shape.arity() == route.arity())
+                  .forEach(shape -> adopt(route, shape));
         }
       }
     }

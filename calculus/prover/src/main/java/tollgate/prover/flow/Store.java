@@ -102,6 +102,9 @@ final class Store {
 
   /** An unknown value made from another, which is foreign if that one is. */
   static Value derived(Value from, Kind kind) {
+    if (from instanceof Value.Registered && (kind == Kind.ANY || kind.isCollection())) {
+      return new Value.Registered(null);
+    }
     return from instanceof Value.Foreign foreign
         ? new Value.Foreign(kind, foreign.origin(), false)
         : new Value.Computed(kind);
@@ -145,8 +148,8 @@ final class Store {
     return same;
   }
 
-  private static boolean mayBeAnyName(Value value) {
-    return value instanceof Value.Foreign && value.kind() == Kind.ANY;
+  static boolean mayBeAnyName(Value value) {
+    return value.kind() == Kind.ANY && !(value instanceof Value.Computed);
   }
 
   private static boolean mayShare(Set<Value> some, Set<Value> others, int depth) {

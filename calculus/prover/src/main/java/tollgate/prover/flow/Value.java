@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 
@@ -34,8 +35,14 @@ sealed interface Value {
    * @param site the number of the bind
    * @param isCaller whether it comes through a published name
    */
-  record Origin(int site, int field, boolean isCaller) {
-    static final Origin REGISTRY = new Origin(-1, 0, false);
+  record Origin(int site, int field, boolean isCaller) {}
+
+  /** What another deployment has registered, under this URI if it is known. */
+  record Registered(@Nullable Data uri) implements Value {
+    @Override
+    public Kind kind() {
+      return Kind.ANY;
+    }
   }
 
   /** Every name that one {@code new}, import or publication stands for. */

@@ -31,6 +31,41 @@ final class Constants {
     return result == null ? new Expr.Apply(at, op, operands) : new Expr.Const(result);
   }
 
+  /** Also takes a constant apart, where no index is out of range. An unrolled loop needs that. */
+  static Expr foldParts(int at, Op op, List<Expr> operands) {
+    if (!operands.isEmpty() && operands.getFirst() instanceof Expr.Const(Data whole)) {
+      long from = index(operands, 1, whole);
+      long until = index(operands, 2, whole);
+      boolean isSequence = whole instanceof Data.ListOf || whole instanceof Data.Tuple;
+      boolean isAscii =
+          whole instanceof Data.Text && whole.weightBytes() == Limits.NODE_BYTES + whole.size();
+      if (op == Op.LENGTH && isAscii) {
+        return new Expr.Const(new Data.Int(whole.size()));
+      }
+      if (op == Op.NTH && isSequence && from >= 0 && from < whole.size()) {
+        return new Expr.Const(whole.children().get((int) from));
+      }
+      if (op == Op.SLICE && from >= 0 && from <= until) {
+        if (whole instanceof Data.ListOf(List<Data> items)) {
+          return new Expr.Const(new Data.ListOf(items.subList((int) from, (int) until)));
+        }
+        if (isAscii && whole instanceof Data.Text(String text)) {
+          return new Expr.Const(new Data.Text(text.substring((int) from, (int) until)));
+        }
+      }
+    }
+    return fold(at, op, operands);
+  }
+
+  /** An operand that is a constant from 0 to the whole's size, or else a negative number. */
+  private static long index(List<Expr> operands, int operand, Data whole) {
+    return operand < operands.size()
+            && operands.get(operand) instanceof Expr.Const(Data.Int(long index))
+            && index <= whole.size()
+        ? index
+        : -1;
+  }
+
   private static @Nullable Data compute(Op op, List<Data> values) {
     return switch (op) {
       case LIST, TUPLE, SET, MAP -> collection(op, values);
@@ -132,8 +167,23 @@ final class Constants {
           value instanceof Data.ListOf ? sequence(list, value.children(), bound) : Outcome.FAILS;
       case Pattern.Compound tuple when tuple.form() == Pattern.Form.TUPLE ->
           value instanceof Data.Tuple ? sequence(tuple, value.children(), bound) : Outcome.FAILS;
+      case Pattern.Compound map when map.form() == Pattern.Form.MAP ->
+          value instanceof Data.MapOf entries ? lookUp(map, entries, bound) : Outcome.FAILS;
       default -> Outcome.UNKNOWN;
     };
+  }
+
+  /** Binds what it can by literal keys. Whether the whole matches is left for the machine. */
+  private static Outcome lookUp(
+      Pattern.Compound pattern, Data.MapOf map, Map<Integer, Data> bound) {
+    for (int i = 0; i < pattern.items().size(); i += 2) {
+      for (Data.Entry entry : map.entries()) {
+        if (pattern.items().get(i).equals(new Pattern.Literal(entry.key()))) {
+          match(pattern.items().get(i + 1), entry.value(), bound);
+        }
+      }
+    }
+    return Outcome.UNKNOWN;
   }
 
   private static Outcome sequence(

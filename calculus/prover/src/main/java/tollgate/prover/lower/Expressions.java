@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import tollgate.kernel.Body;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -86,20 +85,15 @@ final class Expressions {
         List<Proc> parts = new ArrayList<>();
         Patterns.flatten(par, parts);
         yield parts.size() > 1
-            ? quote(par, scope)
+            ? lowering.quotes.lower(par, scope)
             : lower(parts.isEmpty() ? new Proc.Nil(par.at()) : parts.getFirst(), scope);
       }
-      default -> quote(proc, scope);
+      default -> lowering.quotes.lower(proc, scope);
     };
   }
 
   private static Objection onlyInPatterns(Proc proc) {
     return invalid(at(proc), "this may only stand in a pattern", "Write a value here.");
-  }
-
-  private Expr quote(Proc proc, Scope scope) {
-    Body body = new Body(List.of(), lowering.processes.lower(proc, scope.quoted()));
-    return new Expr.Quote(at(proc), 0, body);
   }
 
   Binding binding(Proc.Var variable, Scope scope) {
@@ -115,7 +109,10 @@ final class Expressions {
   }
 
   private Expr apply(Proc whole, Op op, List<Proc> operands, Scope scope) {
-    return Constants.fold(at(whole), op, lowerAll(operands, scope));
+    List<Expr> lowered = lowerAll(operands, scope);
+    return scope.isUnrolling()
+        ? Constants.foldParts(at(whole), op, lowered)
+        : Constants.fold(at(whole), op, lowered);
   }
 
   private Expr collection(Proc.Collection collection, Scope scope) {

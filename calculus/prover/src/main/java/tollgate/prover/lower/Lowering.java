@@ -27,6 +27,8 @@ public final class Lowering {
   final Processes processes = new Processes(this);
   final Receives receives = new Receives(this);
   final Expressions expressions = new Expressions(this);
+  final Quotes quotes = new Quotes(this);
+  final Matches matches = new Matches(this);
   final Builtins builtins = new Builtins(this);
   final Map<Proc.Bind, Draft.Variadic> variadic = new IdentityHashMap<>();
 

@@ -5,17 +5,13 @@ import static tollgate.prover.lower.Lowering.invalid;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
-import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
-import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
@@ -25,8 +21,6 @@ import tollgate.syntax.Operator;
 import tollgate.syntax.Proc.Binary;
 import tollgate.syntax.Proc.Bundle;
 import tollgate.syntax.Proc.Call;
-import tollgate.syntax.Proc.Case;
-import tollgate.syntax.Proc.Declaration;
 import tollgate.syntax.Proc.EmptyStack;
 import tollgate.syntax.Proc.Fresh;
 import tollgate.syntax.Proc.If;
@@ -75,6 +69,10 @@ final class Processes {
   }
 
   Proc lower(tollgate.syntax.Proc proc, Scope scope) {
+    return lowering.quotes.withOperands(() -> form(proc, scope));
+  }
+
+  Proc form(tollgate.syntax.Proc proc, Scope scope) {
     int at = at(proc);
     return switch (proc) {
       case Nil _, EmptyStack _ -> Proc.NIL;
@@ -91,9 +89,9 @@ final class Processes {
       }
       case SyncSend send -> synchronous(send, scope);
       case Receive receive -> lowering.receives.lower(receive, scope);
-      case If branch -> conditional(branch, scope);
-      case Match match -> match(at, value(match.target(), scope), match.cases(), scope);
-      case Let let -> let(let, scope);
+      case If branch -> lowering.matches.conditional(branch, scope);
+      case Match match -> lowering.matches.match(match, scope);
+      case Let let -> lowering.matches.let(let, scope);
       case Bundle bundle -> lower(bundle.body(), scope);
       case Try attempt ->
           new Proc.Try(at, lower(attempt.body(), scope), lower(attempt.otherwise(), scope));
@@ -205,96 +203,5 @@ final class Processes {
     Body then = new Body(List.of(), lower(send.then(), scope));
     Proc wait = new Proc.Receive(at, List.of(bind), false, Linear.ZERO, then, null);
     return Lowering.fresh(reply, new Proc.Par(List.of(request, wait)));
-  }
-
-  private Proc conditional(If branch, Scope scope) {
-    Expr condition = value(branch.condition(), scope);
-    if (scope.isUnrolling() && condition instanceof Expr.Const(Data.Bool(boolean holds))) {
-      return lower(holds ? branch.then() : branch.otherwise(), scope);
-    }
-    return new Proc.If(
-        at(branch), condition, lower(branch.then(), scope), lower(branch.otherwise(), scope));
-  }
-
-  private Proc match(int at, Expr target, List<Case> cases, Scope scope) {
-    List<Proc.Case> lowered = new ArrayList<>();
-    for (Case each : cases) {
-      int first = lowering.variables.count();
-      Patterns patterns = new Patterns(lowering, scope);
-      Pattern pattern = patterns.lower(each.pattern());
-      int end = lowering.variables.count();
-      Map<Integer, Data> known = new HashMap<>();
-      Constants.Outcome outcome =
-          scope.isUnrolling() && target instanceof Expr.Const constant
-              ? Constants.match(pattern, constant.value(), known)
-              : Constants.Outcome.UNKNOWN;
-      if (outcome != Constants.Outcome.FAILS) {
-        Proc body = lower(each.body(), patterns.extend(scope, known));
-        lowered.add(new Proc.Case(pattern, lowering.withHoisted(first, end, body)));
-      }
-      if (outcome == Constants.Outcome.MATCHES) {
-        break;
-      }
-    }
-    return lowered.isEmpty() ? Proc.NIL : new Proc.Match(at, target, lowered);
-  }
-
-  /** Each pattern is a match of one case, except that a variable may simply name a known value. */
-  private Proc let(Let let, Scope outer) {
-    Scope scope = outer;
-    List<UnaryOperator<Proc>> matches = new ArrayList<>();
-    for (Declaration declaration : let.declarations()) {
-      List<tollgate.syntax.Proc> formals = new ArrayList<>();
-      declaration.formals().patterns().forEach(formal -> formals.add(formal.proc()));
-      List<Expr> values = letValues(at(let), declaration, outer);
-      if (declaration.formals().rest() != null) {
-        formals.add(declaration.formals().rest());
-      }
-      for (int i = 0; i < formals.size(); i++) {
-        scope = bind(formals.get(i), values.get(i), outer, scope, matches);
-      }
-    }
-    Proc result = lower(let.body(), scope);
-    for (UnaryOperator<Proc> match : matches.reversed()) {
-      result = match.apply(result);
-    }
-    return result;
-  }
-
-  private List<Expr> letValues(int at, Declaration declaration, Scope scope) {
-    List<Expr> values = lowering.expressions.lowerAll(declaration.values(), scope);
-    int count = declaration.formals().patterns().size();
-    if (declaration.formals().rest() != null && values.size() >= count) {
-      List<Expr> rest = values.subList(count, values.size());
-      Expr list = Constants.fold(at, Op.LIST, List.copyOf(rest));
-      rest.clear();
-      values.add(list);
-    } else if (values.size() != count) {
-      throw invalid(
-          at, "this `let` has " + count + " patterns for " + values.size() + " values", "");
-    }
-    return values;
-  }
-
-  private Scope bind(
-      tollgate.syntax.Proc formal,
-      Expr value,
-      Scope outer,
-      Scope scope,
-      List<UnaryOperator<Proc>> matches) {
-    if (formal instanceof Var name
-        && (value instanceof Expr.Var || value instanceof Expr.Const(Data.Int _))) {
-      return scope.with(name.name(), new Binding.Value(value), at(name));
-    }
-    int first = lowering.variables.count();
-    Patterns patterns = new Patterns(lowering, outer);
-    Pattern pattern = patterns.lower(formal);
-    int end = lowering.variables.count();
-    matches.add(
-        body -> {
-          Proc.Case only = new Proc.Case(pattern, lowering.withHoisted(first, end, body));
-          return new Proc.Match(at(formal), value, List.of(only));
-        });
-    return patterns.extend(scope, Map.of());
   }
 }

@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Changes of form that keep a program's meaning and make its bound linear. Names, variables and
- * binds are given by their positions.
+ * Changes of form that keep a program's meaning and make its bound linear. Names, variables, quotes
+ * and binds are given by their positions.
  *
  * <p>The first two apply only to a <b>private contract</b>: a new name that is only ever sent on
  * and listened on by contracts, so that every caller is in sight.
@@ -17,6 +17,7 @@ public final class Rewrites {
   private final Map<Integer, SortedSet<Integer>> lifted = new TreeMap<>();
   private final Set<Integer> unrolled = new TreeSet<>();
   private final Set<Integer> exposed = new TreeSet<>();
+  private final Set<Integer> data = new TreeSet<>();
   private final Map<Integer, SortedSet<Integer>> arities = new TreeMap<>();
 
   /**
@@ -49,6 +50,19 @@ public final class Rewrites {
    */
   public boolean addArity(int bind, int arity) {
     return arities.computeIfAbsent(bind, _ -> new TreeSet<>()).add(arity);
+  }
+
+  /**
+   * Works out the operands of a quote's sends when the quote is made, so that patterns and {@code
+   * ==} can see them. That would move a fault, so it is for quotes that the program never runs.
+   * Returns whether this is news.
+   */
+  public boolean treatAsData(int quote) {
+    return data.add(quote);
+  }
+
+  boolean isData(int quote) {
+    return data.contains(quote);
   }
 
   SortedSet<Integer> lifted(int name) {

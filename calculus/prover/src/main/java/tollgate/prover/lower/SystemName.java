@@ -100,6 +100,15 @@ final class SystemName implements Binding {
 
   /** The code for a direct call, or null if the arguments do not fit. */
   @Nullable Proc call(int at, List<Expr> arguments) {
+    if (uri.equals("rho:registry:lookup")
+        && !arguments.isEmpty()
+        && arguments.getFirst() instanceof Expr.Const(Data.Uri(String wanted))
+        && !wanted.startsWith("rho:id:")) {
+      throw Lowering.unsupported(
+          at,
+          "the registry has no `" + wanted + "`",
+          "It holds only what programs insert, and none of RChain's own contracts.");
+    }
     Service service = service(uri, at);
     boolean fits = service != null && service.arity() == arguments.size();
     return fits ? service.body().apply(arguments) : null;

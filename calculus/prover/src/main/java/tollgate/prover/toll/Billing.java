@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -40,9 +41,13 @@ final class Billing {
       root.bind(parameter, new Estimate(sort, Size.ofInput(parameter)));
     }
     root.bills.add(new Path(root, Facts.NONE).bill(draft.body()));
+    // A quote that nothing runs is only data, and need not pay for the quotes inside it.
+    Set<Proc> running = flow.running(true);
     for (Activation activation : activations) {
       for (Charge.Run run : activation.runs) {
-        flow.quotes(run.eval().code()).forEach(quote -> run.quotes().add(of(quote)));
+        if (running.contains(run.eval())) {
+          flow.quotes(run.eval().code()).forEach(quote -> run.quotes().add(of(quote)));
+        }
       }
     }
   }

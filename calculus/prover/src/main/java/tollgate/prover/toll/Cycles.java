@@ -21,7 +21,7 @@ final class Cycles {
   record Edge(Object to, int at) {}
 
   private final Map<Object, List<Edge>> edges = new LinkedHashMap<>();
-  private final Set<Activation> liveQuotes = new HashSet<>();
+
   private final Set<Object> cyclic = new HashSet<>();
 
   /** Tarjan's numbering, and for each node the number of its component's root. */
@@ -31,29 +31,12 @@ final class Cycles {
   private final Deque<Object> open = new ArrayDeque<>();
 
   Cycles(Billing billing) {
-    billing.flow.escapedQuotes().forEach(quote -> liveQuotes.add(billing.of(quote)));
-    for (int before = -1; before < liveQuotes.size(); ) {
-      before = liveQuotes.size();
-      for (Activation activation : billing.activations) {
-        if (isLive(activation)) {
-          activation.runs.forEach(run -> liveQuotes.addAll(run.quotes()));
-        }
-      }
-    }
     billing.activations.forEach(this::addEdges);
     for (Object node : edges.keySet()) {
       if (!order.containsKey(node)) {
         visit(node);
       }
     }
-  }
-
-  /**
-   * False inside a quote that nothing runs: it is only data, and need not pay for what it holds.
-   */
-  boolean isLive(Activation activation) {
-    return (activation.kind != Activation.Kind.QUOTE || liveQuotes.contains(activation))
-        && (activation.parent == null || isLive(activation.parent));
   }
 
   private void addEdges(Activation activation) {
@@ -66,7 +49,7 @@ final class Cycles {
         out.add(new Edge(toll.route(), toll.at()));
       }
     }
-    for (Charge.Run run : isLive(activation) ? activation.runs : List.<Charge.Run>of()) {
+    for (Charge.Run run : activation.runs) {
       run.quotes().forEach(quote -> out.add(new Edge(quote, run.eval().at())));
     }
   }

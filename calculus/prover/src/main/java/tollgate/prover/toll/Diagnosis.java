@@ -108,7 +108,7 @@ final class Diagnosis {
         "unbounded",
         cycle.isEmpty() ? Position.NONE : cycle.getFirst().at(),
         "no linear bound: this may go round without end, or ever more often" + cycle(),
-        "Make each turn use something up: count toward a limit that a guard tests (`if (n > 0)`,"
+        "Make each turn use something up: count a whole field of the message toward a limit that a guard tests (`if (n > 0)`,"
             + " then `n - 1`), take the rest of a list (`[head ...rest]`) or wait for a message; "
             + FUNDING_SLOT);
   }

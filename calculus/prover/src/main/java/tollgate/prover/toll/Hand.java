@@ -48,7 +48,7 @@ final class Hand {
         Form afterFault = total(attempt.otherwise()).plus(Cost.of(ownSteps(attempt.attempt())));
         yield dearest(List.of(total(attempt.attempt()), afterFault));
       }
-      case Charge.Run run -> Form.of(needs.run(activation, run), measures);
+      case Charge.Run run -> Form.of(needs.run(run), measures);
       case Charge.Payment payment -> pay(payment, needs.asked(payment));
     };
   }

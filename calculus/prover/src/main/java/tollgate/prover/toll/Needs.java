@@ -183,11 +183,9 @@ final class Needs {
     };
   }
 
-  Cost run(Activation activation, Charge.Run run) {
+  Cost run(Charge.Run run) {
     List<Cost> costs = new ArrayList<>(List.of(Cost.of(run.declaredCost())));
-    if (cycles.isLive(activation)) {
-      run.quotes().forEach(quote -> costs.add(funds(quote).constant()));
-    }
+    run.quotes().forEach(quote -> costs.add(funds(quote).constant()));
     Cost cost = program.max(costs);
     runs.put(run.eval(), cost);
     return cost;

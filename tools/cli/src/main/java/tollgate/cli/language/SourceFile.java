@@ -31,8 +31,7 @@ public record SourceFile(Path path, String text) {
 
   /** The files that it imports from are found beside it. */
   Proof prove(Options options) {
-    Imports given = options.imports();
-    Imports imports = new Imports(this::sibling, given.lookup(), given.openNames());
+    Imports imports = options.imports().withSources(this::sibling);
     return switch (Prover.prove(text, options.withImports(imports))) {
       case Proof proof -> proof;
       case Unproved why -> throw failure(why);
