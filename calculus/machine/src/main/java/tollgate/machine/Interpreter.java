@@ -11,6 +11,7 @@ import tollgate.kernel.Pattern;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Steps;
+import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.primitive.Sorts;
@@ -29,8 +30,6 @@ import tollgate.machine.value.Value;
 final class Interpreter {
   /** Throwing and catching a fault takes as long as dozens of steps. */
   private static final int FAULT_TICKS = 256;
-
-  private static final int TOPIC_TICKS = 32;
 
   private final Activation activation;
   private final Author author;
@@ -272,8 +271,8 @@ final class Interpreter {
     if (!(audience instanceof Value.Nil)) {
       topics.add(Operands.address(audience));
     }
-    cut.meter().charge((long) TOPIC_TICKS * author.labels().size());
-    author.labels().forEach(label -> topics.add(Publication.topic(author.deployer(), label)));
+    topics.addAll(author.topics());
+    cut.meter().charge((long) Meter.STEP_TICKS * topics.size());
     activation.add(new Effect.Emit(topics.isEmpty() ? List.of(author.deployer()) : topics, text));
   }
 

@@ -94,7 +94,7 @@ public final class Machine {
     Hash name = Port.Id.of(Value.of(openName), 0).name();
     List<Shape> shapes = new ArrayList<>();
     for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
-      Channel channel = state.space().channel(new Port(new Port.Id(name, arity), null, null));
+      Channel channel = state.space().channel(new Port.Id(name, arity));
       if (channel != null) {
         shapes.add(channel.port().shape());
       }

@@ -64,7 +64,7 @@ final class Ports {
           Fault.Reason.WRONG_TYPE, "anyone may listen on an open name: it takes no stack");
     }
     Port port = new Port(id, Port.anchorOf(name), new Port.OpenShape(shape));
-    Channel inUse = activation.cut().state().space().channel(port);
+    Channel inUse = activation.cut().state().space().channel(id);
     return inUse == null ? port : inUse.port();
   }
 }

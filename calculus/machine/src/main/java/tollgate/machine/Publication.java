@@ -1,9 +1,9 @@
 package tollgate.machine;
 
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
@@ -18,7 +18,7 @@ public final class Publication {
 
   /** The topic of the events of the deployment that published a name. */
   public static Hash topic(Hash publisher, String label) {
-    return new Encoder().hash(publisher).text(label).digest();
+    return Author.topic(publisher, label);
   }
 
   /** The deployment that published it, which an import pins. */

@@ -81,7 +81,7 @@ final class Rendezvous {
   /** Whether an open name has taken another shape since the term's type test. */
   private boolean isReshaped(Term term) {
     for (Port port : term.ports()) {
-      Channel channel = port.open() == null ? null : state.space().channel(port);
+      Channel channel = port.open() == null ? null : state.space().channel(port.id());
       if (channel != null && !channel.port().shape().equals(port.shape())) {
         return true;
       }
@@ -147,16 +147,14 @@ final class Rendezvous {
 
   private @Nullable Message oldestMatch(
       Continuation continuation, int bind, long fromSerial, List<Message> chosen) {
-    Channel channel = state.space().channel(continuation.ports().get(bind));
+    Channel channel = state.space().channel(continuation.ports().get(bind).id());
     if (channel == null) {
       return null;
     }
-    long key = continuation.key(bind);
-    Message next = channel.nextMessage(key, fromSerial);
-    while (next != null && (isChosen(next, chosen) || !matches(continuation, bind, next))) {
-      next = channel.nextMessage(key, next.serial() + 1);
-    }
-    return next;
+    return channel.firstMessage(
+        continuation.key(bind),
+        fromSerial,
+        next -> !isChosen(next, chosen) && matches(continuation, bind, next));
   }
 
   private static boolean isChosen(Message message, List<Message> chosen) {
@@ -215,14 +213,15 @@ final class Rendezvous {
     }
 
     void toWaiting() {
-      Channel channel = state.space().channel(message.port());
-      long key = message.key();
-      Continuation next = channel == null ? null : channel.nextWaiting(key, 0);
-      while (channel != null && next != null) {
-        if (fitsSomeBind(next)) {
-          to(next);
+      Channel channel = state.space().channel(message.port().id());
+      long fromSerial = 0;
+      while (channel != null && !isTaken) {
+        Continuation next = channel.firstWaiting(message.key(), fromSerial, this::fitsSomeBind);
+        if (next == null) {
+          return;
         }
-        next = isTaken ? null : channel.nextWaiting(key, next.serial() + 1);
+        to(next);
+        fromSerial = next.serial() + 1;
       }
     }
 
@@ -258,7 +257,7 @@ final class Rendezvous {
     }
 
     private boolean isStillParked() {
-      Channel channel = state.space().channel(message.port());
+      Channel channel = state.space().channel(message.port().id());
       return channel != null && channel.holds(message);
     }
 

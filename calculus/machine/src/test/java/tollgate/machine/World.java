@@ -39,6 +39,7 @@ final class World {
 
   Machine machine;
   long timeMs;
+  long lastCutNanos;
 
   private final Budget budget;
   private final List<Accepted> pending = new ArrayList<>();
@@ -108,7 +109,9 @@ final class World {
 
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
+    long startNanos = Measurements.cpuNanos();
     Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending));
+    lastCutNanos = Measurements.cpuNanos() - startNanos;
     pending.clear();
     Encoder seen = new Encoder().hash(trace).hash(outcome.pairings()).text("" + outcome.progress());
     for (Outcome.Change change : outcome.changes()) {

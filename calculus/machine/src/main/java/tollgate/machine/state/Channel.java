@@ -1,9 +1,11 @@
 package tollgate.machine.state;
 
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
@@ -51,26 +53,37 @@ public final class Channel {
     return port;
   }
 
-  /** The oldest message from a serial on that a bind with this key could match. */
-  public @Nullable Message nextMessage(long key, long fromSerial) {
-    if (key == NO_KEY) {
-      Map.Entry<Long, Message> next = messages.ceilingEntry(fromSerial);
-      return next == null ? null : next.getValue();
-    }
-    if (messagesByKey == null) {
-      messagesByKey = new TreeMap<>();
-      for (Message message : messages.values()) {
-        messagesByKey.put(new Place(message.key(), message.serial()), message);
+  /** The oldest message from a serial on that passes a test, of those that fit a bind's key. */
+  public @Nullable Message firstMessage(long key, long fromSerial, Predicate<Message> test) {
+    Iterator<Message> candidates =
+        key == NO_KEY
+            ? (fromSerial == 0 ? messages : messages.tailMap(fromSerial)).values().iterator()
+            : filedUnder(key, fromSerial, messagesByKey());
+    for (Message next = next(candidates); next != null; next = next(candidates)) {
+      if (test.test(next)) {
+        return next;
       }
     }
-    return next(messagesByKey, key, fromSerial);
+    return null;
   }
 
-  /** The oldest continuation from a serial on that could match a message with this key. */
-  public @Nullable Continuation nextWaiting(long key, long fromSerial) {
-    Continuation any = next(waiting, NO_KEY, fromSerial);
-    Continuation keyed = key == NO_KEY ? null : next(waiting, key, fromSerial);
-    return any == null || (keyed != null && keyed.serial() < any.serial()) ? keyed : any;
+  /** The oldest continuation from a serial on that passes a test, of those that fit a key. */
+  public @Nullable Continuation firstWaiting(
+      long key, long fromSerial, Predicate<Continuation> test) {
+    Iterator<Continuation> unkeyed = filedUnder(NO_KEY, fromSerial, waiting);
+    Iterator<Continuation> keyed =
+        key == NO_KEY ? Collections.emptyIterator() : filedUnder(key, fromSerial, waiting);
+    Continuation any = next(unkeyed);
+    Continuation same = next(keyed);
+    while (true) {
+      boolean sameIsOlder = any == null || (same != null && same.serial() < any.serial());
+      Continuation oldest = sameIsOlder ? same : any;
+      if (oldest == null || test.test(oldest)) {
+        return oldest;
+      }
+      same = sameIsOlder ? next(keyed) : same;
+      any = sameIsOlder ? any : next(unkeyed);
+    }
   }
 
   public boolean holds(Message message) {
@@ -108,8 +121,25 @@ public final class Channel {
     waiting.values().forEach(action);
   }
 
-  private static <T> @Nullable T next(TreeMap<Place, T> filed, long key, long fromSerial) {
-    Map.Entry<Place, T> next = filed.ceilingEntry(new Place(key, fromSerial));
-    return next == null || next.getKey().key() != key ? null : next.getValue();
+  private TreeMap<Place, Message> messagesByKey() {
+    if (messagesByKey == null) {
+      messagesByKey = new TreeMap<>();
+      for (Message message : messages.values()) {
+        messagesByKey.put(new Place(message.key(), message.serial()), message);
+      }
+    }
+    return messagesByKey;
+  }
+
+  private static <T> Iterator<T> filedUnder(long key, long fromSerial, TreeMap<Place, T> filed) {
+    Place from = new Place(key, fromSerial);
+    Place first = filed.ceilingKey(from);
+    return first == null || first.key() != key
+        ? Collections.emptyIterator()
+        : filed.subMap(from, new Place(key, Long.MAX_VALUE)).values().iterator();
+  }
+
+  private static <T> @Nullable T next(Iterator<T> items) {
+    return items.hasNext() ? items.next() : null;
   }
 }

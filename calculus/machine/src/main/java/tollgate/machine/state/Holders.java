@@ -1,9 +1,7 @@
 package tollgate.machine.state;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
@@ -17,32 +15,22 @@ final class Holders {
   private static final int FILED_RUNS_MAX = 8;
   private static final Hash MANY_PURSES = Hash.ZERO;
 
-  private final Map<Hash, TreeMap<Long, Term>> byPurse = new HashMap<>();
+  private final Groups<Hash, Term> byPurse = new Groups<>();
 
   Collection<Term> of(Hash purse) {
     TreeMap<Long, Term> terms = new TreeMap<>();
     for (Hash key : List.of(purse, MANY_PURSES)) {
-      terms.putAll(byPurse.getOrDefault(key, new TreeMap<>()));
+      byPurse.of(key).forEach(term -> terms.put(term.serial(), term));
     }
     return terms.values();
   }
 
   void add(Term term) {
-    forEachPurse(
-        term,
-        purse -> byPurse.computeIfAbsent(purse, _ -> new TreeMap<>()).put(term.serial(), term));
+    forEachPurse(term, purse -> byPurse.add(purse, term));
   }
 
   void remove(Term term) {
-    forEachPurse(
-        term,
-        purse ->
-            byPurse.computeIfPresent(
-                purse,
-                (_, terms) -> {
-                  terms.remove(term.serial());
-                  return terms.isEmpty() ? null : terms;
-                }));
+    forEachPurse(term, purse -> byPurse.remove(purse, term));
   }
 
   private static void forEachPurse(Term term, Consumer<Hash> action) {

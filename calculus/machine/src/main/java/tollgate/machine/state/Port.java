@@ -24,21 +24,28 @@ public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
   static final long NO_OWNER = 0;
 
   /** What tells ports apart. It has an order so that chosen collisions cannot slow a hash map. */
-  public record Id(Hash name, int arity) implements Comparable<Id> {
+  public record Id(long w0, long w1, long w2, long w3, int arity) implements Comparable<Id> {
+    /** The words are inline, which saves a cache miss in each look-up of a channel. */
+    public Id(Hash name, int arity) {
+      this(name.w0(), name.w1(), name.w2(), name.w3(), arity);
+    }
+
     /** Fresh names and consoles spare the hashing: no digest starts with 128 zero bits. */
     public static Id of(Value name, int arity) {
-      return new Id(
-          switch (name) {
-            case Name fresh -> new Hash(0, 0, fresh.run(), fresh.index());
-            case SystemName system when system.isConsole() -> system.id();
-            default -> Canonical.of(name).digest();
-          },
-          arity);
+      return switch (name) {
+        case Name fresh -> new Id(0, 0, fresh.run(), fresh.index(), arity);
+        case SystemName system when system.isConsole() -> new Id(system.id(), arity);
+        default -> new Id(Canonical.of(name).digest(), arity);
+      };
+    }
+
+    public Hash name() {
+      return new Hash(w0, w1, w2, w3);
     }
 
     @Override
     public int compareTo(Id other) {
-      return arity != other.arity ? arity - other.arity : name.compareTo(other.name);
+      return arity != other.arity ? arity - other.arity : name().compareTo(other.name());
     }
   }
 
@@ -98,7 +105,7 @@ public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
   }
 
   public boolean isOf(SystemName console) {
-    return id.name.equals(console.id());
+    return id.name().equals(console.id());
   }
 
   /** The serial of the deployment whose retirement clears this port. */

@@ -11,32 +11,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The index of what waits: messages and continuations by port, timers and deadlines by time. */
 public final class Space {
-  /** What waits on the names of one deployment. */
-  private record Estate(Map<Port.Id, Channel> channels, Map<Long, Term.Timer> timers) {
-    Estate() {
-      this(new HashMap<>(4), new HashMap<>(2));
-    }
-  }
-
-  private final Map<Long, Estate> estates = new HashMap<>();
+  private final Map<Port.Id, Channel> channels = new HashMap<>();
+  private final Groups<Long, Channel> channelsByOwner = new Groups<>();
+  private final Groups<Long, Term.Timer> timersByOwner = new Groups<>();
   private final TreeMap<Place, Term> byTime = new TreeMap<>();
 
   Space() {}
 
-  public @Nullable Channel channel(Port port) {
-    Estate estate = estates.get(port.owner());
-    return estate == null ? null : estate.channels().get(port.id());
+  public @Nullable Channel channel(Port.Id id) {
+    return channels.get(id);
   }
 
   /** All that waits on a deployment's names or is timed to arrive there, oldest first. */
   public Collection<Term> ownedBy(long author) {
     TreeMap<Long, Term> terms = new TreeMap<>();
-    Estate estate = estates.get(author);
-    if (estate != null) {
-      terms.putAll(estate.timers());
-      for (Channel channel : estate.channels().values()) {
-        channel.forEach(term -> terms.put(term.serial(), term));
-      }
+    timersByOwner.of(author).forEach(timer -> terms.put(timer.serial(), timer));
+    for (Channel channel : channelsByOwner.of(author)) {
+      channel.forEach(term -> terms.put(term.serial(), term));
     }
     return terms.values();
   }
@@ -94,15 +85,12 @@ public final class Space {
 
   void add(Term.Timer timer) {
     byTime.put(placeInTime(timer), timer);
-    estateOf(timer.message().port()).timers().put(timer.serial(), timer);
+    timersByOwner.add(timer.message().port().owner(), timer);
   }
 
   void remove(Term.Timer timer) {
     byTime.remove(placeInTime(timer));
-    Port port = timer.message().port();
-    Estate estate = estateOf(port);
-    estate.timers().remove(timer.serial());
-    forgetIfEmpty(port, estate);
+    timersByOwner.remove(timer.message().port().owner(), timer);
   }
 
   private static Place placeInTime(Term term) {
@@ -111,25 +99,20 @@ public final class Space {
     return new Place(timeMs, term.serial());
   }
 
-  private Estate estateOf(Port port) {
-    return estates.computeIfAbsent(port.owner(), _ -> new Estate());
-  }
-
   private Channel open(Port port) {
-    return estateOf(port).channels().computeIfAbsent(port.id(), _ -> new Channel(port));
+    Channel channel = channels.get(port.id());
+    if (channel == null) {
+      channel = new Channel(port);
+      channels.put(port.id(), channel);
+      channelsByOwner.add(port.owner(), channel);
+    }
+    return channel;
   }
 
   private void closeIfEmpty(Channel channel) {
     if (channel.isEmpty()) {
-      Estate estate = estateOf(channel.port());
-      estate.channels().remove(channel.port().id());
-      forgetIfEmpty(channel.port(), estate);
-    }
-  }
-
-  private void forgetIfEmpty(Port port, Estate estate) {
-    if (estate.channels().isEmpty() && estate.timers().isEmpty()) {
-      estates.remove(port.owner());
+      channels.remove(channel.port().id());
+      channelsByOwner.remove(channel.port().owner(), channel);
     }
   }
 }

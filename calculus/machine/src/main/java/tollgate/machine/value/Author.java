@@ -1,6 +1,8 @@
 package tollgate.machine.value;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
 /** A deployment as the writer of code. It is stored for as long as any of its code or names are. */
@@ -10,6 +12,7 @@ public final class Author extends Shared {
   private final Code code;
   private final List<Hash> signers;
   private final List<String> labels;
+  private @Nullable List<Hash> topics;
 
   /**
    * Describes a deployment.
@@ -44,6 +47,19 @@ public final class Author extends Shared {
 
   public List<Hash> signers() {
     return signers;
+  }
+
+  /** The topic of a published name's events. */
+  public static Hash topic(Hash publisher, String label) {
+    return new Encoder().hash(publisher).text(label).digest();
+  }
+
+  /** The topic of each of its labels. */
+  public List<Hash> topics() {
+    if (topics == null) {
+      topics = labels.stream().map(label -> topic(deployer(), label)).toList();
+    }
+    return topics;
   }
 
   public List<String> labels() {

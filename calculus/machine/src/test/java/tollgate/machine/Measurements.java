@@ -1,0 +1,90 @@
+package tollgate.machine;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Purchase.Price;
+
+/**
+ * Prints the machine's figures for the journal, in CPU time. Run it from the repository's root on
+ * this module's test class path, with {@code prices} or {@code bids} as the argument.
+ */
+final class Measurements {
+  private static final int ROUNDS = 6;
+
+  private Measurements() {}
+
+  public static void main(String[] args) throws IOException {
+    if (args[0].equals("prices")) {
+      Purchase.ALL.forEach(Measurements::price);
+    } else {
+      for (int round = 0; round < ROUNDS; round++) {
+        bids();
+      }
+    }
+  }
+
+  /** The round with the least time, since the first ones pay for compiling. */
+  private static void price(Purchase purchase) {
+    int turns = purchase.name().matches("add|caught.*|park messages") ? 10_000 : 200;
+    Price best = purchase.price(turns);
+    for (int round = 1; round < ROUNDS; round++) {
+      Price next = purchase.price(turns);
+      best = next.nanos() < best.nanos() ? next : best;
+    }
+    System.out.printf(
+        "%-24s %,9d ns a token %,7d bytes a token %6.1f ms in the worst cut%n",
+        purchase, best.nanos(), best.bytes(), best.worstCutNanos() / 1e6);
+  }
+
+  /** Cuts of 40 bids on 500 auctions from the examples. */
+  private static void bids() throws IOException {
+    World world = new World();
+    VerifiedProgram auction = world.prove(Files.readString(Path.of("examples/auction.rho")));
+    Data proceeds = new Data.Blob(Bytes.wrap(Hash.ZERO.toBytes()));
+    for (int lot = 0; lot < 500; lot++) {
+      world.deploy(
+          "seller", auction, new Data.Text("" + lot), proceeds, number(1), number(1L << 50));
+    }
+    world.settle();
+    VerifiedProgram bid =
+        world.prove("param n: Nat\npurse wallet\nimport bid = \"bid/0\"\nbid!(draw(wallet, n))");
+    Random random = new Random(1);
+    long nanos = 0;
+    long changes = 0;
+    int cuts = 5_000;
+    for (int cut = 0; cut < cuts; cut++) {
+      List<Accepted> bids = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        Hash bidder = World.address("" + random.nextInt(40_000));
+        var lot = world.machine.published(World.address("seller"), "bid/" + random.nextInt(500));
+        List<Hash> purses = List.of(bidder, World.address("wallet " + i));
+        var instance = bid.instantiate(List.of(number(cut + random.nextInt(20))), purses);
+        Hash id = Hash.ofText(cut + " " + i);
+        bids.add(
+            new Accepted(
+                id, instance.instanceOrThrow(), List.of(lot.orElseThrow()), List.of(bidder)));
+      }
+      nanos -= cpuNanos();
+      changes += world.machine.run(cut + 2, cut + 100, bids).changes().size();
+      nanos += cpuNanos();
+    }
+    System.out.printf("%,d ns and %.2f records a bid%n", nanos / cuts / 40, changes / 40.0 / cuts);
+  }
+
+  private static Data number(long value) {
+    return new Data.Int(value);
+  }
+
+  static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}
