@@ -16,6 +16,7 @@ import tollgate.machine.state.Task;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Rope;
+import tollgate.machine.value.Shared;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
 
@@ -24,6 +25,9 @@ import tollgate.machine.value.Value;
  * gathered. Nothing here touches the state, so a fault has nothing to roll back.
  */
 final class Activation implements Patterns.Slots {
+  /** The long texts and byte arrays that one activation may make, since it cannot be sliced. */
+  static final int MADE_BYTES_MAX = 512 * 1024;
+
   private static final int SPARE_SLOTS = 8;
 
   /** What a {@code try} goes back to. */
@@ -41,6 +45,7 @@ final class Activation implements Patterns.Slots {
   private long steps;
   private long promised;
   private long namesMade;
+  private long madeBytes;
   private int at = Position.NONE;
 
   private Activation(Cut cut, Run run, Author author, Hash caller, Rope captures, Stack hand) {
@@ -118,6 +123,18 @@ final class Activation implements Patterns.Slots {
     cut.meter().charge(count * Meter.STEP_TICKS);
     requireInHand(count);
     steps += count;
+  }
+
+  /** Charges for a text or byte array that was just made, as if it were going to be stored. */
+  void made(Value value) {
+    if (value.bytes() > Shared.INLINE_BYTES_MAX) {
+      cut.meter().charge(value.bytes() * Meter.STORED_BYTE_TICKS);
+      madeBytes += value.bytes();
+      if (madeBytes > MADE_BYTES_MAX) {
+        String detail = "one activation may make " + MADE_BYTES_MAX + " bytes of text and arrays";
+        throw new Fault(Fault.Reason.SIZE_LIMIT, detail);
+      }
+    }
   }
 
   void add(Effect effect) {

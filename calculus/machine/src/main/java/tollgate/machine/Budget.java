@@ -5,7 +5,7 @@ package tollgate.machine;
  * budget, since it decides what is carried to the next cut.
  *
  * @param sliceWorkMin what each deployment or timer may do at once, however busy the cut is
- * @param sliceWorkMax what each may do at once in a quiet cut, and one turn in the carry queue
+ * @param sliceWorkMax what each may do at once in a quiet cut
  * @param sharedWork what a cut's deployments and timers may do together beyond their least slices
  * @param carryWork what a cut spends on the carry queue
  * @param timersMax how many timers fire in one cut; the rest fire in the next
@@ -20,9 +20,18 @@ public record Budget(
     int carriedMax) {
   public static final Budget DEFAULT = new Budget(500, 10_000, 100_000, 50_000, 1_000, 100_000);
 
+  private static final int LEAST_SLICES_IN_A_TURN = 4;
+
   public Budget {
     if (sliceWorkMin < 1 || sliceWorkMax < sliceWorkMin || carryWork < 1 || timersMax < 1) {
       throw new IllegalArgumentException("a budget must let every kind of work go on");
     }
+  }
+
+  /**
+   * One turn in the carry queue. It is short, so that a run that needs little more waits little.
+   */
+  int turnWork() {
+    return (int) Math.min(sliceWorkMax, (long) LEAST_SLICES_IN_A_TURN * sliceWorkMin);
   }
 }

@@ -77,6 +77,9 @@ final class Evaluator {
     }
     result.withinLimits();
     if (op.isBulk()) {
+      if (result instanceof Value.Text || result instanceof Value.Blob) {
+        activation.made(result);
+      }
       long heaviestBytes = result.bytes();
       for (Value operand : operands) {
         heaviestBytes = Math.max(heaviestBytes, operand.bytes());

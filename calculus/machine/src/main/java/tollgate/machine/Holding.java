@@ -1,11 +1,14 @@
 package tollgate.machine;
 
+import java.util.Iterator;
 import java.util.List;
+import java.util.TreeMap;
 import tollgate.codec.Hash;
 import tollgate.kernel.Position;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
+import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
@@ -26,18 +29,35 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     QUEUED
   }
 
-  /** How many tokens in some stacks have a purse for their home. */
-  static long count(Hash purse, List<Stack> stacks) {
-    long amount = 0;
-    for (Stack stack : stacks) {
-      for (var run : stack.runs()) {
-        amount += ((Stack.Tokens) run).home().equals(purse) ? run.tokens() : 0;
+  /** The runs of tokens that one search looks at, since it delays the next cut. */
+  private static final int SEARCH_RUNS_MAX = 100_000;
+
+  /** Looks for so many tokens of a purse, and lists what it finds, oldest term first. */
+  static List<Holding> find(Hash purse, long held, int countMax, State state) {
+    TreeMap<Long, Holding> found = new TreeMap<>();
+    Iterator<Term> terms = state.mayHold(purse);
+    long missing = held;
+    long runsSeen = 0;
+    while (missing > 0
+        && found.size() < countMax
+        && runsSeen < SEARCH_RUNS_MAX
+        && terms.hasNext()) {
+      Term term = terms.next();
+      long amount = 0;
+      for (Stack stack : term.stacks()) {
+        runsSeen += stack.runs().size();
+        for (var run : stack.runs()) {
+          amount += ((Stack.Tokens) run).home().equals(purse) ? run.tokens() : 0;
+        }
+      }
+      if (amount > 0 && found.put(term.serial(), of(amount, term, state.agenda())) == null) {
+        missing -= amount;
       }
     }
-    return amount;
+    return List.copyOf(found.values());
   }
 
-  static Holding of(long amount, Term term, Agenda agenda) {
+  private static Holding of(long amount, Term term, Agenda agenda) {
     return switch (term) {
       case Message _ -> at(amount, Kind.MESSAGE, term);
       case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());

@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -26,6 +27,7 @@ final class Launcher {
   void launch(Accepted deployment, Cut cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
+    Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(instance.demand()));
     Code code = codeOf(instance.program());

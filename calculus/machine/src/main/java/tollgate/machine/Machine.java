@@ -58,7 +58,7 @@ public final class Machine {
   public Outcome run(long height, long timeMs, List<Accepted> accepted) {
     Cut cut = new Cut(state, height, timeMs);
     Scheduler scheduler = new Scheduler(cut, budget);
-    scheduler.fireTimers();
+    scheduler.begin(accepted.size());
     for (Accepted deployment : accepted) {
       launcher.launch(deployment, cut);
       scheduler.serveNewcomer();
@@ -67,7 +67,10 @@ public final class Machine {
     return commit(cut.books());
   }
 
-  /** Runs one deployment alone, for as much as a cut could give it, and then undoes it. */
+  /**
+   * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
+   * not be that of one which has run.
+   */
   public Progress dryRun(long height, long timeMs, Accepted deployment) {
     try {
       Cut cut = new Cut(state, height, timeMs);
@@ -128,7 +131,7 @@ public final class Machine {
 
   /** When the earliest timer or deadline is due. */
   public OptionalLong nextTimerMs() {
-    return state.space().nextDueMs();
+    return state.space().timetable().nextDueMs();
   }
 
   /** The tokens in terms whose home is a purse. */
@@ -151,21 +154,12 @@ public final class Machine {
     return heldByRunning.getOrDefault(purse, 0L);
   }
 
-  /** Where a purse's held tokens are, oldest term first. */
+  /**
+   * Where a purse's held tokens are. The search is bounded, so the amounts may add up to less than
+   * {@link #held}, and which are then listed may differ between validators.
+   */
   public List<Holding> holdings(Hash purse, int countMax) {
-    List<Holding> holdings = new ArrayList<>();
-    long missing = held(purse);
-    for (Term term : missing == 0 ? List.<Term>of() : state.mayHold(purse)) {
-      if (missing == 0 || holdings.size() >= countMax) {
-        break;
-      }
-      long amount = Holding.count(purse, term.stacks());
-      if (amount > 0) {
-        holdings.add(Holding.of(amount, term, state.agenda()));
-        missing -= amount;
-      }
-    }
-    return holdings;
+    return Holding.find(purse, held(purse), countMax, state);
   }
 
   public Outcome.Totals totals() {

@@ -107,7 +107,7 @@ final class Publisher {
       case Effect.Publish name ->
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->
-          state.add(
+          rendezvous.keep(
               new Term.Registered(state.takeSerial(), run.serial(), entry.uri(), entry.value()));
       case Effect.Retire _ -> leftovers.retire(author, run);
     }
@@ -133,7 +133,7 @@ final class Publisher {
     if (send.term().timeMs() == null) {
       deliver(message, activation);
     } else {
-      state.add(new Term.Timer(send.timeMs(), message));
+      rendezvous.keep(new Term.Timer(send.timeMs(), message));
     }
   }
 

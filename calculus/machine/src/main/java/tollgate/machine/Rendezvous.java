@@ -17,6 +17,7 @@ import tollgate.machine.state.Term;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
+import tollgate.machine.value.Shared;
 import tollgate.machine.value.SystemName;
 import tollgate.machine.value.Value;
 
@@ -30,6 +31,9 @@ final class Rendezvous {
 
   private static final int ARRIVAL_TICKS = 24;
   private static final int CANDIDATE_TICKS = 6;
+
+  /** About what a term's record takes besides its values. */
+  private static final int TERM_BYTES = 160;
 
   private static final Fault CROWDED =
       new Fault(Fault.Reason.CROWDED, "too much that does not match waits on this name");
@@ -78,6 +82,14 @@ final class Rendezvous {
     }
   }
 
+  /** Puts a term in the state, and counts the work of storing it. */
+  void keep(Term term) {
+    long inlineBytesMax = (long) Shared.INLINE_BYTES_MAX * term.values().size();
+    long bytes = TERM_BYTES + Math.min(term.values().bytes(), inlineBytesMax);
+    meter.count(bytes * Meter.STORED_BYTE_TICKS);
+    state.add(term);
+  }
+
   /** Whether an open name has taken another shape since the term's type test. */
   private boolean isReshaped(Term term) {
     for (Port port : term.ports()) {
@@ -115,7 +127,7 @@ final class Rendezvous {
     try {
       boolean fired = fireWhileMatched(continuation, false, run);
       if (!fired || continuation.receive().persistent()) {
-        state.add(continuation);
+        keep(continuation);
       }
       return null;
     } catch (Fault overrun) {
@@ -228,7 +240,7 @@ final class Rendezvous {
     private void to(Continuation continuation) {
       if (continuation.ports().size() > 1) {
         if (!isParked) {
-          state.add(message);
+          keep(message);
           isParked = true;
         }
         isWanted = true;
@@ -249,7 +261,7 @@ final class Rendezvous {
         return null;
       }
       if (refusal == null && !isParked) {
-        state.add(message);
+        keep(message);
       } else if (refusal != null && isParked) {
         state.remove(message);
       }

@@ -8,6 +8,7 @@ import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
+import tollgate.machine.state.Timetable;
 import tollgate.machine.value.Fault;
 
 /** Shares a cut's budget of work among timers, new deployments and the carry queue. */
@@ -23,6 +24,7 @@ final class Scheduler {
   private final Publisher publisher;
   private final Leftovers leftovers;
   private long sharedTicksLeft;
+  private int newcomersLeft;
 
   Scheduler(Cut cut, Budget budget) {
     this.cut = cut;
@@ -35,21 +37,29 @@ final class Scheduler {
     this.sharedTicksLeft = ticks(budget.sharedWork());
   }
 
-  /** Each timer or deadline starts a run of its own, for the deployment that set it off. */
-  void fireTimers() {
+  /**
+   * Fires the timers and deadlines that are due. Each starts a run of its own.
+   *
+   * @param deployments how many newcomers will follow them
+   */
+  void begin(int deployments) {
     leftovers.forgetOldRetirements();
-    for (Term timed : state.space().due(cut.timeMs(), budget.timersMax())) {
-      if (state.space().isWaiting(timed)) {
+    Timetable timetable = state.space().timetable();
+    List<Term> due = timetable.due(cut.timeMs(), budget.timersMax());
+    newcomersLeft = due.size() + deployments;
+    for (Term timed : due) {
+      if (timetable.holds(timed)) {
         fire(timed);
-        serveNewcomer();
       }
+      serveNewcomer();
     }
   }
 
-  /** Gives what was just queued its slice. */
+  /** Gives what was just queued its slice, with an even share of what is left of the pool. */
   void serveNewcomer() {
     long least = ticks(budget.sliceWorkMin());
-    long used = serve(Math.min(least + sharedTicksLeft, ticks(budget.sliceWorkMax())), false);
+    long share = sharedTicksLeft / newcomersLeft--;
+    long used = serve(Math.min(least + share, ticks(budget.sliceWorkMax())), false);
     sharedTicksLeft = Math.max(0, sharedTicksLeft - Math.max(0, used - least));
   }
 
@@ -61,7 +71,7 @@ final class Scheduler {
   void serveCarried() {
     long left = ticks(budget.carryWork());
     while (left > 0 && cut.queues().wakeCarried()) {
-      left -= serve(Math.min(left, ticks(budget.sliceWorkMax())), true);
+      left -= serve(Math.min(left, ticks(budget.turnWork())), true);
     }
   }
 

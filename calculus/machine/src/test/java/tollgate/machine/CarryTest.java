@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.machine.Progress.Phase;
+import tollgate.machine.state.Timetable;
 
 /** No one blocks the network. */
 class CarryTest {
@@ -152,6 +153,30 @@ class CarryTest {
     assertThat(world.outputOf(id)).containsExactly("1", "2", "3");
     assertThat(world.progressOf(id).getLast().phase()).isEqualTo(Phase.LATER);
     assertThat(world.machine.nextTimerMs()).isEmpty();
+  }
+
+  @Test
+  void oneAuthorsTimersDoNotDelayAnothers() {
+    World world = new World();
+    world.deploy(
+        "flooder",
+        """
+        new loop in { contract loop(@i) = { if (i > 0) { @"c"!() at 900 | loop!(i - 1) } } | loop!(5000) }
+        """);
+    Hash honest = world.deploy("honest", "new o(`rho:io:stdout`) in { o!(901) at 901 }");
+    world.settle();
+    world.cutAt(901);
+    assertThat(world.outputOf(honest)).containsExactly("901");
+    assertThat(world.machine.census().messages()).isEqualTo(Timetable.AUTHOR_TIMERS_MAX);
+  }
+
+  @Test
+  void longRunsEarlierInACutLeaveLaterOnesTheirShare() {
+    World world = new World();
+    IntStream.range(0, 30).forEach(_ -> world.deploy("hog", COUNT_DOWN, new Data.Int(10_000)));
+    Hash modest = world.deploy("modest", COUNT_DOWN, new Data.Int(100));
+    world.cut();
+    assertThat(world.outputOf(modest)).containsExactly("\"done\"");
   }
 
   @Test

@@ -34,15 +34,19 @@ final class Measurements {
 
   /** The round with the least time, since the first ones pay for compiling. */
   private static void price(Purchase purchase) {
-    int turns = purchase.name().matches("add|caught.*|park messages") ? 10_000 : 200;
+    int turns = purchase.name().matches("add|caught.*|park messages") ? 10_000 : 50;
     Price best = purchase.price(turns);
     for (int round = 1; round < ROUNDS; round++) {
       Price next = purchase.price(turns);
       best = next.nanos() < best.nanos() ? next : best;
     }
     System.out.printf(
-        "%-24s %,9d ns a token %,7d bytes a token %6.1f ms in the worst cut%n",
-        purchase, best.nanos(), best.bytes(), best.worstCutNanos() / 1e6);
+        "%-24s a token: %,9d ns %,7d bytes; the worst cut: %5.1f ms %,6d KiB%n",
+        purchase,
+        best.nanos(),
+        best.bytes(),
+        best.worstCutNanos() / 1e6,
+        best.worstCutBytes() / 1024);
   }
 
   /** Cuts of 40 bids on 500 auctions from the examples. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
@@ -52,15 +53,17 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
           new Purchase("failed matches", "@\"c\"!(i)", Data.NIL, Data.NIL, CROWD),
           new Purchase("park messages", "@\"d\"!(i)", Data.NIL),
           new Purchase("park wide messages", "@\"d\"!(" + "x, ".repeat(15) + "x)", blob(248)),
-          new Purchase("park slices of a list", "@\"d\"!(x.slice(i * 10 + #, 4000))", CHUNK_LIST),
-          new Purchase("park fresh bytes", "@\"d\"!(x.slice(i * 10 + #, 32000))", blob(32_000)));
+          new Purchase(
+              "park slices of a list", "@\"d\"!(" + slices("x.slice(i, 3%d#)") + ")", CHUNK_LIST),
+          new Purchase(
+              "park fresh bytes", "@\"d\"!(" + slices("x.slice(i, 32%d#)") + ")", blob(32_760)));
 
   Purchase(String name, String term, Data x) {
     this(name, term, x, Data.NIL, "Nil");
   }
 
-  /** What each of the term's tokens bought, and the time of the longest cut. */
-  record Price(long nanos, long bytes, long worstCutNanos) {}
+  /** What each of the term's tokens bought, and the most time and state of any one cut. */
+  record Price(long nanos, long bytes, long worstCutNanos, long worstCutBytes) {}
 
   /** Runs so many turns of the loop. The tokens of the same loop with no term are not counted. */
   Price price(int turns) {
@@ -70,8 +73,11 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
     long bytes = -world.storedBytes();
     long nanos = 0;
     long worstCutNanos = 0;
+    long worstCutBytes = 0;
     do {
+      long bytesBefore = world.storedBytes();
       world.cut();
+      worstCutBytes = Math.max(worstCutBytes, world.storedBytes() - bytesBefore);
       nanos += world.lastCutNanos;
       worstCutNanos = Math.max(worstCutNanos, world.lastCutNanos);
     } while (world.machine.carried() > 0);
@@ -79,15 +85,18 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
         .flatMap(Progress::notices)
         .allMatch(notice -> notice.reason() == Fault.Reason.CROWDED);
     long tokens = world.machine.totals().spent() - idle.machine.totals().spent();
-    return new Price(nanos / tokens, (bytes + world.storedBytes()) / tokens, worstCutNanos);
+    return new Price(
+        nanos / tokens, (bytes + world.storedBytes()) / tokens, worstCutNanos, worstCutBytes);
   }
 
   private World prepare(int turns) {
     World world = new World();
     world.deploy("host", setting);
     world.settle();
+    // A second message of fresh bytes would be more than one activation may make.
+    int repeats = x instanceof Data.Blob && term.contains("slice") ? 1 : REPEATS;
     List<String> terms =
-        IntStream.range(0, REPEATS).mapToObj(n -> term.replace("#", "" + n)).toList();
+        IntStream.range(0, repeats).mapToObj(n -> term.replace("#", "" + n)).toList();
     String source =
         """
         param x, y, turns: Nat
@@ -102,6 +111,13 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
 
   private static String unused(String expression) {
     return "match " + expression + " { _ => Nil }";
+  }
+
+  /** As many different slices as a message has room for. */
+  private static String slices(String slice) {
+    return IntStream.range(0, Limits.ARITY_MAX)
+        .mapToObj(field -> slice.formatted(60 + field))
+        .collect(Collectors.joining(", "));
   }
 
   private static Data numbers(int count) {

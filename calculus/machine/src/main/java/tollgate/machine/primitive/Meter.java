@@ -11,6 +11,9 @@ public final class Meter {
   /** The ticks of a simple step, which is the unit of a budget. */
   public static final int STEP_TICKS = 8;
 
+  /** The ticks of a byte that may be stored, which bound how fast the state can grow. */
+  public static final int STORED_BYTE_TICKS = 1;
+
   private long ticks;
   private long limitTicks = Long.MAX_VALUE;
 

@@ -116,13 +116,16 @@ public final class Primitives {
       case TO_BYTE_ARRAY -> new Value.Blob(Canonical.of(value).toArray());
       case TO_UTF8_BYTES -> new Value.Blob(Operands.text(value).getBytes(StandardCharsets.UTF_8));
       case BYTES_TO_HEX -> new Value.Text(HexFormat.of().formatHex(Operands.blob(value)));
-      default -> {
-        String hex = Operands.text(value);
-        if (hex.length() % 2 != 0 || !hex.chars().allMatch(HexFormat::isHexDigit)) {
-          throw new Fault(Fault.Reason.OUT_OF_RANGE, "expected pairs of hexadecimal digits");
-        }
-        yield new Value.Blob(HexFormat.of().parseHex(hex));
-      }
+      default -> new Value.Blob(hexToBytes(Operands.text(value)));
     };
+  }
+
+  /**
+   * As in Rholang, what is not a digit is skipped, and an odd number of digits gets a 0 in front.
+   */
+  private static byte[] hexToBytes(String text) {
+    StringBuilder digits = new StringBuilder(text.length() + 1);
+    text.chars().filter(HexFormat::isHexDigit).forEach(digits::appendCodePoint);
+    return HexFormat.of().parseHex(digits.length() % 2 == 0 ? digits : digits.insert(0, '0'));
   }
 }

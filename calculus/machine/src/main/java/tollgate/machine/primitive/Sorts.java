@@ -44,9 +44,7 @@ public final class Sorts {
   private static boolean admits(Sort sort, Value value) {
     return switch (sort) {
       case Sort.Basic basic -> admitsBasic(basic, value);
-      case Sort.Code code ->
-          !(value instanceof Quoted process)
-              || (process.closure() != null && process.closure().quote().cost() <= code.cost());
+      case Sort.Code code -> !(value instanceof Quoted process) || canRun(process, code.cost());
       case Sort.Chan chan -> {
         Value inside = Bundle.open(value);
         ChannelType type = inside instanceof Name name ? name.type() : ChannelType.PLAIN;
@@ -55,6 +53,11 @@ public final class Sorts {
             && type.shape(chan.shape().arity()).allowsSend(chan.shape());
       }
     };
+  }
+
+  private static boolean canRun(Quoted process, long costMax) {
+    Quoted.Closure closure = process.closure();
+    return closure != null && closure.quote().cost() <= costMax;
   }
 
   private static boolean admitsBasic(Sort.Basic sort, Value value) {

@@ -1,9 +1,9 @@
 package tollgate.machine.state;
 
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.machine.value.Stack;
 
@@ -17,12 +17,11 @@ final class Holders {
 
   private final Groups<Hash, Term> byPurse = new Groups<>();
 
-  Collection<Term> of(Hash purse) {
-    TreeMap<Long, Term> terms = new TreeMap<>();
-    for (Hash key : List.of(purse, MANY_PURSES)) {
-      byPurse.of(key).forEach(term -> terms.put(term.serial(), term));
-    }
-    return terms.values();
+  /** The terms filed under a purse, and then those that many purses paid into. */
+  Iterator<Term> of(Hash purse) {
+    Stream<Term> shared =
+        purse.equals(MANY_PURSES) ? Stream.of() : byPurse.of(MANY_PURSES).stream();
+    return Stream.concat(byPurse.of(purse).stream(), shared).iterator();
   }
 
   void add(Term term) {

@@ -45,6 +45,7 @@ final class RecordReader {
       case TEXT -> new Value.Text(in.text(in.remaining()));
       case BLOB -> new Value.Blob(in.bytes(in.remaining()));
       case SHAPE -> new Port.OpenShape(ChannelType.read(in).shapes().getFirst());
+      case PROCESS -> (Quoted) (in.bool() ? closure() : Quoted.of(rope(), null));
       case CODE -> {
         if (!(Checker.check(in.bytes(in.remaining())) instanceof VerifiedProgram program)) {
           throw new MalformedException("a stored program's proof does not hold");
@@ -161,7 +162,7 @@ final class RecordReader {
       case NAME -> name();
       case SYSTEM_NAME -> new SystemName(in.hash());
       case BUNDLE -> new Bundle(value(), in.bool(), in.bool());
-      case PROCESS -> in.bool() ? closure() : new Quoted(rope(), null);
+      case PROCESS -> next(Quoted.class);
       case OPAQUE -> new Quoted.Opaque(in.hash(), index(), index(), rope());
       case STACK -> new Stack(rope());
       case TOKENS -> new Stack.Tokens(in.hash(), in.hash(), in.nat());

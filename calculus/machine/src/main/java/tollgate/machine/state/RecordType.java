@@ -12,6 +12,7 @@ enum RecordType {
   TEXT,
   BLOB,
   SHAPE,
+  PROCESS,
   // Keyed by serial.
   COUNTERS,
   MESSAGE,

@@ -51,6 +51,7 @@ final class RecordWriter {
       case Rope rope -> draft(RecordType.ROPE, node(rope));
       case Value.Text text -> draft(RecordType.TEXT, out.text(text.value()));
       case Value.Blob blob -> draft(RecordType.BLOB, out.bytes(blob.array()));
+      case Quoted process -> draft(RecordType.PROCESS, quoted(process));
       case Code code -> draft(RecordType.CODE, out.bytes(code.program().bytes()));
       case Author author -> {
         refer(author.code()).nat(author.serial()).hash(author.id());
@@ -187,7 +188,7 @@ final class RecordWriter {
       case Name name -> name(name);
       case SystemName name -> out.hash(name.id());
       case Bundle bundle -> value(bundle.inside()).bool(bundle.maySend()).bool(bundle.mayReceive());
-      case Quoted process -> quoted(process);
+      case Quoted process -> refer(process);
       case Quoted.Opaque code -> {
         out.hash(code.program()).nat(code.quote()).nat(code.ordinal());
         yield rope(code.captures());

@@ -1,11 +1,8 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +11,7 @@ public final class Space {
   private final Map<Port.Id, Channel> channels = new HashMap<>();
   private final Groups<Long, Channel> channelsByOwner = new Groups<>();
   private final Groups<Long, Term.Timer> timersByOwner = new Groups<>();
-  private final TreeMap<Place, Term> byTime = new TreeMap<>();
+  private final Timetable timetable = new Timetable();
 
   Space() {}
 
@@ -32,25 +29,8 @@ public final class Space {
     return terms.values();
   }
 
-  /** The earliest timers, and continuations with deadlines, whose time has come. */
-  public List<Term> due(long timeMs, int countMax) {
-    List<Term> due = new ArrayList<>();
-    for (Map.Entry<Place, Term> next : byTime.entrySet()) {
-      if (next.getKey().key() > timeMs || due.size() == countMax) {
-        break;
-      }
-      due.add(next.getValue());
-    }
-    return due;
-  }
-
-  /** Whether a term that {@link #due} gave is still waiting. */
-  public boolean isWaiting(Term timed) {
-    return byTime.containsKey(placeInTime(timed));
-  }
-
-  public OptionalLong nextDueMs() {
-    return byTime.isEmpty() ? OptionalLong.empty() : OptionalLong.of(byTime.firstKey().key());
+  public Timetable timetable() {
+    return timetable;
   }
 
   void add(Message message) {
@@ -68,7 +48,7 @@ public final class Space {
       open(continuation.ports().get(bind)).add(continuation, bind);
     }
     if (continuation.hasDeadline()) {
-      byTime.put(placeInTime(continuation), continuation);
+      timetable.add(continuation);
     }
   }
 
@@ -79,24 +59,18 @@ public final class Space {
       closeIfEmpty(channel);
     }
     if (continuation.hasDeadline()) {
-      byTime.remove(placeInTime(continuation));
+      timetable.remove(continuation);
     }
   }
 
   void add(Term.Timer timer) {
-    byTime.put(placeInTime(timer), timer);
+    timetable.add(timer);
     timersByOwner.add(timer.message().port().owner(), timer);
   }
 
   void remove(Term.Timer timer) {
-    byTime.remove(placeInTime(timer));
+    timetable.remove(timer);
     timersByOwner.remove(timer.message().port().owner(), timer);
-  }
-
-  private static Place placeInTime(Term term) {
-    long timeMs =
-        term instanceof Term.Timer timer ? timer.dueMs() : ((Continuation) term).deadlineMs();
-    return new Place(timeMs, term.serial());
   }
 
   private Channel open(Port port) {

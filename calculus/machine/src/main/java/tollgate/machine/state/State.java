@@ -1,6 +1,7 @@
 package tollgate.machine.state;
 
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +68,8 @@ public final class State {
     return records.terms();
   }
 
-  /** Committed terms, oldest first, among which are all that hold tokens of a purse. */
-  public Collection<Term> mayHold(Hash purse) {
+  /** Committed terms in no order, some twice, among which are all that hold a purse's tokens. */
+  public Iterator<Term> mayHold(Hash purse) {
     return holders.of(purse);
   }
 

@@ -10,13 +10,12 @@ import tollgate.kernel.Limits;
 import tollgate.kernel.Proc;
 
 /**
- * A process as a value.
- *
- * @param parts what equality, patterns and printing see, in order: sends, data, names and {@link
- *     Opaque} code. A process that is one piece of data is that data, and never a {@code Quoted}
- * @param closure what {@code *x} runs. A piece that a pattern took from a process has none
+ * A process as a value. It is always stored in a record of its own, since its parts are read off
+ * its code again on restoring, and that must happen once however many terms hold it.
  */
-public record Quoted(Rope parts, @Nullable Closure closure) implements Value {
+public final class Quoted extends Shared implements Value {
+  private final Rope parts;
+  private final @Nullable Closure closure;
 
   /** A quote in a program, with the values that it captured. */
   public record Closure(Author author, Expr.Quote quote, Rope captures) {}
@@ -47,6 +46,11 @@ public record Quoted(Rope parts, @Nullable Closure closure) implements Value {
     public long newestRun() {
       return captures.newestRun();
     }
+  }
+
+  private Quoted(Rope parts, @Nullable Closure closure) {
+    this.parts = parts;
+    this.closure = closure;
   }
 
   /**
@@ -99,6 +103,19 @@ public record Quoted(Rope parts, @Nullable Closure closure) implements Value {
   @Override
   public long newestRun() {
     return Math.max(parts.newestRun(), captures().newestRun());
+  }
+
+  /**
+   * What equality, patterns and printing see, in order: sends, data, names and {@link Opaque} code.
+   * A process that is one piece of data is that data, and never a {@code Quoted}.
+   */
+  public Rope parts() {
+    return parts;
+  }
+
+  /** What {@code *x} runs. A piece that a pattern took from a process has nothing. */
+  public @Nullable Closure closure() {
+    return closure;
   }
 
   public Rope captures() {

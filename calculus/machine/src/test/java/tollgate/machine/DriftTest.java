@@ -1,0 +1,115 @@
+package tollgate.machine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.RecordTypes;
+
+/**
+ * Racy programs give the committed pairings and records, wherever they run. The programs are
+ * committed as bytes, so only a change to the kernel's encoding or to the machine moves the
+ * vectors. {@code -Dtollgate.update} proves them again and rewrites the vectors.
+ */
+class DriftTest {
+  private static final Path FOLDER = ScenarioTest.RESOURCES.resolve("drift");
+  private static final List<String> PROGRAMS = List.of("hub", "racer");
+  private static final Budget TIGHT = new Budget(60, 240, 200, 1_200, 5, 1_000);
+  private static final int CUTS = 60;
+
+  @BeforeAll
+  static void update() throws IOException {
+    if (System.getProperty("tollgate.update") != null) {
+      World world = new World();
+      for (String name : PROGRAMS) {
+        VerifiedProgram program = world.prove(Files.readString(FOLDER.resolve(name + ".rho")));
+        Files.writeString(
+            FOLDER.resolve(name + ".hex"), HexFormat.of().formatHex(program.bytes()) + "\n");
+        if (name.equals("hub")) {
+          world.deploy("hub", program);
+          world.settle();
+        }
+      }
+      Files.writeString(FOLDER.resolve("vectors.txt"), race(new World(TIGHT), new ArrayList<>()));
+    }
+  }
+
+  @Test
+  void theRaceGivesTheCommittedHashesAndUsesEveryTypeOfRecord() throws IOException {
+    List<byte[]> written = new ArrayList<>();
+    assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
+    assertThat(RecordTypes.missingFrom(written)).isEmpty();
+  }
+
+  @Test
+  void soDoesARestartAfterEveryCut() throws IOException {
+    assertThat(race(new World(TIGHT).restartingAfterEachCut(), new ArrayList<>()))
+        .isEqualTo(vectors());
+  }
+
+  /** The last option gives every object the same identity hash. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-XX:ActiveProcessorCount=1 -Duser.language=tr -Duser.country=TR -Dfile.encoding=ISO-8859-9",
+        "-XX:ActiveProcessorCount=8 -Duser.language=ar -Duser.country=EG -XX:+UnlockExperimentalVMOptions -XX:hashCode=2"
+      })
+  void soDoesAnotherJvm(String options) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(options.split(" ")));
+    command.add("-Dtollgate.root=" + System.getProperty("tollgate.root"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
+    Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
+    assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).isEqualTo(vectors());
+    assertThat(jvm.waitFor()).isZero();
+  }
+
+  public static void main(String[] args) throws IOException {
+    System.out.print(race(new World(TIGHT), new ArrayList<>()));
+  }
+
+  /** A line for each cut: the tasks carried, the pairing hash, and the hash of all records. */
+  private static String race(World world, List<byte[]> written) throws IOException {
+    world.deploy("hub", program("hub"));
+    world.settle();
+    VerifiedProgram racer = program("racer");
+    Random random = new Random(20);
+    List<String> lines = new ArrayList<>();
+    for (int cut = 0; cut < CUTS; cut++) {
+      for (int i = cut < CUTS / 3 ? random.nextInt(4) : 0; i > 0; i--) {
+        Data text = new Data.Text("İstanbul ".repeat(random.nextInt(40)));
+        world.deploy("racer " + random.nextInt(9), racer, new Data.Int(random.nextInt(12)), text);
+      }
+      Hash pairings = world.cut().pairings();
+      written.addAll(world.records.values());
+      lines.add(world.machine.carried() + " " + pairings + " " + world.stateHash());
+    }
+    lines.add("all reports " + world.trace);
+    return lines.stream().collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private static VerifiedProgram program(String name) throws IOException {
+    String hex = Files.readString(FOLDER.resolve(name + ".hex")).strip();
+    return (VerifiedProgram) Checker.check(HexFormat.of().parseHex(hex));
+  }
+
+  private static String vectors() throws IOException {
+    return Files.readString(FOLDER.resolve("vectors.txt"));
+  }
+}

@@ -1,0 +1,127 @@
+package tollgate.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Header;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Op;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Steps;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Fault;
+
+/** The machine's ceilings, at their edges. */
+class LimitsTest {
+  private static final int SMALL_STACK_BYTES = 512 * 1024;
+  private static final int CUT_BYTES_MAX = 2 * 1024 * 1024;
+
+  @ParameterizedTest
+  @FieldSource("tollgate.machine.Purchase#ALL")
+  void neitherATokenNorACutBuysMuchState(Purchase purchase) {
+    Purchase.Price price = purchase.price(12);
+    assertThat(price.bytes()).isLessThanOrEqualTo(Steps.BULK_CHUNK_BYTES);
+    assertThat(price.worstCutBytes()).isLessThanOrEqualTo(CUT_BYTES_MAX);
+  }
+
+  @Test
+  void anActivationPastTheWorkLimitFaultsAndTryDoesNotCatchIt() {
+    // A comparison of these takes 8,192 ticks, and its steps a few more.
+    Data text = new Data.Text("x".repeat(Limits.VALUE_BYTES_MAX - Limits.NODE_BYTES));
+    int fits = (int) (Scheduler.ACTIVATION_TICKS_MAX / Limits.ITEMS_MAX) - 1;
+    String source = "param x\nnew o(`rho:io:stdout`) in { try { o!(1) %s } else { o!(2) } }";
+    World world = new World();
+    Hash under = world.deploy("a", source.formatted("| if (x == x) Nil".repeat(fits)), text);
+    Hash over = world.deploy("a", source.formatted("| if (x == x) Nil".repeat(fits + 1)), text);
+    world.settle();
+
+    assertThat(world.outputOf(under)).containsExactly("1");
+    assertThat(world.outputOf(over)).isEmpty();
+    assertThat(world.noticesOf(over))
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.WORK_LIMIT);
+  }
+
+  @Test
+  void oneActivationMakesOnlySoManyLongTexts() {
+    Data text = new Data.Text("x".repeat(Limits.VALUE_BYTES_MAX - Limits.NODE_BYTES));
+    int fits = Activation.MADE_BYTES_MAX / Limits.VALUE_BYTES_MAX;
+    String copy = "| @1!(x.toUtf8Bytes())";
+    World world = new World();
+    Hash under = world.deploy("a", "param x\nNil" + copy.repeat(fits), text);
+    Hash over = world.deploy("a", "param x\nNil" + copy.repeat(fits + 1), text);
+    world.settle();
+
+    assertThat(world.noticesOf(under)).isEmpty();
+    assertThat(world.noticesOf(over))
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.SIZE_LIMIT);
+  }
+
+  @Test
+  void outputPastTheLimitIsLeftOutAndSaysSo() {
+    int lines = 32;
+    Data text = new Data.Text("x".repeat(Report.TEXT_CHARS_MAX / lines - 34));
+    String source = "param x\nnew o(`rho:io:stdout`) in { Nil %s }";
+    World world = new World(new Budget(1 << 20, 1 << 20, 0, 1, 1, 1));
+    Hash under = world.deploy("a", source.formatted("| o!(x)".repeat(lines)), text);
+    Hash over = world.deploy("a", source.formatted("| o!(x)".repeat(lines + 2)), text);
+    world.cut();
+
+    assertThat(world.outputOf(under)).hasSize(lines).doesNotContain(Report.OUTPUT_CUT_SHORT);
+    assertThat(world.outputOf(over)).hasSize(lines + 1).endsWith(Report.OUTPUT_CUT_SHORT);
+  }
+
+  @Test
+  void noticesPastTheLimitAreLeftOutButEveryTokenGoesHome() {
+    World world = new World();
+    world.deploy("host", "new door in { publish door | contract door(@1, @s: Stack) = { Nil } }");
+    world.cut();
+    String calls = "| door!(2, join((), ()))".repeat(Report.NOTICES_MAX + 1);
+    Hash caller = world.deploy("caller", "import door\nNil" + calls);
+    world.cut();
+    assertThat(world.noticesOf(caller)).hasSize(Report.NOTICES_MAX);
+    assertThat(world.machine.held(World.address("caller"))).isZero();
+  }
+
+  @Test
+  void theDeepestProgramRunsOnTheDeepestValueWithinHalfAMebibyteOfStack() throws Exception {
+    Data deep = Data.NIL;
+    for (int depth = 1; depth < Limits.VALUE_DEPTH_MAX; depth++) {
+      deep = new Data.MapOf(List.of(new Data.Entry(deep, Data.NIL)));
+    }
+    Expr text = new Expr.Apply(0, Op.TO_TEXT, List.of(new Expr.Const(deep)));
+    Proc nestedTries = sendOnOpenName(new Expr.Const(deep), text);
+    for (int depth = 4; depth < Limits.NESTING_MAX; depth++) {
+      nestedTries = new Proc.Try(0, nestedTries, Proc.NIL);
+      text = new Expr.Apply(0, Op.TO_TEXT, List.of(text));
+    }
+    List<Proc> bodies = List.of(nestedTries, sendOnOpenName(new Expr.Const(deep), text));
+
+    World world = new World().restartingAfterEachCut();
+    for (Proc body : bodies) {
+      Program program = new Program(Header.PLAIN, Linear.of(10_000), body, "");
+      world.deploy("a", (VerifiedProgram) Checker.check(ProgramCodec.encode(program)));
+    }
+    FutureTask<Integer> run = new FutureTask<>(world::settle);
+    Thread.ofPlatform().stackSize(SMALL_STACK_BYTES).start(run);
+    run.get();
+    assertThat(world.machine.census().messages()).isEqualTo(2);
+  }
+
+  private static Proc sendOnOpenName(Expr name, Expr argument) {
+    return new Proc.Send(0, name, Shape.plain(2), List.of(name, argument));
+  }
+}
