@@ -17,15 +17,20 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import tollgate.codec.Bytes;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 
 /** Calls a server, and holds every request and every answer to its own OpenAPI description. */
 final class Contract implements AutoCloseable {
-  record Reply(int status, byte[] body) {
+  record Reply(int status, Bytes bytes) {
+    byte[] body() {
+      return bytes.array();
+    }
+
     JsonValue json() {
-      return JsonValue.parse(body);
+      return JsonValue.parse(body());
     }
 
     String error() {
@@ -112,7 +117,7 @@ final class Contract implements AutoCloseable {
 
   private Reply call(HttpRequest request) throws IOException, InterruptedException {
     HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
-    Reply reply = new Reply(response.statusCode(), response.body());
+    Reply reply = new Reply(response.statusCode(), Bytes.wrap(response.body()));
     contentOf(request, response)
         .find("schema")
         .ifPresent(schema -> assertFits(schema, reply.json().toString()));

@@ -104,7 +104,7 @@ public final class Crowd {
       return;
     }
     // Dropping an eighth at once spares a walk over all connections for each packet.
-    long goal = limits.bufferedBytesMax() - limits.bufferedBytesMax() / 8;
+    int goal = limits.bufferedBytesMax() - limits.bufferedBytesMax() / 8;
     for (Connection connection : all()) {
       if (bufferedBytes > goal && connection.bufferedBytes() > 0) {
         drop(connection);
