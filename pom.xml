@@ -30,6 +30,7 @@
     <module>tools/sim</module>
     <module>tools/bench</module>
     <module>tools/cli</module>
+    <module>tools/architecture</module>
   </modules>
 
   <properties>

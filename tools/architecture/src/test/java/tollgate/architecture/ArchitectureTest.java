@@ -1,0 +1,118 @@
+package tollgate.architecture;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class ArchitectureTest {
+  /** Each module, and those that it builds on. It may also use whatever they build on. */
+  private static final String MODULES =
+      """
+      codec:
+      crypto: codec
+      host: codec
+      kernel: codec
+      syntax:
+      prover: syntax kernel
+      machine: kernel crypto
+      protocol: kernel crypto
+      merge: protocol
+      state: merge machine
+      schema: protocol
+      consensus: crypto host
+      validator: consensus state
+      api: validator schema
+      node: api
+      client: schema
+      load: client prover state
+      sim: validator load
+      bench: load
+      cli: node sim bench
+      """;
+
+  /** What a simulator drives, and what must give the same answer on every validator. */
+  private static final String[] PURE =
+      packages(
+          Stream.of("kernel", "machine", "protocol", "merge", "state", "consensus", "validator"));
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(location -> !location.contains("test-classes"))
+          .importPackages("tollgate");
+
+  @Test
+  void dependenciesPointOneWay() {
+    Map<String, Set<String>> allowed = new LinkedHashMap<>();
+    for (String line : MODULES.lines().toList()) {
+      String[] names = line.split(":? |:");
+      Set<String> reach = new TreeSet<>(Set.of(names[0]));
+      Stream.of(names).skip(1).forEach(below -> reach.addAll(allowed.get(below)));
+      allowed.put(names[0], reach);
+    }
+    List<String> found =
+        CODE.stream().map(each -> each.getPackageName().split("\\.", -1)[1]).distinct().toList();
+    assertThat(found).contains("kernel", "cli").isSubsetOf(allowed.keySet());
+    allowed.keySet().retainAll(found);
+    allowed.forEach(
+        (module, reach) ->
+            classes()
+                .that()
+                .resideInAPackage("tollgate." + module + "..")
+                .should()
+                .onlyDependOnClassesThat(
+                    JavaClass.Predicates.resideInAnyPackage(packages(reach.stream()))
+                        .or(JavaClass.Predicates.resideOutsideOfPackage("tollgate..")))
+                .check(CODE));
+  }
+
+  @Test
+  void pureCodeHasNoSocketsFilesOrThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "(java\\.net|java\\.nio\\.(file|channels)|io\\.netty)\\..*|java\\.io\\.(File|Random).*"
+                + "|java\\.lang\\.Thread|java\\.util\\.concurrent\\.(.*Executor.*|.*Future|ForkJoin.*)")
+        .check(CODE);
+  }
+
+  @Test
+  void pureCodeHasNoClockOrChanceOfItsOwn() {
+    Set<String> forbidden =
+        Set.of(
+            "java.lang.System.currentTimeMillis()",
+            "java.lang.System.nanoTime()",
+            "java.time.Instant.now()",
+            "java.lang.Math.random()",
+            "java.util.Random.<init>()",
+            "java.util.SplittableRandom.<init>()",
+            "java.util.concurrent.ThreadLocalRandom.current()");
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .should()
+        .callCodeUnitWhere(
+            DescribedPredicate.describe(
+                "reads a clock or draws a random number",
+                call -> forbidden.contains(call.getTarget().getFullName())))
+        .check(CODE);
+  }
+
+  private static String[] packages(Stream<String> modules) {
+    return modules.map(module -> "tollgate." + module + "..").toArray(String[]::new);
+  }
+}
