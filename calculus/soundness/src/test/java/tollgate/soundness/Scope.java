@@ -85,6 +85,7 @@ record Scope(Random random, List<Kind> kinds) {
       case 1, 2 -> apply(oneOf(Op.AND, Op.OR), condition(), condition());
       case 3 -> new Expr.Matches(Position.NONE, counter(), Pattern.Type.INT);
       case 4 -> apply(Op.LESS, apply(Op.DIVIDE, number(6), counter()), small());
+      case 7 -> apply(oneOf(Op.EQUAL, Op.NOT_EQUAL), list(), apply(Op.LIST));
       case 5, 6 -> apply(comparison(), integer(), integer());
       default -> apply(comparison(), counter(), number(random.nextInt(2)));
     };
@@ -118,6 +119,7 @@ record Scope(Random random, List<Kind> kinds) {
       case 3 -> apply(Op.TAKE, list(), small());
       case 4 ->
           apply(Op.TO_LIST, apply(oneOf(Op.INSERT, Op.DELETE), apply(Op.TO_SET, list()), small()));
+      case 5 -> apply(Op.SLICE, list(), small(), number(9));
       default -> variable(Kind.LIST, apply(Op.LIST, small()));
     };
   }

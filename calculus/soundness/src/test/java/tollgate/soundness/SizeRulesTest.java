@@ -3,9 +3,11 @@ package tollgate.soundness;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.kernel.Measure.NONE;
+import static tollgate.kernel.Terms.apply;
 import static tollgate.kernel.Terms.binder;
 import static tollgate.kernel.Terms.let;
 import static tollgate.kernel.Terms.linear;
+import static tollgate.kernel.Terms.number;
 import static tollgate.kernel.Terms.quote;
 import static tollgate.kernel.Terms.send;
 import static tollgate.kernel.Terms.shape;
@@ -92,6 +94,15 @@ class SizeRulesTest {
       }
     }
     assertThat(ran).isGreaterThan(100);
+  }
+
+  /** A proof may charge a field of sort List at the limit, so the test must precede the toll. */
+  @Test
+  void aNumberInAFieldForListsFaultsBeforeItsTollIsTaken() {
+    Expr huge = apply(Op.DIVIDE, number(1 << 30), number(1));
+    assertThat(
+            run(measure -> send(text("c"), shape(linear(0, 10, measure), Sort.Basic.LIST), huge)))
+        .isOne();
   }
 
   @Test

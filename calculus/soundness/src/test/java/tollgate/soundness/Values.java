@@ -150,6 +150,11 @@ final class Values {
       case DELETE -> without(as(Set.class, a), b);
       case TAKE ->
           items(as(List.class, a)).subList(0, Math.clamp(as(Long.class, b), 0, (int) size(a)));
+      case SLICE -> {
+        List<Object> items = items(as(List.class, a));
+        int from = Math.clamp(as(Long.class, b), 0, items.size());
+        yield items.subList(from, Math.clamp(as(Long.class, operands.get(2)), from, items.size()));
+      }
       case MAP -> operands.isEmpty() ? Map.of() : fail();
       case PUT -> put(as(Map.class, a), b, operands.get(2));
       case STACK_EMPTY -> new Tokens(0);

@@ -50,6 +50,7 @@ enum Weakening {
       "Known.test(null, either(a.ifFalse(), b.ifFalse()))",
       "Known.test(a.ifTrue(), null)"),
   UNEQUAL_VALUES_HAVE_UNEQUAL_SIZES("Primitives", "a.isInt() && b.isInt()", "true"),
+  SLICE_IS_ALWAYS_SHORTER("Primitives", "&& account.isNotNegative(rest)", ""),
   CONCAT_FORGETS_ITS_RIGHT(
       "Primitives", "a : b), Size.sum(a.size(), b.size()))", "a : b), a.size())"),
   INSERT_ADDS_NOTHING("Primitives", "Basic.SET, Size.shift(a.size(), 1)", "Basic.SET, a.size()"),

@@ -123,6 +123,12 @@ final class Account {
     return matters ? new Fact(size, isNonZero) : null;
   }
 
+  /** Whether a bound is known to be at least 0 here. */
+  boolean isNotNegative(Size size) {
+    int i = size.extra() == NONE ? find(size.plus(), size.minus()) : ABSENT;
+    return i != ABSENT && floors[i] >= -size.offset();
+  }
+
   /** Assumes a fact until the current alternative ends. */
   void assume(@Nullable Fact fact) {
     if (fact != null) {

@@ -27,7 +27,13 @@ record Known(
   }
 
   static Known literal(Data data) {
-    return of(data instanceof Data.Int ? Basic.INT : Basic.ANY, Size.shift(Size.ZERO, data.size()));
+    Basic sort =
+        switch (data) {
+          case Data.Int _ -> Basic.INT;
+          case Data.ListOf _ -> Basic.LIST;
+          default -> Basic.ANY;
+        };
+    return of(sort, Size.shift(Size.ZERO, data.size()));
   }
 
   static Known name(ChannelType type) {
@@ -52,6 +58,11 @@ record Known(
     return new Known(sort, keeps ? size : Size.ofInput(input), type, null, null);
   }
 
+  /** This value once it has passed the test for a field's sort. */
+  Known tested(Sort field) {
+    return field instanceof Basic basic && basic != Basic.ANY ? of(basic, size) : this;
+  }
+
   /** Refuses a stack where it could hide in a value, and anything else where a stack must be. */
   Known expect(boolean stack) {
     if (isStack() != stack) {
@@ -68,6 +79,10 @@ record Known(
 
   boolean isInt() {
     return sort == Basic.INT || sort == Basic.NAT;
+  }
+
+  boolean isEmptyList() {
+    return sort == Basic.LIST && Size.ZERO.equals(size);
   }
 
   boolean isNeverNegative() {

@@ -43,7 +43,8 @@ final class Primitives {
       case CONCAT, UNION -> atMost(like(a.isCollection() ? a : b), Size.sum(a.size(), b.size()));
       case PUT -> atMost(Basic.MAP, Size.shift(a.size(), 1));
       case INSERT -> atMost(Basic.SET, Size.shift(a.size(), 1));
-      case SLICE, DELETE, DIFF -> atMost(like(a), a.size());
+      case SLICE -> atMost(like(a), from(a.size(), b.size()));
+      case DELETE, DIFF -> atMost(like(a), a.size());
       case TO_LIST, TAKE -> atMost(Basic.LIST, a.size());
       case TO_SET, KEYS -> atMost(Basic.SET, a.size());
       case TO_MAP -> atMost(Basic.MAP, a.size());
@@ -52,9 +53,17 @@ final class Primitives {
     };
   }
 
-  /** That two values differ. Only of Ints does it follow that their sizes do. */
+  /** That two values differ. Their sizes do too if they are Ints, or a list and the empty list. */
   @Nullable Fact differ(Known a, Known b) {
-    return a.isInt() && b.isInt() ? account.fact(Size.difference(a.size(), b.size()), true) : null;
+    boolean bySize = (a.isInt() && b.isInt()) || (a.sort() == Basic.LIST && b.isEmptyList());
+    return bySize ? account.fact(Size.difference(a.size(), b.size()), true) : null;
+  }
+
+  /** What is left of a sequence from an index on. It is shorter only if it reaches that index. */
+  private @Nullable Size from(@Nullable Size whole, @Nullable Size index) {
+    boolean skips = index != null && isSmallLiteral(index) && index.offset() > 0;
+    Size rest = skips ? Size.difference(whole, index) : null;
+    return rest != null && account.isNotNegative(rest) ? rest : whole;
   }
 
   /** Texts are ordered too, but not by size; and an Int compares only with an Int. */
@@ -68,7 +77,7 @@ final class Primitives {
   }
 
   private static Known not(Known test) {
-    return Known.test(test.ifFalse(), test.ifTrue());
+    return Known.test(/* ifTrue= */ test.ifFalse(), /* ifFalse= */ test.ifTrue());
   }
 
   private static @Nullable Fact either(@Nullable Fact first, @Nullable Fact second) {

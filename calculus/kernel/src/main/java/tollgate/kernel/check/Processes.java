@@ -135,8 +135,9 @@ final class Processes {
         "a send does not pay its channel's toll, or does not fit its fields");
     List<Known> values = new ArrayList<>(shape.arity());
     for (int i = 0; i < shape.arity(); i++) {
-      boolean isStack = shape.fields().get(i) == Sort.Basic.STACK;
-      values.add(expressions.check(send.arguments().get(i)).expect(isStack));
+      Sort field = shape.fields().get(i);
+      Known value = expressions.check(send.arguments().get(i));
+      values.add(value.expect(field == Sort.Basic.STACK).tested(field));
     }
     if (send.timeMs() != null) {
       expressions.plain(send.timeMs());
@@ -260,8 +261,10 @@ final class Processes {
           switch (next.pattern()) {
             case Pattern.Literal(Data.Bool bool) ->
                 bool.value() ? subject.ifFalse() : subject.ifTrue();
-            case Pattern.Literal(Data.Int number) ->
-                primitives.differ(subject, Known.literal(number));
+            case Pattern.Literal other -> primitives.differ(subject, Known.literal(other.value()));
+            case Pattern.Compound p
+                when p.form() == Pattern.Form.LIST && p.items().isEmpty() && p.rest() == null ->
+                primitives.differ(subject, Known.of(Sort.Basic.LIST, Size.ZERO));
             default -> null;
           };
       return next.body();

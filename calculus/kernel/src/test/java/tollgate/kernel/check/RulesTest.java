@@ -88,6 +88,15 @@ class RulesTest {
   }
 
   @Test
+  void aListThatIsNotEmptyHasAShorterSlice() {
+    Expr isNotEmpty = apply(Op.NOT_EQUAL, slot(1), new Expr.Const(new Data.ListOf(List.of())));
+    Expr rest = apply(Op.SLICE, slot(1), number(1), number(1000));
+    assertTurn(6, Basic.LIST, Measure.of(0), guarded(isNotEmpty, rest));
+    Shape anything = shape(linear(1000, 1000, Measure.of(0)), Basic.ANY);
+    assertRefused(Cause.UNDERFUNDED, loop(anything, guarded(isNotEmpty, rest)));
+  }
+
+  @Test
   void aLoopThatMayNotEndHasNoToll() {
     Expr less = apply(Op.SUBTRACT, slot(1), number(1));
     Shape ints = shape(linear(1000, 1000, Measure.of(0)), Basic.INT);
@@ -100,6 +109,8 @@ class RulesTest {
   void anUnknownCollectionIsChargedAtTheLimitAndAnUnknownNumberRefused() {
     Shape sized = shape(linear(0, 1, Measure.of(0)), Basic.ANY);
     assertNeeds(3 + Limits.ITEMS_MAX, send(text("c"), sized, apply(Op.TO_LIST, slot(0))));
+    assertNeeds(
+        2 + Limits.ITEMS_MAX, send(text("c"), shape(sized.toll(), Basic.LIST), apply(Op.NOW)));
     assertRefused(Cause.UNKNOWN_SIZE, send(text("c"), sized, apply(Op.NOW)));
   }
 
