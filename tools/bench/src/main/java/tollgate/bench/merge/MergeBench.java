@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import tollgate.bench.merge.Market.Order;
 import tollgate.merge.HashIndex;
 import tollgate.merge.Merge;
@@ -75,17 +76,23 @@ public final class MergeBench {
 
   /** The merge and both baselines, at a thirtieth of the blocks and up to all of them. */
   public List<GrowthPoint> growth(int blocks, int perBlock) {
+    int[] sizes =
+        IntStream.of(30, 15, 10, 5, 3, 2, 1).map(part -> Math.ceilDiv(blocks, part)).toArray();
+    // The merge goes first, so that the baselines do not shape how the shared index is compiled.
+    double[] mergeMs =
+        Arrays.stream(sizes)
+            .mapToDouble(size -> time(RUNS, size, perBlock, this::merge)[RUNS / 2])
+            .toArray();
     time(WARM_UPS, WARM_UP_BLOCKS, perBlock, Baselines::pairwise);
     time(WARM_UPS, WARM_UP_BLOCKS, perBlock, this::reExecute);
     List<GrowthPoint> points = new ArrayList<>();
-    for (int divisor : new int[] {30, 15, 10, 5, 3, 2, 1}) {
-      int size = Math.ceilDiv(blocks, divisor);
+    for (int i = 0; i < sizes.length; i++) {
       points.add(
           new GrowthPoint(
-              size,
-              time(RUNS, size, perBlock, this::merge)[RUNS / 2],
-              time(3, size, perBlock, Baselines::pairwise)[1],
-              time(3, size, perBlock, this::reExecute)[1]));
+              sizes[i],
+              mergeMs[i],
+              time(3, sizes[i], perBlock, Baselines::pairwise)[1],
+              time(3, sizes[i], perBlock, this::reExecute)[1]));
     }
     return points;
   }
