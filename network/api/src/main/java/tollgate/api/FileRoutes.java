@@ -17,7 +17,6 @@ import tollgate.schema.MediaType;
 
 /** Serves this package's resources: the API's description, and the explorer's files. */
 final class FileRoutes {
-  private static final int OK = 200;
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,64}\\.([a-z]+)");
   private static final Map<String, String> MEDIA_TYPES =
       Map.of(
@@ -51,7 +50,7 @@ final class FileRoutes {
     if (mediaType == null || file == null) {
       exchange.fail(ErrorCode.NO_SUCH_PATH, "no such file; /v1/openapi.json describes the API");
     } else {
-      exchange.withHeaders(HEADERS).reply(OK, mediaType, file.array());
+      exchange.withHeaders(HEADERS).replyOk(mediaType, file.array());
     }
   }
 

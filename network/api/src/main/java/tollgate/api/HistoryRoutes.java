@@ -49,7 +49,8 @@ final class HistoryRoutes {
         request.find("cursor", this::parseCursor).orElse(isForward ? Cursor.START : Cursor.END);
     int limit = (int) Math.max(1, request.number("limit", ITEMS_USUAL, History.ITEMS_MAX));
     long waitMs = isForward ? Replies.waitMs(request) : 0;
-    Consumer<History> reply = page -> Replies.reply(request, exchange, page::encode, page::toJson);
+    Consumer<History> reply =
+        page -> Replies.replyLarge(request, exchange, page::encode, page::toJson);
     new Reader(topic, exchange, order, limit, cursor).read(waitMs, reply);
   }
 

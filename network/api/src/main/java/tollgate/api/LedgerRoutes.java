@@ -37,6 +37,7 @@ import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
 import tollgate.state.PublishedName;
 import tollgate.validator.Validator;
+import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 
 /**
@@ -45,7 +46,7 @@ import tollgate.validator.answer.Reading;
  */
 final class LedgerRoutes {
   private static final int HOLDINGS_MAX = 100;
-  private static final long LOOKUP_MICROS = 30;
+  private static final long LOOKUP_MICROS = 10;
   private static final long DRY_RUN_MICROS = 5_000;
 
   private record Purse(BalanceProof proof, long held, List<Holding> holdings) {}
@@ -115,7 +116,7 @@ final class LedgerRoutes {
         ledger -> addresses.stream().map(ledger::prove).toList(),
         reading -> {
           Balances balances = new Balances(reading.value(), reading.certified());
-          Replies.reply(request, exchange, balances::encode, () -> toJson(balances));
+          Replies.replyLarge(request, exchange, balances::encode, () -> toJson(balances));
         });
   }
 
@@ -245,12 +246,14 @@ final class LedgerRoutes {
           long startNanos = System.nanoTime();
           return new Timed<>(query.apply(ledger), (System.nanoTime() - startNanos) / 1000);
         };
-    Consumer<Reading<Timed<T>>> onRead =
-        reading ->
-            exchange.afterPaying(
-                Math.max(0, reading.value().micros() - estimateMicros),
-                () -> then.accept(new Reading<>(reading.value().value(), reading.certified())));
-    exchange.afterPaying(
-        estimateMicros, () -> validator.read(minHeight, timed, Replies.given(exchange, onRead)));
+    Consumer<Answer<Reading<Timed<T>>>> onAnswer =
+        answer -> {
+          if (answer instanceof Answer.Given<Reading<Timed<T>>>(var reading)) {
+            exchange.charge(Math.max(0, reading.value().micros() - estimateMicros));
+          }
+          Replies.given(exchange, then)
+              .accept(answer.map(each -> new Reading<>(each.value().value(), each.certified())));
+        };
+    exchange.afterPaying(estimateMicros, () -> validator.read(minHeight, timed, onAnswer));
   }
 }

@@ -20,7 +20,6 @@ import tollgate.validator.metrics.Stage;
 
 /** A validator's figures in Prometheus's text format. */
 final class MetricsRoute {
-  private static final int OK = 200;
   private static final long COST_MICROS = 1_000;
   private static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -37,7 +36,7 @@ final class MetricsRoute {
   void add() {
     router.get(
         "/metrics",
-        (_, out) -> out.afterPaying(COST_MICROS, () -> out.reply(OK, MEDIA_TYPE, render())));
+        (_, out) -> out.afterPaying(COST_MICROS, () -> out.replyOk(MEDIA_TYPE, render())));
   }
 
   private byte[] render() {

@@ -155,7 +155,7 @@ final class ReceiptRoutes {
         new Cuts(
             records.stream().map(CutRecord::receipts).toList(),
             new CertifiedCheckpoint(chain, top.votes()));
-    Replies.reply(
+    Replies.replyLarge(
         request,
         exchange,
         cuts::encode,

@@ -7,7 +7,9 @@ import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.codec.Encoder;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
@@ -31,11 +33,14 @@ final class Replies {
   /** Answers in the binary encoding to a client that asks for it, and otherwise in JSON. */
   static void reply(
       Request request, Exchange exchange, UnaryOperator<Encoder> binary, Supplier<Object> json) {
-    if (request.wantsBinary()) {
-      exchange.replyBinary(binary.apply(new Encoder(1024)).toArray());
-    } else {
-      exchange.replyJson(json.get());
-    }
+    exchange.replyOk(mediaTypeFor(request), render(request.wantsBinary(), binary, json));
+  }
+
+  /** The same, for an answer that may run to megabytes. Its parts must be immutable. */
+  static void replyLarge(
+      Request request, Exchange exchange, UnaryOperator<Encoder> binary, Supplier<Object> json) {
+    boolean isBinary = request.wantsBinary();
+    exchange.replyOffLoop(mediaTypeFor(request), () -> render(isBinary, binary, json));
   }
 
   /** A callback that goes on with what the validator gives, and reports what it withholds. */
@@ -64,5 +69,14 @@ final class Replies {
     return new Problem(
         ErrorCode.PRUNED,
         "this validator keeps heights from " + retainedFromHeight + " on; ask one that archives");
+  }
+
+  private static String mediaTypeFor(Request request) {
+    return request.wantsBinary() ? MediaType.BINARY : MediaType.JSON;
+  }
+
+  private static byte[] render(
+      boolean isBinary, UnaryOperator<Encoder> binary, Supplier<Object> json) {
+    return isBinary ? binary.apply(new Encoder(1024)).toArray() : Json.toBytes(json.get());
   }
 }

@@ -57,7 +57,8 @@ final class Budget {
     return () -> waiting.remove(turn);
   }
 
-  private void take(long costMicros) {
+  /** Takes the cost of work that has been done already, whatever the debt. */
+  void take(long costMicros) {
     long from = Math.max(paidUpAtMicros, clockMicros.getAsLong() - SAVED_MICROS_MAX);
     paidUpAtMicros = from + costMicros * 100 / percent;
   }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.ErrorCode;
@@ -27,6 +28,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Crowd crowd;
   private final Router router;
+  private final Executor renderer;
   private final Account account = new Account();
   private final long number;
 
@@ -40,7 +42,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean reading;
   private boolean closed;
 
-  Connection(Channel channel, Crowd crowd, Router router) {
+  Connection(Channel channel, Crowd crowd, Router router, Executor renderer) {
+    this.renderer = renderer;
     this.channel = channel;
     this.crowd = crowd;
     this.router = router;
@@ -106,6 +109,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Runs {@code proceed} once a read has been paid for. */
   void payForRead(long costMicros, Runnable proceed) {
     pay(crowd.reads(), costMicros, proceed);
+  }
+
+  void chargeForRead(long costMicros) {
+    crowd.reads().take(costMicros);
+  }
+
+  Executor renderer() {
+    return renderer;
   }
 
   /** The response has been written, so the next request may be read. */

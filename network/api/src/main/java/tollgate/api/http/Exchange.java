@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.codec.MalformedException;
@@ -81,6 +83,11 @@ public final class Exchange {
     connection.payForRead(costMicros, () -> run(read));
   }
 
+  /** Charges for work that took longer than its estimate, even if the client has left. */
+  public void charge(long costMicros) {
+    connection.chargeForRead(costMicros);
+  }
+
   public boolean isFinished() {
     return finished;
   }
@@ -114,11 +121,27 @@ public final class Exchange {
   }
 
   public void replyJson(Object json) {
-    reply(HttpResponseStatus.OK.code(), MediaType.JSON, Json.toBytes(json));
+    replyOk(MediaType.JSON, Json.toBytes(json));
   }
 
-  public void replyBinary(byte[] bytes) {
-    reply(HttpResponseStatus.OK.code(), MediaType.BINARY, bytes);
+  /** Answers with a body that could take too long to make on the loop, and charges its time. */
+  public void replyOffLoop(String mediaType, Supplier<byte[]> render) {
+    EventLoop loop = connection.channel().eventLoop();
+    Supplier<byte[]> charged =
+        () -> {
+          long startNanos = System.nanoTime();
+          byte[] bytes = render.get();
+          long costMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+          loop.execute(() -> charge(costMicros));
+          return bytes;
+        };
+    CompletableFuture<byte[]> job = CompletableFuture.supplyAsync(charged, connection.renderer());
+    onFinish(() -> job.cancel(false));
+    job.whenCompleteAsync((_, _) -> run(() -> replyOk(mediaType, job.join())), loop);
+  }
+
+  public void replyOk(String mediaType, byte[] bytes) {
+    reply(HttpResponseStatus.OK.code(), mediaType, bytes);
   }
 
   public void fail(ErrorCode code, String message) {
@@ -184,7 +207,7 @@ public final class Exchange {
     } else if (streaming) {
       conclude(new DefaultLastHttpContent(Unpooled.wrappedBuffer(piece)), piece.length);
     } else {
-      reply(HttpResponseStatus.OK.code(), mediaType, piece);
+      replyOk(mediaType, piece);
     }
   }
 

@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Serves a router's routes on the channels that it is given, which must all be on its loop. */
@@ -14,6 +16,8 @@ public final class HttpServer {
 
   private final Router router;
   private final Crowd crowd;
+  private final ExecutorService renderer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("api-render").daemon().factory());
   private final ScheduledFuture<?> sweeper;
 
   public HttpServer(Router router, Limits limits, EventExecutor loop) {
@@ -29,7 +33,9 @@ public final class HttpServer {
             .setMaxInitialLineLength(HEAD_BYTES_MAX)
             .setMaxHeaderSize(HEAD_BYTES_MAX)
             .setMaxChunkSize(crowd.limits().bodyBytesMax());
-    channel.pipeline().addLast(new HttpServerCodec(config), new Connection(channel, crowd, router));
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(config), new Connection(channel, crowd, router, renderer));
   }
 
   public Crowd crowd() {
@@ -38,6 +44,7 @@ public final class HttpServer {
 
   public void close() {
     sweeper.cancel(false);
+    renderer.shutdownNow();
     crowd.all().forEach(Connection::close);
   }
 }

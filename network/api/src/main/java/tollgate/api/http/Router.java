@@ -2,7 +2,6 @@ package tollgate.api.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,9 +77,7 @@ public final class Router {
     if (allowed.isEmpty()) {
       exchange.fail(ErrorCode.NO_SUCH_PATH, "no such path; /v1/openapi.json lists them all");
     } else if (head.method().equals(HttpMethod.OPTIONS)) {
-      exchange
-          .withHeaders(PREFLIGHT_HEADERS)
-          .reply(HttpResponseStatus.OK.code(), MediaType.JSON, new byte[0]);
+      exchange.withHeaders(PREFLIGHT_HEADERS).replyOk(MediaType.JSON, new byte[0]);
     } else {
       String methods = String.join(", ", allowed);
       exchange

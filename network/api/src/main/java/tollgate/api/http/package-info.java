@@ -15,6 +15,6 @@
  *       likely to be doing honest work makes room.
  * </ul>
  *
- * <p>Everything here runs on the server's event loop.
+ * <p>Everything here runs on the server's event loop, but for the making of large bodies.
  */
 package tollgate.api.http;
