@@ -79,9 +79,7 @@ final class Leftovers {
     for (long author : run.retiring()) {
       state.space().ownedBy(author).forEach(this::drop);
     }
-    if (!run.terms().isEmpty()) {
-      Reach.garbageOf(run).forEach(this::drop);
-    }
+    Reach.garbageOf(run).forEach(this::drop);
     state.remove(run);
   }
 

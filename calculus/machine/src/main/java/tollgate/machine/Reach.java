@@ -42,6 +42,10 @@ final class Reach {
 
   /** The terms to drop, oldest first. Notes of what was exposed are among them. */
   static Collection<Term> garbageOf(Run run) {
+    if (run.terms().stream()
+        .noneMatch(t -> t instanceof Term.Exposed || isPrivate(t, run.serial()))) {
+      return List.of();
+    }
     Reach reach = new Reach(run.serial());
     run.terms().forEach(reach::sort);
     while (!reach.waitingByName.isEmpty() && !reach.reached.isEmpty()) {
@@ -51,7 +55,7 @@ final class Reach {
   }
 
   private void sort(Term term) {
-    if (!isPrivate(term)) {
+    if (!isPrivate(term, run)) {
       reached.add(term);
       if (term instanceof Term.Exposed) {
         garbage.put(term.serial(), term);
@@ -67,7 +71,7 @@ final class Reach {
   }
 
   /** Whether only someone who knows one of the run's names can wake a term. */
-  private boolean isPrivate(Term term) {
+  private static boolean isPrivate(Term term, long run) {
     if (!(term instanceof Message) && !(term instanceof Continuation c && !c.hasDeadline())) {
       return false;
     }

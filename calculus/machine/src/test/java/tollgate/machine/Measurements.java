@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import tollgate.machine.Purchase.Price;
  */
 final class Measurements {
   private static final int ROUNDS = 6;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private Measurements() {}
 
@@ -64,6 +66,7 @@ final class Measurements {
     Random random = new Random(1);
     long nanos = 0;
     long changes = 0;
+    long allocated = 0;
     int cuts = 5_000;
     for (int cut = 0; cut < cuts; cut++) {
       List<Accepted> bids = new ArrayList<>();
@@ -77,11 +80,15 @@ final class Measurements {
             new Accepted(
                 id, instance.instanceOrThrow(), List.of(lot.orElseThrow()), List.of(bidder)));
       }
+      allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
       changes += world.machine.run(cut + 2, cut + 100, bids).changes().size();
       nanos += cpuNanos();
+      allocated += THREADS.getCurrentThreadAllocatedBytes();
     }
-    System.out.printf("%,d ns and %.2f records a bid%n", nanos / cuts / 40, changes / 40.0 / cuts);
+    System.out.printf(
+        "a bid: %,d ns, %,d bytes allocated, %.2f records%n",
+        nanos / cuts / 40, allocated / cuts / 40, changes / 40.0 / cuts);
   }
 
   private static Data number(long value) {
@@ -89,6 +96,6 @@ final class Measurements {
   }
 
   static long cpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 }

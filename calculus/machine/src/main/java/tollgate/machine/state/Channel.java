@@ -25,7 +25,8 @@ public final class Channel {
 
   private final Port port;
   private final TreeMap<Long, Message> messages = new TreeMap<>();
-  private final TreeMap<Place, Continuation> waiting = new TreeMap<>();
+  private final TreeMap<Long, Continuation> unkeyedWaiting = new TreeMap<>();
+  private final TreeMap<Place, Continuation> keyedWaiting = new TreeMap<>();
 
   /** Built when a bind first asks by key, which on most channels none does. */
   private @Nullable TreeMap<Place, Message> messagesByKey;
@@ -56,9 +57,7 @@ public final class Channel {
   /** The oldest message from a serial on that passes a test, of those that fit a bind's key. */
   public @Nullable Message firstMessage(long key, long fromSerial, Predicate<Message> test) {
     Iterator<Message> candidates =
-        key == NO_KEY
-            ? (fromSerial == 0 ? messages : messages.tailMap(fromSerial)).values().iterator()
-            : filedUnder(key, fromSerial, messagesByKey());
+        key == NO_KEY ? from(fromSerial, messages) : filedUnder(key, fromSerial, messagesByKey());
     for (Message next = next(candidates); next != null; next = next(candidates)) {
       if (test.test(next)) {
         return next;
@@ -70,9 +69,8 @@ public final class Channel {
   /** The oldest continuation from a serial on that passes a test, of those that fit a key. */
   public @Nullable Continuation firstWaiting(
       long key, long fromSerial, Predicate<Continuation> test) {
-    Iterator<Continuation> unkeyed = filedUnder(NO_KEY, fromSerial, waiting);
-    Iterator<Continuation> keyed =
-        key == NO_KEY ? Collections.emptyIterator() : filedUnder(key, fromSerial, waiting);
+    Iterator<Continuation> unkeyed = from(fromSerial, unkeyedWaiting);
+    Iterator<Continuation> keyed = filedUnder(key, fromSerial, keyedWaiting);
     Continuation any = next(unkeyed);
     Continuation same = next(keyed);
     while (true) {
@@ -105,20 +103,31 @@ public final class Channel {
   }
 
   void add(Continuation continuation, int bind) {
-    waiting.put(new Place(continuation.key(bind), continuation.serial()), continuation);
+    long key = continuation.key(bind);
+    if (key == NO_KEY) {
+      unkeyedWaiting.put(continuation.serial(), continuation);
+    } else {
+      keyedWaiting.put(new Place(key, continuation.serial()), continuation);
+    }
   }
 
   void remove(Continuation continuation, int bind) {
-    waiting.remove(new Place(continuation.key(bind), continuation.serial()));
+    long key = continuation.key(bind);
+    if (key == NO_KEY) {
+      unkeyedWaiting.remove(continuation.serial());
+    } else {
+      keyedWaiting.remove(new Place(key, continuation.serial()));
+    }
   }
 
   boolean isEmpty() {
-    return messages.isEmpty() && waiting.isEmpty();
+    return messages.isEmpty() && unkeyedWaiting.isEmpty() && keyedWaiting.isEmpty();
   }
 
   void forEach(Consumer<Term> action) {
     messages.values().forEach(action);
-    waiting.values().forEach(action);
+    unkeyedWaiting.values().forEach(action);
+    keyedWaiting.values().forEach(action);
   }
 
   private TreeMap<Place, Message> messagesByKey() {
@@ -131,12 +140,16 @@ public final class Channel {
     return messagesByKey;
   }
 
+  private static <T> Iterator<T> from(long fromSerial, TreeMap<Long, T> bySerial) {
+    return (fromSerial == 0 ? bySerial : bySerial.tailMap(fromSerial)).values().iterator();
+  }
+
   private static <T> Iterator<T> filedUnder(long key, long fromSerial, TreeMap<Place, T> filed) {
-    Place from = new Place(key, fromSerial);
-    Place first = filed.ceilingKey(from);
-    return first == null || first.key() != key
-        ? Collections.emptyIterator()
-        : filed.subMap(from, new Place(key, Long.MAX_VALUE)).values().iterator();
+    if (filed.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    Place end = new Place(key, Long.MAX_VALUE);
+    return filed.subMap(new Place(key, fromSerial), end).values().iterator();
   }
 
   private static <T> @Nullable T next(Iterator<T> items) {

@@ -1,7 +1,6 @@
 package tollgate.machine.state;
 
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
@@ -33,7 +32,7 @@ final class Holders {
   }
 
   private static void forEachPurse(Term term, Consumer<Hash> action) {
-    for (Stack stack : term.tokens() == 0 ? List.<Stack>of() : term.stacks()) {
+    for (Stack stack : term.stacks()) {
       if (stack.runs().size() > FILED_RUNS_MAX) {
         action.accept(MANY_PURSES);
       } else {

@@ -1,5 +1,6 @@
 package tollgate.machine.state;
 
+import java.util.Arrays;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
@@ -27,6 +28,7 @@ enum RecordType {
   EXPOSED;
 
   static final int VERSION = 1;
+  private static final int HEAD_BYTES_MAX = 12;
 
   boolean isShared() {
     return compareTo(COUNTERS) < 0;
@@ -34,11 +36,14 @@ enum RecordType {
 
   /** A whole record. The body takes its references from the list, in order. */
   byte[] frame(Hash[] references, byte[] body) {
-    Encoder out = new Encoder(16 + references.length * Hash.BYTES + body.length);
-    out.u8(VERSION).tag(this).nat(references.length);
-    for (Hash reference : references) {
-      out.hash(reference);
+    byte[] head =
+        new Encoder(HEAD_BYTES_MAX).u8(VERSION).tag(this).nat(references.length).toArray();
+    int bodyStart = head.length + references.length * Hash.BYTES;
+    byte[] bytes = Arrays.copyOf(head, bodyStart + body.length);
+    for (int i = 0; i < references.length; i++) {
+      references[i].write(bytes, head.length + i * Hash.BYTES);
     }
-    return out.raw(body).toArray();
+    System.arraycopy(body, 0, bytes, bodyStart, body.length);
+    return bytes;
   }
 }

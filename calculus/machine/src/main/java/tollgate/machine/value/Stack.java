@@ -82,6 +82,11 @@ public record Stack(Rope runs) implements Value {
     if (count == 0 || count == tokens()) {
       return count == 0 ? new Halves(EMPTY, this) : new Halves(this, EMPTY);
     }
+    if (runs.size() == 1) {
+      Tokens all = run(0);
+      return new Halves(
+          of(all.source, all.home, count), of(all.source, all.home, all.count - count));
+    }
     int whole = runs.itemsWithin(count);
     Rope first = runs.slice(0, whole);
     Rope rest = runs.slice(whole, runs.size());
