@@ -114,7 +114,7 @@ public sealed interface Data extends Comparable<Data> {
   /** Orders by kind as declared here, then by value; collections item by item. */
   @Override
   default int compareTo(Data other) {
-    return DataOrder.compare(this, other);
+    return DataOrder.compare(this, other, null);
   }
 
   default void write(Encoder out) {

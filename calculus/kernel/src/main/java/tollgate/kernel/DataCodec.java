@@ -25,7 +25,8 @@ final class DataCodec {
   private static final Kind[] KINDS = Kind.values();
 
   /** A collection whose children are still being read, onto the stack from {@code first} on. */
-  private record Open(Kind kind, int first, int count, int depth, @Nullable Open outer) {}
+  private record Open(
+      Kind kind, int first, int count, int position, int depth, @Nullable Open outer) {}
 
   private DataCodec() {}
 
@@ -71,7 +72,7 @@ final class DataCodec {
       if (kind.compareTo(Kind.LIST) < 0) {
         stack[size++] = scalar(kind, in);
       } else {
-        open = begin(kind, size, in.count(Limits.VALUE_BYTES_MAX), open);
+        open = begin(kind, size, in, open);
       }
       weightBytes += Limits.NODE_BYTES + payloadBytes(kind, in.position() - start);
       if (weightBytes > Limits.VALUE_BYTES_MAX) {
@@ -81,7 +82,7 @@ final class DataCodec {
         Data[] items = new Data[open.count()];
         System.arraycopy(stack, open.first(), items, 0, items.length);
         size = open.first();
-        stack[size++] = collection(open.kind(), items);
+        stack[size++] = collection(open, items, in);
       }
       if (open == null) {
         return stack[0];
@@ -89,12 +90,13 @@ final class DataCodec {
     }
   }
 
-  private static Open begin(Kind kind, int first, int count, @Nullable Open outer) {
+  private static Open begin(Kind kind, int first, Decoder in, @Nullable Open outer) {
+    int count = in.count(Limits.VALUE_BYTES_MAX);
     int depth = outer == null ? 1 : outer.depth() + 1;
     if (count > 0 && depth >= Limits.VALUE_DEPTH_MAX) {
       throw new MalformedException("a value is nested over " + Limits.VALUE_DEPTH_MAX + " deep");
     }
-    return new Open(kind, first, count, depth, outer);
+    return new Open(kind, first, count, in.position(), depth, outer);
   }
 
   /** The bytes of a text or blob, given those of its encoding, which start with the length. */
@@ -116,13 +118,25 @@ final class DataCodec {
     };
   }
 
-  private static Data collection(Kind kind, Data[] items) {
-    return switch (kind) {
-      case LIST -> new Data.ListOf(Frozen.of(items));
-      case TUPLE -> new Data.Tuple(Frozen.of(items));
-      case SET -> new Data.SetOf(DataOrder.ascending(items, DataOrder.ITEMS));
-      default -> new Data.MapOf(DataOrder.ascending(entries(items), DataOrder.KEYS));
+  private static Data collection(Open open, Data[] items, Decoder in) {
+    int from = open.position();
+    int to = in.position();
+    return switch (open.kind()) {
+      case LIST -> new Data.ListOf(Frozen.decoded(items, false, from, to));
+      case TUPLE -> new Data.Tuple(Frozen.decoded(items, false, from, to));
+      case SET -> new Data.SetOf(Frozen.decoded(ascending(items, 1, in), true, from, to));
+      default -> new Data.MapOf(Frozen.decoded(entries(ascending(items, 2, in)), true, from, to));
     };
+  }
+
+  /** Refuses items unless every one of them, or every second one, is above the last. */
+  private static Data[] ascending(Data[] items, int stride, Decoder in) {
+    for (int i = stride; i < items.length; i += stride) {
+      if (DataOrder.compare(items[i - stride], items[i], in) >= 0) {
+        throw new MalformedException("a set's items or a map's keys are not in ascending order");
+      }
+    }
+    return items;
   }
 
   private static Data.Entry[] entries(Data[] items) {

@@ -4,29 +4,34 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
-import tollgate.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
 
 /**
  * The total order of ground data, which gives each set and map one form. Comparing recurses, to at
  * most {@link Limits#VALUE_DEPTH_MAX} for decoded values.
  */
 final class DataOrder {
-  static final Comparator<Data> ITEMS = DataOrder::compare;
-  static final Comparator<Data.Entry> KEYS = (a, b) -> compare(a.key(), b.key());
+  static final Comparator<Data> ITEMS = (a, b) -> compare(a, b, null);
+  static final Comparator<Data.Entry> KEYS = (a, b) -> compare(a.key(), b.key(), null);
 
   private DataOrder() {}
 
-  static int compare(Data a, Data b) {
+  /**
+   * Compares two values. If a decoder has just read both, parts with the same bytes are skipped;
+   * without that, checking nested sets would compare each leaf once for every level above it.
+   */
+  static int compare(Data a, Data b, @Nullable Decoder in) {
     if (a.getClass() != b.getClass()) {
       return DataCodec.kindOf(a).compareTo(DataCodec.kindOf(b));
     }
     return switch (a) {
       case Data.Nil _ -> 0;
       case Data.Int number -> Long.compare(number.value(), ((Data.Int) b).value());
-      case Data.SetOf set -> compareItems(set.items(), ((Data.SetOf) b).items());
-      case Data.ListOf list -> compareItems(list.items(), ((Data.ListOf) b).items());
-      case Data.Tuple tuple -> compareItems(tuple.items(), ((Data.Tuple) b).items());
-      case Data.MapOf map -> compareEntries(map.entries(), ((Data.MapOf) b).entries());
+      case Data.SetOf set -> compareItems(set.items(), ((Data.SetOf) b).items(), in);
+      case Data.ListOf list -> compareItems(list.items(), ((Data.ListOf) b).items(), in);
+      case Data.Tuple tuple -> compareItems(tuple.items(), ((Data.Tuple) b).items(), in);
+      case Data.MapOf map -> compareEntries(map.entries(), ((Data.MapOf) b).entries(), in);
       case Data.Bool bool -> Boolean.compare(bool.value(), ((Data.Bool) b).value());
       case Data.Text text -> text.value().compareTo(((Data.Text) b).value());
       case Data.Uri uri -> uri.value().compareTo(((Data.Uri) b).value());
@@ -51,20 +56,10 @@ final class DataOrder {
     return Frozen.ascending(kept.toArray(array));
   }
 
-  /** Refuses decoded items that are not strictly ascending. */
-  static <T> List<T> ascending(T[] items, Comparator<T> order) {
-    for (int i = 1; i < items.length; i++) {
-      if (order.compare(items[i - 1], items[i]) >= 0) {
-        throw new MalformedException("a set's items or a map's keys are not in ascending order");
-      }
-    }
-    return Frozen.ascending(items);
-  }
-
-  private static int compareItems(List<Data> a, List<Data> b) {
-    int shared = Math.min(a.size(), b.size());
+  private static int compareItems(List<Data> a, List<Data> b, @Nullable Decoder in) {
+    int shared = hadSameBytes(a, b, in) ? 0 : Math.min(a.size(), b.size());
     for (int i = 0; i < shared; i++) {
-      int byItem = compare(a.get(i), b.get(i));
+      int byItem = compare(a.get(i), b.get(i), in);
       if (byItem != 0) {
         return byItem;
       }
@@ -72,15 +67,19 @@ final class DataOrder {
     return Integer.compare(a.size(), b.size());
   }
 
-  private static int compareEntries(List<Data.Entry> a, List<Data.Entry> b) {
-    int shared = Math.min(a.size(), b.size());
+  private static int compareEntries(List<Data.Entry> a, List<Data.Entry> b, @Nullable Decoder in) {
+    int shared = hadSameBytes(a, b, in) ? 0 : Math.min(a.size(), b.size());
     for (int i = 0; i < shared; i++) {
-      int byKey = compare(a.get(i).key(), b.get(i).key());
-      int byEntry = byKey != 0 ? byKey : compare(a.get(i).value(), b.get(i).value());
+      int byKey = compare(a.get(i).key(), b.get(i).key(), in);
+      int byEntry = byKey != 0 ? byKey : compare(a.get(i).value(), b.get(i).value(), in);
       if (byEntry != 0) {
         return byEntry;
       }
     }
     return Integer.compare(a.size(), b.size());
+  }
+
+  private static boolean hadSameBytes(List<?> a, List<?> b, @Nullable Decoder in) {
+    return in != null && ((Frozen<?>) a).hadSameBytes((Frozen<?>) b, in);
   }
 }

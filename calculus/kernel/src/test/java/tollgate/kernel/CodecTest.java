@@ -3,13 +3,16 @@ package tollgate.kernel;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +82,22 @@ class CodecTest {
     }
   }
 
+  /**
+   * The decoder skips parts whose bytes are the same, and must still agree with the plain order.
+   */
+  @Test
+  void aSetOfTwoDecodesExactlyWhenTheyAscend() {
+    Random random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      Data first = small(random, 3);
+      Data second = small(random, 3);
+      byte[] bytes = encode(new Data.ListOf(List.of(first, second)));
+      bytes[0] = (byte) DataCodec.Kind.SET.ordinal();
+      boolean decodes = catchThrowable(() -> decode(bytes)) == null;
+      assertThat(decodes).as("%s, %s", first, second).isEqualTo(first.compareTo(second) < 0);
+    }
+  }
+
   /** The decoder works a blob's weight out from its encoding, whose length prefix varies. */
   @ParameterizedTest
   @ValueSource(ints = {0, 127, 128, 16383, 16384})
@@ -106,6 +125,20 @@ class CodecTest {
   void noCollectionWithinTheWeightHasMoreItemsThanProofsReserveFor() {
     assertThat(new Data.ListOf(nCopies(Limits.ITEMS_MAX + 1, Data.NIL)).weightBytes())
         .isGreaterThan(Limits.VALUE_BYTES_MAX);
+  }
+
+  private static Data small(Random random, int depth) {
+    if (depth == 0) {
+      return new Data.Int(random.nextInt(2));
+    }
+    List<Data> items =
+        Stream.generate(() -> small(random, depth - 1)).limit(random.nextInt(3)).toList();
+    return switch (random.nextInt(5)) {
+      case 0 -> new Data.SetOf(items);
+      case 1 ->
+          new Data.MapOf(items.stream().map(key -> new Data.Entry(key, small(random, 0))).toList());
+      default -> new Data.ListOf(items);
+    };
   }
 
   private static Data blob(int length) {

@@ -56,8 +56,7 @@ enum Weakening {
   INSERT_ADDS_NOTHING("Primitives", "Basic.SET, Size.shift(a.size(), 1)", "Basic.SET, a.size()"),
   BOUND_IS_SUBTRACTED("Size", "|| !b.exact", ""),
   REST_IS_TOO_SHORT("Patterns", "whole.size(), -items", "whole.size(), -items - 1"),
-  SIZE_SURVIVES_CAPTURE(
-      "Known", "!isMeasured && size != null && size.isConstant()", "size != null");
+  SIZE_SURVIVES_CAPTURE("Known", "&& size.isConstant() && !account.measures(input)", "");
 
   final String className;
   final String sound;

@@ -140,6 +140,11 @@ public final class Decoder {
     return position;
   }
 
+  /** Whether two ranges of positions hold the same bytes. */
+  public boolean isSame(int aFrom, int aTo, int bFrom, int bTo) {
+    return Arrays.equals(buffer, aFrom, aTo, buffer, bFrom, bTo);
+  }
+
   public int remaining() {
     return end - position;
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Queue;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Header;
-import tollgate.kernel.Linear;
 import tollgate.kernel.Node;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
@@ -20,8 +19,8 @@ import tollgate.kernel.check.Refusal.Cause;
 
 /** Checks that no activation of a program can need more tokens than it starts with. */
 public final class Checker {
-  private final Frame frame = new Frame();
   private final Account account = new Account();
+  private final Frame frame = new Frame(account);
   private final Queue<Activation> bodies = new ArrayDeque<>();
   private final List<Node> sites = new ArrayList<>();
   private final Patterns patterns = new Patterns(frame, account);
@@ -55,10 +54,10 @@ public final class Checker {
   }
 
   private void check(Activation body) {
-    frame.clear();
     account.clear();
     processes.moveTo(body.at());
-    takeCaptures(body.captures(), body.funds());
+    account.receive(body.funds(), body.captures(), 0);
+    frame.enter(body.captures());
     takeMessages(body.binds());
     if (body.kind() != Activation.Kind.DIRECT) {
       account.step(Steps.COMMUNICATE);
@@ -71,13 +70,6 @@ public final class Checker {
             || account.ownSteps() <= body.funds().constant(),
         Cause.UNDERFUNDED,
         "a continuation's reserve must cover its own steps, so that a fault can return its tolls");
-  }
-
-  private void takeCaptures(List<Known> captures, Linear funds) {
-    account.receive(funds, captures, 0);
-    for (int slot = 0; slot < captures.size(); slot++) {
-      frame.bind(slot, captures.get(slot).captured(slot, account.measures(slot)));
-    }
   }
 
   private void takeMessages(List<Proc.Bind> binds) {

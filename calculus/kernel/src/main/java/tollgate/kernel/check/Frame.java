@@ -1,6 +1,6 @@
 package tollgate.kernel.check;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tollgate.kernel.Body;
 import tollgate.kernel.Limits;
@@ -13,14 +13,25 @@ import tollgate.kernel.check.Refusal.Cause;
 final class Frame {
   private final Known[] slots = new Known[Limits.SLOTS_MAX];
   private final byte[] bitOfSlot = new byte[Limits.SLOTS_MAX];
+  private final Account account;
+  private int captures;
   private int size;
   private int stacks;
   private long moved;
 
-  void clear() {
+  Frame(Account account) {
+    this.account = account;
+  }
+
+  /** Starts a body. What was known of its captures outside is translated when they are read. */
+  void enter(List<Known> captured) {
+    captures = captured.size();
     size = 0;
     stacks = 0;
     moved = 0;
+    for (int slot = 0; slot < captures; slot++) {
+      bind(slot, captured.get(slot));
+    }
   }
 
   int size() {
@@ -43,7 +54,7 @@ final class Frame {
     Refused.unless(slot < size, Cause.SCOPE, "a variable is out of scope");
     boolean isGone = slots[slot].isStack() && (moved & (1L << bitOfSlot[slot])) != 0;
     Refused.unless(!isGone, Cause.LINEARITY, "a stack is used after it was moved");
-    return slots[slot];
+    return slot < captures ? slots[slot].captured(slot, account) : slots[slot];
   }
 
   /** Uses a variable, which moves a stack. */
@@ -57,14 +68,15 @@ final class Frame {
 
   /** Uses what a body captures. One that can run more than once may not capture a stack. */
   List<Known> capture(Body body, boolean runsOnce) {
-    List<Known> values = new ArrayList<>(body.captures().size());
-    for (int slot : body.captures()) {
-      Known value = use(slot);
+    Known[] values = new Known[body.captures().size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = use(body.captures().get(i));
       Refused.unless(
-          runsOnce || !value.isStack(), Cause.LINEARITY, "a contract or quote captures a stack");
-      values.add(value);
+          runsOnce || !values[i].isStack(),
+          Cause.LINEARITY,
+          "a contract or quote captures a stack");
     }
-    return values;
+    return Arrays.asList(values);
   }
 
   /** Alternatives, each with a scope of its own. A stack that any of them moves counts as moved. */

@@ -53,8 +53,8 @@ record Known(
    * This value as the input of another body, where sizes and facts over this body's inputs mean
    * nothing. A constant bound is kept, unless that body's hand measures the input.
    */
-  Known captured(int input, boolean isMeasured) {
-    boolean keeps = !isMeasured && size != null && size.isConstant();
+  Known captured(int input, Account account) {
+    boolean keeps = size != null && size.isConstant() && !account.measures(input);
     return new Known(sort, keeps ? size : Size.ofInput(input), type, null, null);
   }
 

@@ -112,7 +112,7 @@ final class Bloat {
         count -> new Proc.New(1, nCopies(count, ChannelType.PLAIN), Proc.NIL));
   }
 
-  /** A receive with a deadline has two bodies, so each captured name is taken in twice. */
+  /** A receive with a deadline has two bodies, and what it captures is itself captured. */
   static Proc manyCaptures(int n) {
     List<Proc.Bind> binds = List.of(bind(NIL, Shape.plain(0)));
     Proc.Deadline deadline = new Proc.Deadline(NIL, Proc.NIL);
@@ -120,7 +120,10 @@ final class Bloat {
         count ->
             new Proc.Receive(
                 NONE, binds, false, Linear.of(1), new Body(nCopies(count, 1), Proc.NIL), deadline);
-    return fresh(1, Shape.plain(0), groups(n, Limits.SLOTS_MAX, park));
+    Pattern any = Pattern.WILDCARD;
+    Proc.Bind sized = bind(NIL, measured(1 << 16), any, any, any, any);
+    Body body = new Body(List.of(0, 0), groups(n, Limits.SLOTS_MAX, park));
+    return new Proc.Receive(NONE, List.of(sized, sized), true, Linear.ZERO, body, null);
   }
 
   static Proc stacksUnderBranches(int n) {
