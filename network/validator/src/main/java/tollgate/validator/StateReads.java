@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
@@ -102,15 +103,21 @@ final class StateReads {
         return;
       }
       isBegun = true;
-      Supplier<Taken<T>> job =
-          () -> new Taken<>(query.apply(ledger.get()), ledger.get().checkpoint());
-      if (!errands.add(job, this::onTaken)) {
+      if (!errands.add(() -> take(ledger.get()), this::onTaken)) {
         withhold(Unavailable.BUSY);
       }
     }
 
-    private void onTaken(Taken<T> result) {
-      taken = result;
+    /** State that has gone bad since its checkpoint is not caught as drift until the next cut. */
+    private Optional<Taken<T>> take(Ledger ledger) {
+      Checkpoint at = ledger.checkpoint();
+      return ledger.prove(Hash.ZERO).stateRoot().equals(at.stateRoot())
+          ? Optional.of(new Taken<>(query.apply(ledger), at))
+          : Optional.empty();
+    }
+
+    private void onTaken(Optional<Taken<T>> result) {
+      taken = result.orElse(null);
       freshness.latest().ifPresent(this::answerIfAt);
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import tollgate.consensus.Tuning;
 import tollgate.sim.faults.Fault;
 import tollgate.sim.faults.Lie;
+import tollgate.sim.faults.Nemesis;
 import tollgate.validator.Settings;
 import tollgate.validator.history.Retention;
 
@@ -81,7 +82,7 @@ public record Scenario(
 
   /** None, some or all that the limit allows, which leaves the rest of it to false disks. */
   private static SortedMap<Integer, Lie> liars(int size, SplittableRandom random) {
-    int faultsMax = (size - 1) / 3;
+    int faultsMax = Nemesis.faultsMax(size);
     int count = List.of(0, random.nextInt(faultsMax + 1), faultsMax).get(random.nextInt(3));
     List<Lie> lies = shuffled(Arrays.asList(Lie.values()), random).subList(0, 2);
     SortedMap<Integer, Lie> liars = new TreeMap<>();

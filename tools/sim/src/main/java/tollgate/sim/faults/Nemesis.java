@@ -47,6 +47,11 @@ public final class Nemesis {
     cluster.members().forEach(member -> backups.add(member.disk().copy()));
   }
 
+  /** Under a third. The committee's own arithmetic is among the things under test. */
+  public static int faultsMax(int size) {
+    return (size - 1) / 3;
+  }
+
   /** Goes on striking, about once in {@code meanGapMicros}, until it is stopped. */
   public void start(long meanGapMicros) {
     if (hasStopped) {
@@ -196,7 +201,7 @@ public final class Nemesis {
   private Optional<Member> spoil(Member victim) {
     long liars = cluster.members().stream().filter(Member::isLiar).count();
     if (!unsound.get(victim.index())
-        && liars + unsound.cardinality() >= cluster.committee().faultsMax()) {
+        && liars + unsound.cardinality() >= faultsMax(cluster.members().size())) {
       return Optional.empty();
     }
     unsound.set(victim.index());

@@ -1,0 +1,23 @@
+package tollgate.sim;
+
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import tollgate.sim.faults.Fault;
+
+/** Runs the first small seeds that draw a named fault, until one fails. */
+public final class Hunt implements Function<String, Optional<String>> {
+  private static final int SEEDS_MAX = 60;
+
+  @Override
+  public Optional<String> apply(String fault) {
+    return LongStream.iterate(1, seed -> seed + 1)
+        .mapToObj(Scenario::of)
+        .filter(it -> it.size() <= 5 && it.faults().contains(Fault.valueOf(fault)))
+        .limit(SEEDS_MAX)
+        .map(Simulation::run)
+        .filter(outcome -> outcome.failure() != null)
+        .map(outcome -> "seed " + outcome.scenario().seed() + ": " + outcome.failure())
+        .findFirst();
+  }
+}

@@ -1,0 +1,110 @@
+package tollgate.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.sim.faults.Fault;
+
+/**
+ * Shows that the simulator finds bugs. Each test changes one line of a copy of the source, compiles
+ * it, and runs seeds on that, so the product needs no switch for them.
+ */
+class PlantedBugsTest {
+  private static final String CONSENSUS = "network/consensus/src/main/java/tollgate/consensus/";
+
+  @TempDir Path patched;
+
+  @Test
+  void noFence() throws Exception {
+    plant(
+        CONSENSUS + "Recovery.java",
+        "boolean mayVote() {",
+        "boolean mayVote() { if (standing == Standing.LOST) return true;");
+    assertThat(hunt(Fault.WIPE_IN_A_STALL))
+        .containsPattern("lost disk had reached|two cuts|both skipped");
+  }
+
+  @Test
+  void noSyncBeforeAVote() throws Exception {
+    plant(
+        CONSENSUS + "Voter.java",
+        "voteLog.whenSynced(() -> ownVotes.send(vote));",
+        "ownVotes.send(vote);");
+    assertThat(hunt(Fault.POWER_CUT_EVERYWHERE)).containsPattern("two cuts|both skipped|forked");
+  }
+
+  @Test
+  void aQuorumOneShort() throws Exception {
+    plant(
+        "foundation/crypto/src/main/java/tollgate/crypto/Committee.java",
+        "2 * size() / 3 + 1",
+        "2 * size() / 3");
+    assertThat(hunt(Fault.PARTITION)).containsPattern("forked|halted");
+  }
+
+  @Test
+  void aMergeThatSkipsAPurse() throws Exception {
+    plant(
+        "ledger/merge/src/main/java/tollgate/merge/Merge.java",
+        "if (totals[purse] > balances[purse]) {",
+        "if (purse != 1 && totals[purse] > balances[purse]) {");
+    assertThat(hunt(Fault.KILL)).containsPattern("invariant broken|OVERDRAFT");
+  }
+
+  private void plant(String file, String right, String wrong) throws IOException {
+    Path original = Path.of(System.getProperty("tollgate.root"), file);
+    String source = Files.readString(original);
+    assertThat(source).as("the line to change is still in " + file).containsOnlyOnce(right);
+    Path copy =
+        Files.writeString(patched.resolve(original.getFileName()), source.replace(right, wrong));
+    String[] arguments = {
+      "-proc:none", "-cp", System.getProperty("java.class.path"), "-d", "" + patched, "" + copy
+    };
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  }
+
+  @SuppressWarnings("unchecked") // Hunt itself is another class in the other loader.
+  private String hunt(Fault fault) throws ReflectiveOperationException {
+    Object hunt = new Patching().loadClass(Hunt.class.getName()).getConstructor().newInstance();
+    return ((Function<String, Optional<String>>) hunt).apply(fault.name()).orElse("none");
+  }
+
+  /** Loads all of Tollgate afresh, the patched classes in place of the real ones. */
+  private final class Patching extends ClassLoader {
+    Patching() {
+      super(PlantedBugsTest.class.getClassLoader());
+    }
+
+    @Override
+    protected synchronized Class<?> loadClass(String name, boolean resolve)
+        throws ClassNotFoundException {
+      if (!name.startsWith("tollgate.")) {
+        return super.loadClass(name, resolve);
+      }
+      Class<?> loaded = findLoadedClass(name);
+      return loaded != null ? loaded : findClass(name);
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+      String file = name.replace('.', '/') + ".class";
+      try (InputStream in =
+          Files.exists(patched.resolve(file))
+              ? Files.newInputStream(patched.resolve(file))
+              : getParent().getResourceAsStream(file)) {
+        byte[] bytes = in.readAllBytes();
+        return defineClass(name, bytes, 0, bytes.length);
+      } catch (IOException e) {
+        throw new ClassNotFoundException(name, e);
+      }
+    }
+  }
+}
