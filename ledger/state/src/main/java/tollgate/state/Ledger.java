@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
@@ -112,6 +113,11 @@ public final class Ledger {
   /** The shapes under which something waits on an open name. */
   public List<Shape> openShapes(Data name) {
     return books.machine().openShapes(name);
+  }
+
+  /** The type of the name that the registry holds under a URI. */
+  public Optional<ChannelType> registeredType(Data.Uri uri) {
+    return books.machine().registeredType(uri);
   }
 
   /** When the earliest timer or deadline is due. */
