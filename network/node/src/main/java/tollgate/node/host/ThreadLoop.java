@@ -35,13 +35,11 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Makes a loop that hands whatever escapes a task to {@code halt}, and runs no task after it. */
   public ThreadLoop(Consumer<Throwable> halt) {
     this.halt = halt;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            1, threads("loop", Thread.NORM_PRIORITY), EpollIoHandler.newFactory());
+    group = new MultiThreadIoEventLoopGroup(1, threads("loop"), EpollIoHandler.newFactory());
     eventLoop = group.next();
     for (Worker worker : Worker.values()) {
       String name = worker.name().toLowerCase(Locale.ROOT);
-      workers.put(worker, Executors.newSingleThreadExecutor(threads(name, priority(worker))));
+      workers.put(worker, Executors.newSingleThreadExecutor(threads(name)));
     }
   }
 
@@ -125,16 +123,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
   }
 
-  /** The validator's JVM options map these to nice values: see {@code validator.options}. */
-  private static int priority(Worker worker) {
-    return switch (worker) {
-      case SYNC, CHECK, EXECUTE -> Thread.NORM_PRIORITY;
-      case DOOR -> Thread.NORM_PRIORITY - 1;
-      case BULK -> Thread.MIN_PRIORITY;
-    };
-  }
-
-  private static ThreadFactory threads(String name, int priority) {
-    return new DefaultThreadFactory(name, /* daemon= */ true, priority);
+  private static ThreadFactory threads(String name) {
+    return new DefaultThreadFactory(name, /* daemon= */ true);
   }
 }

@@ -28,10 +28,14 @@ public final class Rehearsal {
 
   private Rehearsal() {}
 
+  /** Takes further programs to prove. */
   public static void main(String[] args) throws IOException {
     Path program = Files.writeString(Files.createTempFile("tollgate", ".rho"), PROGRAM);
     try {
       Main.run(System.out, System.err, "--help");
+      for (String example : args) {
+        Main.run(System.out, System.err, "prove", example);
+      }
       for (String command : List.of("prove", "run")) {
         Main.run(System.out, System.err, command, program.toString());
         Main.run(System.out, System.err, command, program.toString(), "--json");

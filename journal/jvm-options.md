@@ -1,0 +1,52 @@
+# A validator's JVM options
+
+**The problem.** The collector and the compiler share a validator's one core, their pauses count toward the p99, and the
+goal for memory is 400 MiB with 2 million purses.
+
+**Method.** Four validators, each pinned to one core, with 2 million purses and no regional delays, under the freight
+workload at 833 a second after a warm-up. The rows of one table ran at the same time, on different cores of a shared
+32-core machine whose load average was 40 to 75. CPU times and memory repeat well there. Waits do not, so trust only large
+differences. Each row is one run.
+
+## The compiler was the largest cost
+
+In the first 90 s the optimising compiler used more CPU than the loop. I had expected the collector to be the problem.
+CPU seconds in a run of 78 s:
+
+| `MaxInlineLevel`, `FreqInlineSize`, `InlineSmallCode` | Compiler | Loop | Execution | p99, ms |
+|---|---|---|---|---|
+| The defaults | 22.4 | 18.1 | 6.8 | 114 |
+| 9, default, 1000, with huge pages | 15.6 | 17.3 | 6.3 | 102 |
+| **6, 100, 1000** | 11.1 | 17.9 | 6.4 | 92 |
+
+Less inlining lost nothing in `bench ledger` either: 11,100 and 11,500 a second, against 9,900 and 10,700. Warm-up still
+shows: its p99 is over a second.
+
+## The collector
+
+About 130 MB are live, most of it the ledger's pages. Each cut copies the pages that it touches, and the old copies live
+long enough to be promoted: about 2 MB a second. Runs of 150 s with a 32 MB young generation:
+
+| | Peak resident, MiB | Pause, median and longest, ms | Collector's CPU, s | p99, ms |
+|---|---|---|---|---|
+| Serial | 581 and rising | 11, 16 | 2.3 | 94 |
+| G1 | 317 | 11, 27 | 4.2 | 123 |
+| Shenandoah, soft limit 256 MB | 408 | 0.1, 2.4 | 18.1 | 163 |
+
+The serial collector was the first choice, and is cheapest (57c6405, "Halve the compiler's work in validators, and let a
+devnet be deleted", still has it). But it grew the old generation toward the heap's limit without collecting it, and a full
+collection, when forced, took 120 to 150 ms. A tight limit would bring that pause every minute or so, on all validators at nearly the
+same moment, since they promote the same pages. Shenandoah's pauses are tiny, but on one core its concurrent work is a
+pause by another name. Its generational mode, with no soft limit, reached 961 MiB.
+
+G1 in that run was marking almost without a break, because its heap had shrunk to 200 MB. The options kept start it at
+256 MB with 48 MB young and mark at 70%: **365 MiB, pauses of 14 ms and at most 25, no full collection, p99 109 ms.**
+
+## Thread priorities
+
+I expected a gain from running the door, the bulk worker and the compiler at nice 5, so that they would give way to the
+loop. It was built (a5cdb79, "Add real links, threads and disks for a validator", with `-XX:ThreadPriorityPolicy=1`) and
+showed none: p99 119 ms against 109 without. With a flood at one validator, and the compiler left alone, it was 1,082 ms
+against 863, but the machine's load average reached 187 in that run, so it says little. The door already throttles its
+sources, and used under 2 s of CPU in either run. So the priorities were removed. They may deserve another try on a quiet
+machine with a saturated core.
