@@ -25,6 +25,7 @@ import tollgate.kernel.Program;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.Route;
@@ -146,8 +147,27 @@ final class Assembly {
     }
 
     private int bind(int variable) {
+      if (slots.size() == Limits.SLOTS_MAX) {
+        throw new Objection(
+            "too-large",
+            draft.variables().at(variable),
+            "more than " + Limits.SLOTS_MAX + " variables are in use here",
+            "Declare names nearer to where they are used.");
+      }
       slots.add(variable);
       return slots.size() - 1;
+    }
+
+    /** A count is bound only where a stack can be, so it alone can be missing. */
+    private int slot(int variable) {
+      if (!slots.contains(variable)) {
+        throw new Objection(
+            "stack-misuse",
+            draft.variables().at(variable),
+            "`" + name(variable) + "` needs a stack",
+            "A program cannot read a purse's balance. For a collection, use `length()`.");
+      }
+      return slots.indexOf(variable);
     }
 
     private <T> T scoped(int sizeBefore, T result) {
@@ -276,7 +296,7 @@ final class Assembly {
 
     private Expr expr(Expr expr) {
       return switch (expr) {
-        case Expr.Var variable -> new Expr.Var(slots.indexOf(variable.slot()));
+        case Expr.Var variable -> new Expr.Var(slot(variable.slot()));
         case Expr.Const constant -> constant;
         case Expr.Apply it ->
             new Expr.Apply(it.at(), flow.op(it), it.operands().stream().map(this::expr).toList());
@@ -292,7 +312,7 @@ final class Assembly {
     private Pattern pattern(Pattern pattern) {
       return switch (pattern) {
         case Pattern.Bind it -> new Pattern.Bind(bind(it.slot()));
-        case Pattern.Same it -> new Pattern.Same(slots.indexOf(it.slot()));
+        case Pattern.Same it -> new Pattern.Same(slot(it.slot()));
         case Pattern.Compound it ->
             new Pattern.Compound(
                 it.form(),

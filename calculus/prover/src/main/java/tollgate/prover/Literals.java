@@ -6,6 +6,7 @@ import tollgate.kernel.Expr;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.lower.Lowering;
 import tollgate.syntax.Parser;
+import tollgate.syntax.Source;
 import tollgate.syntax.SyntaxException;
 
 /** Reads an argument that is written as in a program. */
@@ -17,7 +18,12 @@ public final class Literals {
     return DeepStack.call(
         () -> {
           try {
-            if (Lowering.closed(Parser.parse(text).body()) instanceof Expr.Const(Data data)) {
+            Source source = Parser.parse(text);
+            boolean isBare =
+                source.parameters().isEmpty()
+                    && source.purses().isEmpty()
+                    && source.imports().isEmpty();
+            if (isBare && Lowering.closed(source.body()) instanceof Expr.Const(Data data)) {
               return data;
             }
             throw new MalformedException("expected literal data within the limits on a value");

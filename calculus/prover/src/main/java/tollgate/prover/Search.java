@@ -89,7 +89,7 @@ final class Search {
    * If this fails too, the objection to the program as written is the one that its author can use.
    */
   private Found unrolled(Objection objection) {
-    if (!objection.code().equals("unbounded")) {
+    if (!Set.of("unbounded", "checker-refused").contains(objection.code())) {
       throw objection;
     }
     Terms.forEachProc(
@@ -191,7 +191,11 @@ final class Search {
               "A stack is used at most once on a path, travels only as a whole field of a message,"
                   + " and reaches a contract only in a message.");
       case MALFORMED, LIMIT, OVERFLOW ->
-          new Objection("too-large", refusal.at(), refusal.message(), "Split the program up.");
+          new Objection(
+              "too-large",
+              refusal.at(),
+              "the program is past a limit on size or nesting: " + refusal.message(),
+              "docs/language.md lists the limits.");
       default ->
           new Objection(
               "checker-refused",

@@ -2,7 +2,6 @@ package tollgate.prover.flow;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -12,12 +11,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
 /**
@@ -26,6 +28,9 @@ import tollgate.prover.draft.Terms;
 public final class Flow {
   /** A bind, with its place in the list of all of them. */
   record Listener(int site, Proc.Receive receive, Proc.Bind bind) {}
+
+  /** Each takes at least 8 bytes, so more could not be encoded. */
+  private static final int SITES_MAX = Limits.PROGRAM_BYTES_MAX / 8;
 
   final Draft draft;
   final List<Proc> procs = new ArrayList<>();
@@ -41,8 +46,8 @@ public final class Flow {
   private final Operations operations;
   private final Map<Expr, Set<Value>> results = new IdentityHashMap<>();
   private final Map<Expr.Quote, Value.Code> codes = new IdentityHashMap<>();
-  private final Map<Value, List<Proc.Send>> sendsOnNames = new HashMap<>();
-  private final Map<Value, List<Proc.Send>> sendsOnOpenNames = new LinkedHashMap<>();
+  private final Map<Value, List<Proc.Send>> sendsOnNames = new LinkedHashMap<>();
+  private final Map<Value, List<Proc.Send>> sendsOnComputedNames = new LinkedHashMap<>();
 
   private Flow(Draft draft) {
     this.draft = draft;
@@ -55,6 +60,13 @@ public final class Flow {
     Flow flow = new Flow(draft);
     flow.seed();
     Terms.forEachProc(draft.body(), flow::collect);
+    if (flow.sends.size() + flow.listeners.size() > SITES_MAX) {
+      throw new Objection(
+          "too-large",
+          0,
+          "the program has more than " + SITES_MAX + " sends and receives",
+          "Split it up.");
+    }
     do {
       flow.round();
     } while (flow.store.hasGrown());
@@ -96,7 +108,7 @@ public final class Flow {
       }
     }
     sendsOnNames.clear();
-    sendsOnOpenNames.clear();
+    sendsOnComputedNames.clear();
     sends.forEach(this::post);
     listeners.forEach(this::deliver);
     store.add(escaped, operations.registered);
@@ -139,7 +151,9 @@ public final class Flow {
 
   private void post(Proc.Send send) {
     for (Value channel : values(send.channel())) {
-      (hasIdentity(channel) ? sendsOnNames : sendsOnOpenNames)
+      (hasIdentity(channel) || channel instanceof Value.Constant
+              ? sendsOnNames
+              : sendsOnComputedNames)
           .computeIfAbsent(channel, _ -> new ArrayList<>())
           .add(send);
       if (isShared(channel)) {
@@ -186,11 +200,18 @@ public final class Flow {
   List<Proc.Send> senders(Proc.Bind bind) {
     List<Proc.Send> found = new ArrayList<>();
     for (Value channel : values(bind.channel())) {
-      if (hasIdentity(channel)) {
-        found.addAll(sendsOnNames.getOrDefault(channel, List.of()));
-      } else {
-        sendsOnOpenNames.forEach(
-            (other, some) -> found.addAll(Store.mayEqual(channel, other) ? some : List.of()));
+      found.addAll(sendsOnNames.getOrDefault(channel, List.of()));
+      BiConsumer<Value, List<Proc.Send>> ifEqual =
+          (other, some) -> {
+            if (!hasIdentity(other) && Store.mayEqual(channel, other)) {
+              found.addAll(some);
+            }
+          };
+      if (!hasIdentity(channel)) {
+        sendsOnComputedNames.forEach(ifEqual);
+        if (!(channel instanceof Value.Constant)) {
+          sendsOnNames.forEach(ifEqual);
+        }
       }
     }
     return found;

@@ -15,6 +15,7 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Notation;
+import tollgate.prover.draft.Partition;
 import tollgate.prover.draft.Terms;
 
 /** Groups a draft's sends and binds into routes. */
@@ -61,9 +62,8 @@ public final class Routes {
     }
     List<Key> open =
         firstSites.keySet().stream().filter(key -> !Flow.hasIdentity(key.channel())).toList();
-    for (int i = 0; i < open.size(); i++) {
-      Key one = open.get(i);
-      for (Key other : open.subList(0, i)) {
+    for (Key one : open) {
+      for (Key other : one.channel() instanceof Value.Constant ? List.<Key>of() : open) {
         if (one.arity() == other.arity() && Store.mayEqual(one.channel(), other.channel())) {
           partition.unite(
               Objects.requireNonNull(firstSites.get(one)),

@@ -14,6 +14,9 @@ final class Store {
   /** Deeper than this, two collections may be equal. */
   private static final int COMPARISON_DEPTH_MAX = 3;
 
+  /** A larger set knows further data by its kind alone, which keeps the analysis quick. */
+  private static final int EXACT_VALUES_MAX = 16;
+
   private final List<Set<Value>> variables = new ArrayList<>();
   private final Map<Object, Map<Kind, Value.Collection>> collections = new IdentityHashMap<>();
   private boolean hasGrown;
@@ -37,9 +40,18 @@ final class Store {
 
   @SuppressWarnings("ReferenceEquality") // A set cannot be added to itself while it is read.
   void add(Set<Value> to, Set<Value> values) {
-    if (to != values) {
-      hasGrown |= to.addAll(values);
+    for (Value value : to == values ? Set.<Value>of() : values) {
+      hasGrown |=
+          !to.contains(value) && to.add(to.size() < EXACT_VALUES_MAX ? value : blurred(value));
     }
+  }
+
+  private static Value blurred(Value value) {
+    if (value instanceof Value.Foreign foreign) {
+      Value.Origin nowhere = new Value.Origin(-1, 0, foreign.origin().isCaller());
+      return new Value.Foreign(value.kind(), nowhere, false);
+    }
+    return value instanceof Value.Constant ? new Value.Computed(value.kind()) : value;
   }
 
   /** Whether any set has grown since the last time that this was asked. */

@@ -32,7 +32,7 @@ sealed interface Value {
   /**
    * A field of a receive that other deployments can reach.
    *
-   * @param site the number of the bind
+   * @param site the number of the bind, which matters only for a whole value
    * @param isCaller whether it comes through a published name
    */
   record Origin(int site, int field, boolean isCaller) {}

@@ -22,6 +22,9 @@ import tollgate.prover.toll.Activation.Kind;
 
 /** Splits a draft into activations, and writes the bill of each. */
 final class Billing {
+  private static final Pattern EMPTY_LIST =
+      new Pattern.Compound(Pattern.Form.LIST, List.of(), null);
+
   final Draft draft;
   final Flow flow;
   final Routes routes;
@@ -198,8 +201,10 @@ final class Billing {
         alternatives.add(path.bill(each.body()));
         if (each.pattern() instanceof Pattern.Literal(Data.Bool(boolean value))) {
           ofTheRest = ofTheRest.and(value ? target.ifFalse() : target.ifTrue());
-        } else if (each.pattern() instanceof Pattern.Literal(Data.Int number)) {
-          ofTheRest = ofTheRest.and(target.differsFrom(Estimate.of(number)));
+        } else if (each.pattern() instanceof Pattern.Literal(Data literal)) {
+          ofTheRest = ofTheRest.and(target.differsFrom(Estimate.of(literal)));
+        } else if (each.pattern().equals(EMPTY_LIST)) {
+          ofTheRest = ofTheRest.and(target.differsFrom(Estimate.of(new Data.ListOf(List.of()))));
         }
       }
       choose(match.at(), alternatives);
@@ -243,7 +248,7 @@ final class Billing {
         case Expr.Apply apply -> {
           Op op = flow.op(apply);
           step(apply.at(), Steps.primitiveMax(op));
-          yield Estimate.of(op, apply.operands().stream().map(this::evaluate).toList());
+          yield Estimate.of(op, apply.operands().stream().map(this::evaluate).toList(), facts);
         }
         case Expr.Matches matches -> {
           step(matches.at(), Steps.BRANCH);

@@ -51,7 +51,7 @@ sealed interface Charge {
 
     @Override
     public Estimate operand(int field) {
-      return arguments.get(field);
+      return arguments.get(field).tested(route.sort(field));
     }
   }
 

@@ -44,6 +44,10 @@ record Cost(long constant, SortedMap<Integer, Long> unknowns) {
     return excess.constant >= 0 && excess.unknowns.values().stream().allMatch(k -> k > 0);
   }
 
+  long coefficient(int unknown) {
+    return unknowns.getOrDefault(unknown, 0L);
+  }
+
   long at(long[] values) {
     long total = constant;
     for (var term : unknowns.entrySet()) {

@@ -33,21 +33,24 @@ final class Diagnosis {
     }
   }
 
-  Tolls.Unbounded result() {
+  /** The positions of the contracts on the cycles at fault. */
+  Set<Integer> loops() {
     Set<Integer> loops = new TreeSet<>();
     for (Activation activation : billing.activations) {
       if (bodies.stream().anyMatch(body -> cycles.shareCycle(body, activation))) {
         loops.add(activation.at);
       }
     }
-    Objection objection =
-        first(Reason.Given.class)
-            .map(this::given)
-            .or(() -> first(Reason.Persistent.class).map(this::persistent))
-            .or(() -> first(Reason.Overshoot.class).map(this::overshoot))
-            .or(() -> first(Reason.UnknownSize.class).map(this::unknownSize))
-            .orElseGet(this::endless);
-    return new Tolls.Unbounded(objection, loops);
+    return loops;
+  }
+
+  Objection objection() {
+    return first(Reason.Given.class)
+        .map(this::given)
+        .or(() -> first(Reason.Persistent.class).map(this::persistent))
+        .or(() -> first(Reason.Overshoot.class).map(this::overshoot))
+        .or(() -> first(Reason.UnknownSize.class).map(this::unknownSize))
+        .orElseGet(this::endless);
   }
 
   private <T extends Reason> Optional<T> first(Class<T> kind) {

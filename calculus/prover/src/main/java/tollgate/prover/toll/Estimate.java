@@ -1,9 +1,12 @@
 package tollgate.prover.toll;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
+import tollgate.kernel.Measure;
 import tollgate.kernel.Op;
+import tollgate.kernel.Sort;
 import tollgate.kernel.Sort.Basic;
 
 /** What the checker will know of a value: its sort and size, and what its truth would show. */
@@ -15,11 +18,14 @@ record Estimate(Basic sort, @Nullable Size size, Facts ifTrue, Facts ifFalse) {
   }
 
   static Estimate of(Data literal) {
-    return new Estimate(
-        literal instanceof Data.Int ? Basic.INT : Basic.ANY, Size.of(literal.size()));
+    Basic sort =
+        literal instanceof Data.Int
+            ? Basic.INT
+            : literal instanceof Data.ListOf ? Basic.LIST : Basic.ANY;
+    return new Estimate(sort, Size.of(literal.size()));
   }
 
-  static Estimate of(Op op, List<Estimate> operands) {
+  static Estimate of(Op op, List<Estimate> operands, Facts facts) {
     Estimate a = operands.isEmpty() ? UNKNOWN : operands.get(0);
     Estimate b = operands.size() < 2 ? UNKNOWN : operands.get(1);
     return switch (op) {
@@ -49,7 +55,8 @@ record Estimate(Basic sort, @Nullable Size size, Facts ifTrue, Facts ifFalse) {
           atMost((a.isCollection() ? a : b).collectionSort(), Size.plus(a.size, b.size));
       case PUT -> atMost(Basic.MAP, Size.plus(a.size, 1));
       case INSERT -> atMost(Basic.SET, Size.plus(a.size, 1));
-      case SLICE, DELETE, DIFF -> atMost(a.collectionSort(), a.size);
+      case SLICE -> atMost(a.collectionSort(), a.sizeFrom(b, facts));
+      case DELETE, DIFF -> atMost(a.collectionSort(), a.size);
       case TO_LIST, TAKE -> atMost(Basic.LIST, a.size);
       case TO_SET, KEYS -> atMost(Basic.SET, a.size);
       case TO_MAP -> atMost(Basic.MAP, a.size);
@@ -63,7 +70,24 @@ record Estimate(Basic sort, @Nullable Size size, Facts ifTrue, Facts ifFalse) {
   }
 
   Facts differsFrom(Estimate other) {
-    return isInt() && other.isInt() ? Facts.notZero(Size.minus(size, other.size)) : Facts.NONE;
+    boolean isEmptyList = other.sort == Basic.LIST && other.isSmall() && other.constant() == 0;
+    boolean bySize = (isInt() && other.isInt()) || (sort == Basic.LIST && isEmptyList);
+    return bySize ? Facts.notZero(Size.minus(size, other.size)) : Facts.NONE;
+  }
+
+  /** Once it has passed the test for a field's sort. */
+  Estimate tested(Sort field) {
+    return field instanceof Basic basic && basic != Basic.ANY ? new Estimate(basic, size) : this;
+  }
+
+  /** What is left of a sequence from an index on. It is shorter only if it reaches that index. */
+  private @Nullable Size sizeFrom(Estimate index, Facts facts) {
+    Size rest = index.isSmall() && index.constant() > 0 ? Size.minus(size, index.size) : null;
+    if (rest == null || rest.spans().size() != 1 || rest.taken() != Measure.NONE) {
+      return size;
+    }
+    long floor = facts.floor(rest.spans().getFirst(), OptionalLong.of(0)).orElseThrow();
+    return floor > 0 && floor >= -rest.constant() ? rest : size;
   }
 
   boolean isCollection() {

@@ -22,7 +22,7 @@ final class Simplex {
   private Simplex() {}
 
   /** The point, with no negative coordinate, where no row is negative and the goal is least. */
-  static Optional<double[]> minimize(Cost goal, List<Cost> rows, int unknowns) {
+  static Optional<double[]> minimize(Cost goal, List<Cost> rows, List<Integer> unknowns) {
     List<LinearConstraint> constraints = new ArrayList<>();
     for (Cost row : rows) {
       constraints.add(
@@ -43,9 +43,7 @@ final class Simplex {
     }
   }
 
-  private static double[] dense(Cost cost, int unknowns) {
-    double[] coefficients = new double[unknowns];
-    cost.unknowns().forEach((index, coefficient) -> coefficients[index] = (double) coefficient);
-    return coefficients;
+  private static double[] dense(Cost cost, List<Integer> unknowns) {
+    return unknowns.stream().mapToDouble(it -> (double) cost.coefficient(it)).toArray();
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Measure;
@@ -52,10 +53,14 @@ public final class Tolls {
 
   public Result solve() {
     Needs needs = new Needs(billing, cycles, measures);
-    long[] values = needs.program.solve().orElse(null);
-    return values == null
-        ? new Diagnosis(billing, cycles, needs.program.conflict()).result()
-        : new Solution(billing, needs, values);
+    LinearProgram.Outcome outcome = needs.program.solve();
+    if (outcome.conflicts().isEmpty()) {
+      return new Solution(billing, needs, outcome.values());
+    }
+    Set<Integer> loops = new TreeSet<>();
+    outcome.conflicts().forEach(it -> loops.addAll(new Diagnosis(billing, cycles, it).loops()));
+    return new Unbounded(
+        new Diagnosis(billing, cycles, outcome.conflicts().getFirst()).objection(), loops);
   }
 
   /** The numbers that make a proof. */

@@ -1,0 +1,147 @@
+package tollgate.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Program;
+import tollgate.prover.draft.Notation;
+import tollgate.prover.toll.Explanation;
+
+class ProverTest {
+  private static final String SUMMER =
+      """
+      new sum in {
+        publish sum |
+        contract sum(@items: List, reply) = {
+          match items { [] => reply!(0)  [_ ...rest] => sum!(rest, *reply) }
+        }
+      }
+      """;
+
+  private static Options reading(Map<String, String> files) {
+    return Options.DEFAULT.withImports(
+        Imports.NONE.withSources(it -> Optional.ofNullable(files.get(it))));
+  }
+
+  private static Program program(String source, Options options) {
+    return Prover.prove(source, options).orThrow().program().program();
+  }
+
+  private static Unproved refusal(String source, Options options) {
+    return (Unproved) Prover.prove(source, options);
+  }
+
+  @Test
+  void anImporterPaysTheSameWhetherItReadsTheSourceOrAsksTheLedger() {
+    String call = "param xs: List import sum %s new r in { sum!(xs, *r) }";
+    Program offline = program(call.formatted("from \"a\""), reading(Map.of("a", SUMMER)));
+    ChannelType type = program(SUMMER, Options.DEFAULT).header().publications().getFirst().type();
+    Program online =
+        program(
+            call.formatted(""),
+            Options.DEFAULT.withImports(Imports.NONE.orLookup(_ -> Optional.of(type))));
+    assertThat(Notation.of(offline.fuel(), _ -> "xs")).isEqualTo("5 + 3*|xs|");
+    assertThat(online.fuel()).isEqualTo(offline.fuel());
+    assertThat(online.header()).isEqualTo(offline.header());
+  }
+
+  @Test
+  void aCallThatWouldBounceOrFaultIsRefused() {
+    Options options = reading(Map.of("a", SUMMER));
+    assertThat(refusal("import sum from \"a\" sum!([])", options).message())
+        .contains("[2] fields, not 1");
+    assertThat(
+            refusal(
+                    "import sum from \"a\" new r in { sum!([], *r) | contract r(_) = { Nil } }",
+                    options)
+                .code())
+        .isEqualTo("toll-settled");
+    assertThat(refusal("import add from \"a\" Nil", options).advice()).contains("\"sum\"");
+    assertThat(refusal("import sum from \"b\" Nil", options).code()).isEqualTo("unknown-import");
+  }
+
+  @Test
+  void importsMayNotGoRoundOrTooDeep() {
+    assertThat(
+            refusal("import x from \"a\" Nil", reading(Map.of("a", "import x from \"a\" Nil")))
+                .message())
+        .contains("circle");
+    for (int depth : List.of(Prover.IMPORT_DEPTH_MAX, Prover.IMPORT_DEPTH_MAX + 1)) {
+      Imports chain =
+          Imports.fromSources(
+              file ->
+                  (file.length() < depth ? "import y = \"x\" from \"" + file + "a\" " : "")
+                      + "new x in { publish x }");
+      assertThat(Prover.prove("import x from \"a\" Nil", Options.DEFAULT.withImports(chain)))
+          .isInstanceOf(depth > Prover.IMPORT_DEPTH_MAX ? Unproved.class : Proof.class);
+    }
+  }
+
+  @Test
+  void theRiskOfACallersFaultCanBeAccepted() {
+    String source =
+        "new f, s in { publish f | s!(0) | contract f(@x) = { for (@t <- s) { s!(t / x) } } }";
+    assertThat(refusal(source, Options.DEFAULT).advice()).contains("--allow-faults");
+    assertThat(Prover.prove(source, Options.DEFAULT.allowingFaults())).isInstanceOf(Proof.class);
+  }
+
+  @Test
+  void theWayAFileIsSavedDoesNotChangeItsProgram() {
+    assertThat(Prover.prove("\uFEFF" + SUMMER.replace("\n", "\r\n")).orThrow().program().hash())
+        .isEqualTo(Prover.prove(SUMMER).orThrow().program().hash());
+    assertThat(program(SUMMER, Options.DEFAULT).source()).isEqualTo(SUMMER);
+    assertThat(program(SUMMER, Options.DEFAULT.withoutSource()).source()).isEmpty();
+  }
+
+  @Test
+  void explainsALoopByItsToll() {
+    assertThat(Prover.prove(SUMMER).orThrow().explanation())
+        .contains(
+            new Explanation.Entry(3, "each message on sum brings", "3 + 3*|items|"),
+            new Explanation.Entry(4, "toll to sum", "0 + 3*|items|"));
+  }
+
+  @Test
+  void aFrameHoldsNamesUpToItsLimit() {
+    assertThat(Prover.prove(names(Limits.SLOTS_MAX - 1))).isInstanceOf(Proof.class);
+    assertThat(refusal(names(Limits.SLOTS_MAX), Options.DEFAULT).code()).isEqualTo("too-large");
+    assertThat(refusal(names(100_000), Options.DEFAULT).code()).isEqualTo("too-large");
+  }
+
+  private static String names(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "x" + i)
+        .collect(Collectors.joining(",", "new ", " in Nil"));
+  }
+
+  @Test
+  void theDeepestAndWidestSourcesOverflowNothing() {
+    assertThat(Prover.prove("new x in " + "for (_ <- x) {".repeat(390) + "}".repeat(390)))
+        .isInstanceOf(Proof.class);
+    assertThat(refusal("new x in " + "x!(".repeat(390) + ")".repeat(390), Options.DEFAULT).code())
+        .isEqualTo("too-large");
+    assertThat(refusal("@1!(1)|".repeat(100_000) + "Nil", Options.DEFAULT).code())
+        .isEqualTo("too-large");
+  }
+
+  @Test
+  void literalsReadBackAsTheyArePrinted() {
+    Data data = Literals.parse("[(-1,), Set(true, Nil), {\"é\": `u`}, \"00ff\".hexToBytes()]");
+    assertThat(data.children().getLast()).isEqualTo(new Data.Blob(Bytes.fromHex("00ff")));
+    assertThat(Literals.parse(Notation.of(data))).isEqualTo(data);
+    for (String bad : List.of("word", "[1", "now()", "@1!(2)", "draw(payer, 1)", "param x 1")) {
+      assertThatThrownBy(() -> Literals.parse(bad)).as(bad).isInstanceOf(MalformedException.class);
+    }
+  }
+}
