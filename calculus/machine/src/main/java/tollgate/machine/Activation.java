@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Position;
@@ -40,7 +41,7 @@ final class Activation implements Patterns.Slots {
   private final Hash caller;
   private final Stack hand;
   private final List<Effect> effects = new ArrayList<>();
-  private @Nullable LinkedHashMap<Port.Id, Port> openPorts;
+  private @Nullable SequencedMap<Port.Id, Port> openPorts;
   private Value[] frame;
   private long steps;
   private long promised;
@@ -200,7 +201,7 @@ final class Activation implements Patterns.Slots {
   }
 
   /** The open names that this activation has used, each with the shape that it found or gave. */
-  LinkedHashMap<Port.Id, Port> openPorts() {
+  SequencedMap<Port.Id, Port> openPorts() {
     if (openPorts == null) {
       openPorts = new LinkedHashMap<>();
     }

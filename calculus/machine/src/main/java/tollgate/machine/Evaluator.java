@@ -139,6 +139,6 @@ final class Evaluator {
     }
     activation.cut().meter().chargeWalk(key.bytes());
     Term.Registered found = activation.cut().state().directory().registered(uri.text().value());
-    return found == null ? Value.NIL : found.value();
+    return found == null ? Value.Nil.VALUE : found.value();
   }
 }

@@ -51,10 +51,10 @@ public final class Primitives {
       case SLICE -> sequences.slice(x[0], Operands.integer(x[1]), Operands.integer(x[2]));
       case TAKE -> sequences.slice(Operands.require(Kind.LIST, x[0]), 0, Operands.integer(x[1]));
       case CONTAINS -> Value.of(tables.find(x[0], x[1]) >= 0);
-      case GET -> tables.get(Operands.map(x[0]), x[1], Value.NIL);
+      case GET -> tables.get(Operands.map(x[0]), x[1], Value.Nil.VALUE);
       case GET_OR_ELSE -> tables.get(Operands.map(x[0]), x[1], x[2]);
       case PUT -> tables.put(Operands.map(x[0]), x[1], x[2]);
-      case INSERT -> tables.put(Operands.require(Kind.SET, x[0]), x[1], Value.NIL);
+      case INSERT -> tables.put(Operands.require(Kind.SET, x[0]), x[1], Value.Nil.VALUE);
       case DELETE -> tables.delete(x[0], x[1]);
       case UNION -> tables.union(x[0], x[1]);
       case DIFF -> tables.diff(x[0], x[1]);

@@ -34,7 +34,7 @@ final class Tables {
 
   Value setOf(Rope members) {
     List<Row> rows = new ArrayList<>(members.size());
-    members.forEach(member -> rows.add(new Row(member, Value.NIL)));
+    members.forEach(member -> rows.add(new Row(member, Value.Nil.VALUE)));
     return build(Kind.SET, rows);
   }
 
@@ -152,7 +152,8 @@ final class Tables {
     meter.charge(4L * keys.size());
     List<Row> rows = new ArrayList<>(keys.size());
     for (Value key : keys) {
-      Value value = table instanceof Value.MapOf map ? map.values().get(rows.size()) : Value.NIL;
+      Value value =
+          table instanceof Value.MapOf map ? map.values().get(rows.size()) : Value.Nil.VALUE;
       rows.add(new Row(key, value));
     }
     return rows;

@@ -151,7 +151,7 @@ final class RecordReader {
   private Value value() {
     Kind kind = in.tag(KINDS);
     return switch (kind) {
-      case NIL -> Value.NIL;
+      case NIL -> Value.Nil.VALUE;
       case BOOL -> Value.of(in.bool());
       case INT -> new Value.Int(in.signed());
       case TEXT -> text();

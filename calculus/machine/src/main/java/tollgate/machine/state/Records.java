@@ -20,6 +20,7 @@ import tollgate.machine.value.Shared;
 final class Records {
   private static final int TERM_KEY_TAG = 0xFF;
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record StoredTerm(Term term, Hash key, Hash[] references) {}
 
   private static final class StoredShared {

@@ -70,7 +70,7 @@ public final class Quoted extends Shared implements Value {
   /** The process that has these parts, which are in order. */
   public static Value of(Rope parts, @Nullable Closure closure) {
     if (parts.isEmpty()) {
-      return NIL;
+      return Nil.VALUE;
     }
     boolean isData = parts.size() == 1 && parts.get(0).kind().compareTo(Kind.PROCESS) < 0;
     return isData ? parts.get(0) : new Quoted(parts, closure);

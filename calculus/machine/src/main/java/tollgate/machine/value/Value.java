@@ -23,10 +23,6 @@ public sealed interface Value
         Quoted.Opaque,
         Stack,
         Stack.Tokens {
-  Value NIL = new Nil();
-  Value TRUE = new Bool(true);
-  Value FALSE = new Bool(false);
-
   Kind kind();
 
   /** Its logical weight, with shared parts counted each time: {@link Data#weightBytes}. */
@@ -70,7 +66,7 @@ public sealed interface Value
   }
 
   static Value of(boolean truth) {
-    return truth ? TRUE : FALSE;
+    return truth ? Bool.TRUE : Bool.FALSE;
   }
 
   static Value of(Hash address) {
@@ -79,7 +75,7 @@ public sealed interface Value
 
   static Value of(Data data) {
     return switch (data) {
-      case Data.Nil _ -> NIL;
+      case Data.Nil _ -> Nil.VALUE;
       case Data.Bool bool -> of(bool.value());
       case Data.Int number -> new Int(number.value());
       case Data.Text text -> new Text(text.value());
@@ -103,7 +99,9 @@ public sealed interface Value
     return Rope.of(values);
   }
 
-  record Nil() implements Value {
+  enum Nil implements Value {
+    VALUE;
+
     @Override
     public Kind kind() {
       return Kind.NIL;
@@ -111,6 +109,9 @@ public sealed interface Value
   }
 
   record Bool(boolean value) implements Value {
+    private static final Bool TRUE = new Bool(true);
+    private static final Bool FALSE = new Bool(false);
+
     @Override
     public Kind kind() {
       return Kind.BOOL;

@@ -40,7 +40,7 @@ class ValueTest {
 
   @Test
   void depthIsLimitedAtItsEdge() {
-    Value value = Value.NIL;
+    Value value = Value.Nil.VALUE;
     for (int depth = 2; depth <= Limits.VALUE_DEPTH_MAX; depth++) {
       value = new Value.Items(Kind.LIST, Rope.of(value)).withinLimits();
     }
