@@ -35,14 +35,21 @@ final class Rendezvous {
   /** About what a term's record takes besides its values. */
   private static final int TERM_BYTES = 160;
 
-  private static final Fault CROWDED =
-      new Fault(Fault.Reason.CROWDED, "too much that does not match waits on this name");
-  private static final Fault RESHAPED =
-      new Fault(Fault.Reason.WRONG_TYPE, "the open name took another type in the meantime");
-  private static final Fault NO_CONTRACT =
-      new Fault(Fault.Reason.NO_CONTRACT, "no contract on this published name matches");
-  private static final Fault RETIRED =
-      new Fault(Fault.Reason.NO_CONTRACT, "the program that published this name has retired");
+  /** Why an arrival is turned away. */
+  private enum Refusal {
+    CROWDED(Fault.Reason.CROWDED, "too much that does not match waits on this name"),
+    RESHAPED(Fault.Reason.WRONG_TYPE, "the open name took another type in the meantime"),
+    NO_CONTRACT(Fault.Reason.NO_CONTRACT, "no contract on this published name matches"),
+    RETIRED(Fault.Reason.NO_CONTRACT, "the program that published this name has retired");
+
+    private final Fault.Reason reason;
+    private final String detail;
+
+    Refusal(Fault.Reason reason, String detail) {
+      this.reason = reason;
+      this.detail = detail;
+    }
+  }
 
   /** A continuation's captures, which is all that a pattern reads while it is only tested. */
   private record Captures(Rope values) implements Patterns.Slots {
@@ -73,12 +80,12 @@ final class Rendezvous {
   void arrive(Term term, Run run) {
     meter.count(ARRIVAL_TICKS);
     meter.allow(SEARCH_TICKS_MAX);
-    Fault refusal =
+    Refusal refusal =
         isReshaped(term)
-            ? RESHAPED
+            ? Refusal.RESHAPED
             : term instanceof Message message ? send(message, run) : park((Continuation) term, run);
     if (refusal != null) {
-      cut.books().turnAway(term, refusal);
+      cut.books().turnAway(term, new Fault(refusal.reason, refusal.detail));
     }
   }
 
@@ -101,7 +108,7 @@ final class Rendezvous {
     return false;
   }
 
-  private @Nullable Fault send(Message message, Run run) {
+  private @Nullable Refusal send(Message message, Run run) {
     Port port = message.port();
     if (port.isOf(SystemName.STDOUT) || port.isOf(SystemName.STDERR)) {
       cut.books().print(message.values(), port.isOf(SystemName.STDERR));
@@ -110,20 +117,20 @@ final class Rendezvous {
     Name published = port.published();
     boolean isCall = published != null && published.owner().serial() != message.sender().author();
     if (published != null && isCall && state.directory().retired(published.owner().id()) != null) {
-      return RETIRED;
+      return Refusal.RETIRED;
     }
     Offer offer = new Offer(message, run);
-    Fault refusal;
+    Refusal refusal;
     try {
       offer.toWaiting();
-      refusal = isCall && !offer.isWanted ? NO_CONTRACT : null;
+      refusal = isCall && !offer.isWanted ? Refusal.NO_CONTRACT : null;
     } catch (Fault overrun) {
-      refusal = CROWDED;
+      refusal = Refusal.CROWDED;
     }
     return offer.settle(refusal);
   }
 
-  private @Nullable Fault park(Continuation continuation, Run run) {
+  private @Nullable Refusal park(Continuation continuation, Run run) {
     try {
       boolean fired = fireWhileMatched(continuation, false, run);
       if (!fired || continuation.receive().persistent()) {
@@ -131,7 +138,7 @@ final class Rendezvous {
       }
       return null;
     } catch (Fault overrun) {
-      return CROWDED;
+      return Refusal.CROWDED;
     }
   }
 
@@ -256,7 +263,7 @@ final class Rendezvous {
     }
 
     /** Parks the message, or takes it back if it is refused. One that was taken is neither. */
-    @Nullable Fault settle(@Nullable Fault refusal) {
+    @Nullable Refusal settle(@Nullable Refusal refusal) {
       if (isParked ? !isStillParked() : isTaken) {
         return null;
       }

@@ -104,8 +104,9 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
             secp(`rho:crypto:secp256k1Verify`) in {
           contract loop(@i) = { if (i > 0) { %s | loop!(i - 1) } } | loop!(turns)
         }
-        """;
-    world.deploy("buyer", source.formatted(String.join(" | ", terms)), x, y, new Data.Int(turns));
+        """
+            .formatted(String.join(" | ", terms));
+    world.deploy("buyer", source, x, y, new Data.Int(turns));
     return world;
   }
 

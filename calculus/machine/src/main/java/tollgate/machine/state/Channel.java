@@ -3,6 +3,7 @@ package tollgate.machine.state;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,12 +25,12 @@ public final class Channel {
   private static final int KEYED_BYTES_MAX = 256;
 
   private final Port port;
-  private final TreeMap<Long, Message> messages = new TreeMap<>();
-  private final TreeMap<Long, Continuation> unkeyedWaiting = new TreeMap<>();
-  private final TreeMap<Place, Continuation> keyedWaiting = new TreeMap<>();
+  private final NavigableMap<Long, Message> messages = new TreeMap<>();
+  private final NavigableMap<Long, Continuation> unkeyedWaiting = new TreeMap<>();
+  private final NavigableMap<Place, Continuation> keyedWaiting = new TreeMap<>();
 
   /** Built when a bind first asks by key, which on most channels none does. */
-  private @Nullable TreeMap<Place, Message> messagesByKey;
+  private @Nullable NavigableMap<Place, Message> messagesByKey;
 
   Channel(Port port) {
     this.port = port;
@@ -130,7 +131,7 @@ public final class Channel {
     keyedWaiting.values().forEach(action);
   }
 
-  private TreeMap<Place, Message> messagesByKey() {
+  private NavigableMap<Place, Message> messagesByKey() {
     if (messagesByKey == null) {
       messagesByKey = new TreeMap<>();
       for (Message message : messages.values()) {
@@ -140,11 +141,12 @@ public final class Channel {
     return messagesByKey;
   }
 
-  private static <T> Iterator<T> from(long fromSerial, TreeMap<Long, T> bySerial) {
+  private static <T> Iterator<T> from(long fromSerial, NavigableMap<Long, T> bySerial) {
     return (fromSerial == 0 ? bySerial : bySerial.tailMap(fromSerial)).values().iterator();
   }
 
-  private static <T> Iterator<T> filedUnder(long key, long fromSerial, TreeMap<Place, T> filed) {
+  private static <T> Iterator<T> filedUnder(
+      long key, long fromSerial, NavigableMap<Place, T> filed) {
     if (filed.isEmpty()) {
       return Collections.emptyIterator();
     }

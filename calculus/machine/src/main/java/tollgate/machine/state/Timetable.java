@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -16,10 +17,10 @@ public final class Timetable {
   /** How many of one author's timers fire in one cut. */
   public static final int AUTHOR_TIMERS_MAX = 100;
 
-  private final Map<Long, TreeMap<Place, Term>> byAuthor = new HashMap<>();
+  private final Map<Long, NavigableMap<Place, Term>> byAuthor = new HashMap<>();
 
   /** Each author's terms, under the place of the earliest. */
-  private final TreeMap<Place, TreeMap<Place, Term>> byEarliest = new TreeMap<>();
+  private final NavigableMap<Place, NavigableMap<Place, Term>> byEarliest = new TreeMap<>();
 
   Timetable() {}
 
@@ -27,7 +28,7 @@ public final class Timetable {
   public List<Term> due(long timeMs, int countMax) {
     List<Term> due = new ArrayList<>();
     Place end = new Place(timeMs, Long.MAX_VALUE);
-    for (TreeMap<Place, Term> terms : byEarliest.headMap(end).values()) {
+    for (NavigableMap<Place, Term> terms : byEarliest.headMap(end).values()) {
       int room = Math.min(AUTHOR_TIMERS_MAX, countMax - due.size());
       if (room == 0) {
         break;
@@ -44,7 +45,7 @@ public final class Timetable {
 
   /** Whether a term that {@link #due} gave is still waiting. */
   public boolean holds(Term timed) {
-    TreeMap<Place, Term> terms = byAuthor.get(authorOf(timed));
+    NavigableMap<Place, Term> terms = byAuthor.get(authorOf(timed));
     return terms != null && terms.containsKey(placeOf(timed));
   }
 
@@ -55,13 +56,13 @@ public final class Timetable {
   }
 
   void add(Term timed) {
-    TreeMap<Place, Term> terms = takeOut(timed);
+    NavigableMap<Place, Term> terms = takeOut(timed);
     terms.put(placeOf(timed), timed);
     byEarliest.put(terms.firstKey(), terms);
   }
 
   void remove(Term timed) {
-    TreeMap<Place, Term> terms = takeOut(timed);
+    NavigableMap<Place, Term> terms = takeOut(timed);
     terms.remove(placeOf(timed));
     if (terms.isEmpty()) {
       byAuthor.remove(authorOf(timed));
@@ -71,8 +72,9 @@ public final class Timetable {
   }
 
   /** The terms of the same author, no longer filed under their earliest, which may change. */
-  private TreeMap<Place, Term> takeOut(Term timed) {
-    TreeMap<Place, Term> terms = byAuthor.computeIfAbsent(authorOf(timed), _ -> new TreeMap<>());
+  private NavigableMap<Place, Term> takeOut(Term timed) {
+    NavigableMap<Place, Term> terms =
+        byAuthor.computeIfAbsent(authorOf(timed), _ -> new TreeMap<>());
     if (!terms.isEmpty()) {
       byEarliest.remove(terms.firstKey());
     }
