@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tollgate.codec.Bytes;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 
@@ -12,7 +13,7 @@ public final class DelayedNetwork implements Network {
   /** Frames due this soon leave with the one that is due, so that a broadcast takes one timer. */
   static final long SLACK_MICROS = 200;
 
-  private record Held(long dueMicros, int peer, byte[] frame) {}
+  private record Held(long dueMicros, int peer, Bytes frame) {}
 
   private final Network wire;
   private final Loop loop;
@@ -51,14 +52,14 @@ public final class DelayedNetwork implements Network {
       if (held.isEmpty()) {
         loop.after(delayMicros, this::release);
       }
-      held.add(new Held(loop.nowMicros() + delayMicros, peer, frame));
+      held.add(new Held(loop.nowMicros() + delayMicros, peer, Bytes.wrap(frame)));
     }
 
     private void release() {
       long now = loop.nowMicros();
       while (!held.isEmpty() && held.getFirst().dueMicros() <= now + SLACK_MICROS) {
         Held due = held.remove();
-        wire.send(due.peer(), due.frame());
+        wire.send(due.peer(), due.frame().array());
       }
       if (!held.isEmpty()) {
         loop.after(held.getFirst().dueMicros() - now, this::release);

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateEncodingException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 import tollgate.host.Network;
 
@@ -31,7 +32,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   }
 
   /** What the links of one validator have in common. */
-  record Shared(Owner owner, Tls tls, byte[] hello, Inbox.Total inboxes, Outbox.Total outboxes) {}
+  record Shared(Owner owner, Tls tls, Bytes hello, Inbox.Total inboxes, Outbox.Total outboxes) {}
 
   private final Channel channel;
   private final Owner owner;
@@ -53,7 +54,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     tls = shared.tls().newHandler(isDialed(), channel.alloc());
     inbox = new Inbox(shared.inboxes(), () -> close("its frame took too long to arrive"));
     outbox = new Outbox(shared.outboxes());
-    outbox.offer(shared.hello());
+    outbox.offer(shared.hello().array());
   }
 
   void start() {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
@@ -58,7 +59,7 @@ public final class Mesh implements Network {
     Events events = new Events();
     dialer = new Dialer(loop, new SplittableRandom(), events, self, committee.size());
     Tls tls = new Tls();
-    byte[] hello = Hello.sign(roster, signer, tls.certificate()).toBytes();
+    Bytes hello = Bytes.wrap(Hello.sign(roster, signer, tls.certificate()).toBytes());
     shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());
   }
 

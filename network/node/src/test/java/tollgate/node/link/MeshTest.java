@@ -7,6 +7,7 @@ import static tollgate.node.link.Station.PATIENCE_SECONDS;
 import static tollgate.node.link.Station.key;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -233,7 +234,7 @@ class MeshTest {
   }
 
   private static InetSocketAddress elsewhere() {
-    return new InetSocketAddress("127.0.0.1", 0);
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   }
 
   private static boolean isClosedByPeer(Socket socket) throws IOException {
