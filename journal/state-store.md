@@ -19,7 +19,7 @@ A trie of fan-out 4 with leaves of up to 12 entries, in 64 KiB byte arrays, copi
 | Free old nodes when the oldest view closes | A snapshot held for a minute would keep every version made in that minute. Instead a replaced node waits on the newest view that sees it, so an old view keeps at most one copy |
 
 With 2 million purses the tree takes 99 MB, and 104 MB after 45 s of freight at 8,333 a second. The development genesis takes 2.8 to 3.6 s. A snapshot is 272 to 320 chunks and
-82 to 97 MB, is encoded in 120 to 180 ms, and is verified and restored in 1.4 to 2.2 s.
+82 to 97 MB, is encoded in 100 to 180 ms, and is verified and restored in 1.2 to 2.2 s.
 
 ## Two holes found while designing
 
@@ -45,10 +45,12 @@ state and holds the answer until that height is certified, so views are taken on
 
 ## The whole ledger
 
-`tollgate bench ledger` gives 17,000 to 20,500 deployments a second on that loaded machine, against a target of 30,000. It was not measured on a quiet one. Of the time, the machine takes 53%, writing and hashing
+`tollgate bench ledger` gives 17,000 to 20,500 deployments a second on that loaded machine, and 26,300 in the last run, against a target of 30,000. At a load
+average of 166 it gave 7,400, and a restore took 8.7 s; in another spike the genesis took 17 s. It was not measured on a quiet machine.
+Of the time, the machine takes 53%, writing and hashing
 the store 26%, the merge 7%, receipts 5% and intake 5%. No line is above 8%: the cost is cache misses at 200 ns each. At 833 a second, a cut takes 1.7 ms at the median and 7.7 ms at the p99.
 
 ## A bug that a test found
 
 The ledger's tests restore a copy from a snapshot before every cut and compare the two results. A dry run of a deployment that was still running made them differ: the machine takes every id to be new, and its
-undo lost the live run's account. Anyone could have made a validator drift through the dry-run endpoint. A dry run of an id that may have run now uses another id (9845e63).
+undo did not bring the live run back. Anyone could have made a validator drift through the dry-run endpoint. A dry run of an id that may have run now uses another id (9845e63).

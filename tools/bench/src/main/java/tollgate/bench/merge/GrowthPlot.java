@@ -31,8 +31,8 @@ public final class GrowthPlot {
   public static String of(List<GrowthPoint> points, int perBlock) {
     GrowthPlot plot = new GrowthPlot(points);
     plot.add(
-        "<svg xmlns='http://www.w3.org/2000/svg' width='720' height='400' font-family='sans-serif' font-size='13'>");
-    plot.add("<rect width='720' height='400' fill='white'/>");
+        "<svg xmlns='http://www.w3.org/2000/svg' width='720' height='400' viewBox='-20 0 720 400' font-family='sans-serif' font-size='13'>");
+    plot.add("<rect x='-20' width='720' height='400' fill='white'/>");
     plot.text(LEFT, 28, "start", "black", "Time to merge one cut, on one core");
     plot.text(
         (LEFT + RIGHT) / 2.0,
