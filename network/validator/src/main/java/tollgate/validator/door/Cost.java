@@ -16,10 +16,10 @@ final class Cost {
   private static final long BASE = 50;
   private static final long PER_SIGNATURE = 50;
   private static final long BYTES_PER_MICRO = 12;
-  private static final long STEPS_PER_MICRO = 16;
+  private static final long STEPS_PER_MICRO = 8;
 
   /** A cut's budget spreads a longer run over time, and the largest must be able to enter. */
-  private static final long STEPS_MAX = 1_600_000;
+  private static final long STEPS_MAX = 800_000;
 
   private Cost() {}
 

@@ -1,6 +1,5 @@
 package tollgate.validator.door;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,19 +21,20 @@ import tollgate.validator.history.Lookups;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
-import tollgate.validator.pace.Allowance;
-import tollgate.validator.pace.FairQueue;
+import tollgate.validator.pace.Recent;
 
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {
-  /** In {@link Cost}'s units, which are about twice what a check takes: half the core at most. */
-  static final long COST_PER_SECOND = 1_000_000;
+  /** For light deployments: half the core at most, and about 4,000 waiting. */
+  static final Line.Limits EXPRESS = new Line.Limits(1_000_000, 500_000, 4);
 
-  /** What may wait to be checked: about 4,000 ordinary deployments, or 6 MiB of large ones. */
-  static final long QUEUED_COST_MAX = 500_000;
+  /**
+   * For large ones, and for sources whose last one failed. Fairness among sources alone would give
+   * an honest connection one share in thousands.
+   */
+  static final Line.Limits SLOW = new Line.Limits(100_000, 100_000, 1);
 
-  private static final long BATCH_COST = 4_000;
-  private static final int BATCHES_MAX = 4;
+  private static final int SUSPECTS_MAX = 16_384;
 
   private static final Unavailable THROTTLED =
       new Unavailable(
@@ -51,10 +51,9 @@ public final class Door {
   private final History history;
   private final Lane lane;
   private final Metrics metrics;
-  private final FairQueue<Long, Submission> queue = new FairQueue<>(QUEUED_COST_MAX);
-  private final Allowance core;
-  private int batches;
-  private boolean isCheckDue;
+  private final Line express;
+  private final Line slow;
+  private final Recent<Long, Boolean> suspects = new Recent<>(SUSPECTS_MAX);
 
   public Door(
       Loop loop,
@@ -69,14 +68,15 @@ public final class Door {
     this.history = history;
     this.lane = lane;
     this.metrics = metrics;
-    this.core = new Allowance(COST_PER_SECOND, COST_PER_SECOND / 10.0, loop.nowMicros());
+    this.express = new Line(loop, EXPRESS, this::check);
+    this.slow = new Line(loop, SLOW, this::check);
   }
 
   /** With {@code closed}, only bytes that are no deployment at all get another answer. */
   public void submit(
       long source, byte[] bytes, Optional<Unavailable> closed, Consumer<Admission> answer) {
     metrics.count(Count.SUBMITTED);
-    Consumer<Admission> counted = answer.andThen(this::count);
+    Consumer<Admission> counted = answer.andThen(admission -> note(source, admission));
     switch (Deployment.read(bytes).then(verdicts::checkNetwork)) {
       case Verdict.Rejected<Deployment>(Invalid reason) ->
           counted.accept(new Admission.Rejected(reason));
@@ -84,7 +84,7 @@ public final class Door {
         Submission submission =
             new Submission(
                 source, Bytes.wrap(bytes), read, read.payer(), loop.nowMicros(), counted);
-        closed.ifPresentOrElse(why -> turnAway(submission, why), () -> screen(submission));
+        closed.ifPresentOrElse(why -> submission.turnAway(why), () -> screen(submission));
       }
     }
   }
@@ -95,65 +95,40 @@ public final class Door {
     if (deployment.window().untilMs() < executor.executedTimeMs()) {
       answerFromHistory(submission);
     } else if (deployment.window().fromMs() > executor.executedTimeMs()) {
-      turnAway(submission, TOO_EARLY);
+      submission.turnAway(TOO_EARLY);
     } else if (lane.mempool().isFull()) {
-      turnAway(submission, Unavailable.BUSY);
-    } else if (!lane.throttle().mayCheck(claimOf(submission, programBytes(deployment), 0, true))) {
-      turnAway(submission, THROTTLED);
+      submission.turnAway(Unavailable.BUSY);
+    } else if (!lane.throttle().mayCheck(claimOf(submission, submission.programBytes(), 0, true))) {
+      submission.turnAway(THROTTLED);
     } else {
-      queue.add(submission.source(), submission.checkCost(), submission);
-      while (queue.isOverfull()) {
-        turnAway(queue.evict(), Unavailable.BUSY);
-      }
-      checkSoon(0);
+      long cost = submission.checkCost(lane.ledgerHasProgram(deployment.programHash()));
+      boolean isExpress = cost <= Cost.LIGHT_MAX && suspects.get(submission.source()) == null;
+      (isExpress ? express : slow).add(submission, cost);
     }
   }
 
-  /** Waits for the end of the loop's turn at least, so that a client's batch stays one batch. */
-  private void checkSoon(long delayMicros) {
-    if (!isCheckDue && !queue.isEmpty() && batches < BATCHES_MAX) {
-      isCheckDue = true;
-      loop.after(delayMicros, this::checkBatch);
-    }
+  private void check(List<Submission> batch, Runnable done) {
+    executor.ask(
+        ledger -> batch.stream().map(each -> Inspection.against(ledger, each)).toList(),
+        first -> {
+          if (first.isPresent()) {
+            checkProofs(first.get(), done);
+          } else {
+            batch.forEach(submission -> submission.turnAway(REBUILDING));
+            done.run();
+          }
+        });
   }
 
-  private void checkBatch() {
-    isCheckDue = false;
-    List<Submission> batch = new ArrayList<>();
-    long cost = 0;
-    while (!queue.isEmpty() && cost < BATCH_COST && core.left(loop.nowMicros()) >= 0) {
-      batch.add(queue.take());
-      cost += batch.getLast().checkCost();
-    }
-    if (!batch.isEmpty()) {
-      core.spend(cost, loop.nowMicros());
-      batches++;
-      executor.ask(
-          ledger -> batch.stream().map(each -> Inspection.against(ledger, each)).toList(),
-          first -> first.ifPresentOrElse(this::checkProofs, () -> giveUp(batch)));
-    }
-    checkSoon(core.waitMicros(0, loop.nowMicros()));
-  }
-
-  private void checkProofs(List<Inspection> batch) {
+  private void checkProofs(List<Inspection> batch, Runnable done) {
     loop.work(
         Loop.Worker.DOOR,
         () -> batch.stream().map(each -> each.withProofs(verdicts)).toList(),
         inspected -> {
           inspected.forEach(this::conclude);
           lane.offer();
-          endBatch();
+          done.run();
         });
-  }
-
-  private void giveUp(List<Submission> batch) {
-    batch.forEach(submission -> turnAway(submission, REBUILDING));
-    endBatch();
-  }
-
-  private void endBatch() {
-    batches--;
-    checkSoon(0);
   }
 
   private void conclude(Inspection inspection) {
@@ -180,7 +155,7 @@ public final class Door {
         lane.throttle()
             .admit(claimOf(submission, pending.program.bytes().length, pending.fuel, isCovered));
     if (delayMicros.isEmpty()) {
-      turnAway(submission, THROTTLED);
+      submission.turnAway(THROTTLED);
       return;
     }
     lane.enter(pending, delayMicros.getAsLong());
@@ -208,7 +183,7 @@ public final class Door {
           switch (fate) {
             case Answer.Given<Admission>(Admission admission) ->
                 submission.answer().accept(admission);
-            case Answer.Withheld<Admission>(Unavailable why) -> turnAway(submission, why);
+            case Answer.Withheld<Admission>(Unavailable why) -> submission.turnAway(why);
           }
         });
   }
@@ -231,20 +206,25 @@ public final class Door {
         : new Admission.Unknown(late.id());
   }
 
-  private static int programBytes(Deployment deployment) {
-    return deployment.programBytes().map(Bytes::length).orElse(0);
-  }
-
-  private static void turnAway(Submission submission, Unavailable why) {
-    submission.answer().accept(new Admission.NotAdmitted(why));
-  }
-
-  private void count(Admission admission) {
+  private void note(long source, Admission admission) {
     switch (admission) {
-      case Admission.Admitted(_, boolean isNew) -> metrics.count(Count.ADMITTED, isNew ? 1 : 0);
-      case Admission.Rejected _ -> metrics.count(Count.INVALID);
-      case Admission.NotAdmitted _, Admission.Expired _, Admission.Unknown _ ->
-          metrics.count(Count.NOT_ADMITTED);
+      case Admission.Admitted(_, boolean isNew) -> {
+        if (isNew) {
+          metrics.count(Count.ADMITTED);
+          suspects.remove(source);
+        }
+      }
+      case Admission.Rejected _ -> {
+        metrics.count(Count.INVALID);
+        suspects.put(source, true);
+      }
+      case Admission.NotAdmitted(Unavailable why) -> {
+        metrics.count(Count.NOT_ADMITTED);
+        if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
+          suspects.put(source, true);
+        }
+      }
+      case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);
     }
   }
 }

@@ -111,6 +111,22 @@ class FloodTest {
     assertThat(leak.entries()).isBetween(700L, 1200L);
   }
 
+  @Test
+  void aBusyHonestSourceIsNotOneAmongThousandsAtTheDoor() {
+    rig.deploy(0, rig.payment());
+    Bytes unsound = Bytes.wrap(Family.UNDERFUNDED.program(8_000, 0));
+    byte[] hostile = rig.deployments.run(unsound, hostileUser(), rig.window(30_000)).toBytes();
+    for (long source = 2; source < 2_000; source++) {
+      rig.at(0).submit(source, hostile, _ -> {});
+    }
+    for (int i = 0; i < 200; i++) {
+      payHonestly(rig.at(0));
+    }
+
+    rig.world.runFor(SECOND / 20);
+    assertThat(honest).hasSize(200).allMatch(Admission.Admitted.class::isInstance);
+  }
+
   private Leak flood(int perSecond, IntConsumer sendOne) {
     rig.deploy(0, rig.payment());
     run(2, perSecond, sendOne);
