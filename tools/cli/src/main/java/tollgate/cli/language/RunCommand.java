@@ -107,7 +107,8 @@ final class RunCommand implements Action {
         Imports.NONE
             .orLookup(
                 spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
-            .withOpenNames(sandbox::openName);
+            .withOpenNames(sandbox::openName)
+            .withRegistry(sandbox::registered);
     Proof proof = source.prove(options.with(imports));
     Header header = proof.program().program().header();
     Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);

@@ -115,6 +115,10 @@ final class Sandbox {
     return Optional.of(new ChannelType(ledger.openShapes(name)));
   }
 
+  Optional<ChannelType> registered(Data.Uri uri) {
+    return ledger.registeredType(uri);
+  }
+
   List<Receipt> followUps() {
     return followUps;
   }

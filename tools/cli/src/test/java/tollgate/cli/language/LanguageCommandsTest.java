@@ -1,0 +1,152 @@
+package tollgate.cli.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.schema.JsonValue;
+
+class LanguageCommandsTest {
+  private static final String COUNTDOWN =
+      "param n: Nat\nnew loop in {\n  contract loop(@i) = { if (i > 0) { loop!(i - 1) } } | loop!(n)\n}";
+
+  @TempDir Path folder;
+
+  private Path file(String name, String text) throws IOException {
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  private static List<List<String>> outputs(Call call, String field) {
+    return call.json().get(field).list(it -> it.get("output").list(JsonValue::text));
+  }
+
+  @Test
+  void theBoundThatProveStatesIsTheReceipts() throws IOException {
+    Path file = file("count.rho", COUNTDOWN);
+    long bound = Call.of("prove", file, "--arg", "n=20000", "--json").json().get("bound").nat();
+    JsonValue run = Call.of("run", file, "--arg", "n=20000", "--json").json();
+    JsonValue receipt = run.get("receipts").list(it -> it).getFirst();
+    assertThat(receipt.get("bound").nat()).isEqualTo(bound).isGreaterThan(100_000);
+    JsonValue supply = run.get("supply");
+    assertThat(supply.get("spent").nat()).isEqualTo(receipt.get("reductions").nat());
+    assertThat(supply.get("purses").nat() + supply.get("held").nat() + supply.get("spent").nat())
+        .isEqualTo(supply.get("genesis").nat());
+  }
+
+  @Test
+  void explainsABoundBesideTheSource() throws IOException {
+    assertThat(Call.of("prove", file("count.rho", COUNTDOWN), "--explain").out())
+        .containsSubsequence(
+            "3 |   contract loop", "each message on loop brings 3 + 5*|i|", "6 + 5*|n|");
+  }
+
+  @Test
+  void anErrorPointsAtItsPlace() throws IOException {
+    Path file = file("bad.rho", "\uFEFFnew x in {\r\n  x!(1) x!(2)\r\n}");
+    Call json = Call.of("prove", file, "--json");
+    assertThat(json.exitCode()).isEqualTo(1);
+    assertThat(json.json().get("error").get("line").nat()).isEqualTo(2);
+    assertThat(json.json().get("error").get("column").nat()).isEqualTo(9);
+    assertThat(Call.of("run", file).err()).contains("    2 |   x!(1) x!(2)\n      |         ^");
+  }
+
+  @Test
+  void argumentsMustFitTheParameters() throws IOException {
+    Path file = file("count.rho", COUNTDOWN);
+    assertThat(Call.of("run", file).exitCode()).isEqualTo(2);
+    assertThat(Call.of("run", file, "--arg", "n=1", "--arg", "m=1").exitCode()).isEqualTo(2);
+    assertThat(Call.of("prove", file, "--arg", "m=1").exitCode()).isEqualTo(2);
+    assertThat(Call.of("run", file, "--arg", "n=-1", "--json").errorCode())
+        .isEqualTo("bad-argument");
+    Call tooDear = Call.of("run", file, "--arg", "n=" + Sandbox.BALANCE, "--json");
+    assertThat(tooDear.exitCode()).isEqualTo(1);
+    assertThat(tooDear.json().get("receipts").list(it -> it.get("status").text()))
+        .containsExactly("refused");
+  }
+
+  @Test
+  void aLaterFileCallsAContractOnAnOpenName() throws IOException {
+    Path server = file("a.rho", "contract @\"twice\"(@n, reply) = { reply!(2 * n) }");
+    Path client =
+        file(
+            "b.rho",
+            "new r, out(`rho:io:stdout`) in { @\"twice\"!(21, *r) | for (@n <- r) { out!(n) } }");
+    Call call = Call.of("run", server, client, "--json");
+    assertThat(outputs(call, "receipts")).containsExactly(List.of(), List.of("42"));
+    assertThat(Call.of("run", server, client, "--json").out()).isEqualTo(call.out());
+    assertThat(Call.of("run", client, server, "--json").errorCode()).isEqualTo("toll-settled");
+  }
+
+  @Test
+  void aLaterFileCallsAContractInTheRegistry() throws IOException {
+    Path server =
+        file(
+            "a.rho",
+            """
+            new twice, insert(`rho:registry:insertArbitrary`), out(`rho:io:stdout`) in {
+              insert!(bundle+{*twice}, *out) | contract twice(@n) = { out!(2 * n) }
+            }
+            """);
+    String uri = outputs(Call.of("run", server, "--json"), "receipts").getFirst().getFirst();
+    Path client =
+        file(
+            "b.rho",
+            "new r, find(`rho:registry:lookup`) in { find!("
+                + uri
+                + ", *r) | for (f <- r) { f!(21) } }");
+    assertThat(outputs(Call.of("run", server, client, "--json"), "receipts").getLast())
+        .containsExactly("42");
+  }
+
+  @Test
+  void callerNamesWhoeverCalledEvenAfterTheStateIsTaken() throws IOException {
+    Path server =
+        file(
+            "a.rho",
+            """
+            new ask, state, out(`rho:io:stdout`) in {
+              publish ask | state!() |
+              contract ask() = { for (<- state) { state!() | out!(caller() == deployer()) } }
+            }
+            """);
+    Path client = file("b.rho", "import ask ask!()");
+    assertThat(
+            outputs(
+                Call.of("run", server, client, client, "--purse", "3:payer=dev:1", "--json"),
+                "receipts"))
+        .containsExactly(List.of(), List.of("true"), List.of("false"));
+  }
+
+  @Test
+  void theAuctionInTheManualRunsAsItSays() throws IOException {
+    String manual =
+        Files.readString(Path.of(System.getProperty("tollgate.root"), "docs/language.md"));
+    Pattern program = Pattern.compile("```rholang\n(// (\\S+)\n.*?)```", Pattern.DOTALL);
+    for (MatchResult found : program.matcher(manual).results().toList()) {
+      file(found.group(2), found.group(1));
+    }
+    String command =
+        Pattern.compile("\\./tollgate (run .*)")
+            .matcher(manual)
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1);
+    Object[] words =
+        Pattern.compile(" +")
+            .splitAsStream(command + " --json")
+            .map(it -> it.endsWith(".rho") ? folder.resolve(it) : it)
+            .toArray();
+    Call call = Call.of(words);
+    assertThat(call.exitCode()).as(call.out()).isZero();
+    assertThat(call.json().get("followUps").toString()).contains("sold", "70");
+    assertThat(call.json().get("supply").get("held").nat()).isZero();
+  }
+}
