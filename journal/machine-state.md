@@ -57,6 +57,9 @@ one row and send the rest of the money back to the bidders.
 - A quote was stored inline, and its parts read off its code again on restoring. One token could put a quote of 8,000 parts in
   16 fields of a message: shared in a live machine, but rebuilt 16 times in a restored one. Found by reading. Quotes are now
   shared records.
+- We assumed that the kernel's limit on nesting, 512, made recursion safe. A test on a 512 KiB stack showed that process
+  patterns overflow it: each level takes six frames, and they nest without the value getting shallower. An overflow would
+  depend on the JVM and so be drift. Unordered patterns now fault past 128 levels.
 - A dry run under the id of a deployment that was still running replaced that run in an index, and undoing it removed the
   entry, so the next cut reported the wrong phase while a restored copy reported the right one. The ledger's tests found it.
   Launching now checks the id before it changes anything.

@@ -14,6 +14,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
@@ -21,6 +22,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.primitive.Patterns;
 import tollgate.machine.value.Fault;
 
 /** The machine's ceilings, at their edges. */
@@ -108,7 +110,14 @@ class LimitsTest {
       nestedTries = new Proc.Try(0, nestedTries, Proc.NIL);
       text = new Expr.Apply(0, Op.TO_TEXT, List.of(text));
     }
-    List<Proc> bodies = List.of(nestedTries, sendOnOpenName(new Expr.Const(deep), text));
+    Expr name = new Expr.Const(deep);
+    List<Proc> bodies =
+        List.of(
+            nestedTries,
+            sendOnOpenName(name, text),
+            sendOnOpenName(name, deepestMatch(deep, Patterns.UNORDERED_DEPTH_MAX)),
+            sendOnOpenName(name, deepestMatch(deep, Patterns.UNORDERED_DEPTH_MAX + 1)),
+            sendOnOpenName(name, deepestMatch(deep, Limits.NESTING_MAX - 4)));
 
     World world = new World().restartingAfterEachCut();
     for (Proc body : bodies) {
@@ -118,7 +127,23 @@ class LimitsTest {
     FutureTask<Integer> run = new FutureTask<>(world::settle);
     Thread.ofPlatform().stackSize(SMALL_STACK_BYTES).start(run);
     run.get();
-    assertThat(world.machine.census().messages()).isEqualTo(2);
+    assertThat(world.machine.census().messages()).isEqualTo(3);
+    assertThat(world.history)
+        .flatMap(Progress::notices)
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.SIZE_LIMIT, Fault.Reason.SIZE_LIMIT);
+  }
+
+  /** So many process patterns, around list rests down to the limit on nesting. */
+  private static Expr deepestMatch(Data member, int processLevels) {
+    Pattern pattern = Pattern.WILDCARD;
+    for (int level = Limits.NESTING_MAX - 4; level > 0; level--) {
+      pattern =
+          level > processLevels
+              ? new Pattern.Compound(Pattern.Form.LIST, List.of(), pattern)
+              : new Pattern.Compound(Pattern.Form.PAR, List.of(pattern), Pattern.WILDCARD);
+    }
+    return new Expr.Matches(0, new Expr.Const(new Data.ListOf(member.children())), pattern);
   }
 
   private static Proc sendOnOpenName(Expr name, Expr argument) {

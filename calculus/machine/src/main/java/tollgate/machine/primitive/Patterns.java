@@ -3,8 +3,10 @@ package tollgate.machine.primitive;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Pattern;
 import tollgate.machine.value.Code;
+import tollgate.machine.value.Fault;
 import tollgate.machine.value.Kind;
 import tollgate.machine.value.Order;
 import tollgate.machine.value.Quoted;
@@ -26,9 +28,16 @@ public final class Patterns {
     void bind(int slot, Value value);
   }
 
+  /**
+   * How deep set, map and process patterns may nest while they match. Each level takes several
+   * frames of the JVM's stack, and a process pattern can nest without the value getting shallower.
+   */
+  public static final int UNORDERED_DEPTH_MAX = 2 * Limits.VALUE_DEPTH_MAX;
+
   private final Code code;
   private final Slots slots;
   private final Meter meter;
+  private int unorderedDepth;
 
   public Patterns(Code code, Slots slots, Meter meter) {
     this.code = code;
@@ -105,6 +114,19 @@ public final class Patterns {
   }
 
   private boolean matchInAnyOrder(Pattern.Compound pattern, Value value, boolean binding) {
+    if (unorderedDepth == UNORDERED_DEPTH_MAX) {
+      String detail = "set, map and process patterns nest over " + UNORDERED_DEPTH_MAX + " deep";
+      throw new Fault(Fault.Reason.SIZE_LIMIT, detail);
+    }
+    unorderedDepth++;
+    try {
+      return shareOut(pattern, value, binding);
+    } finally {
+      unorderedDepth--;
+    }
+  }
+
+  private boolean shareOut(Pattern.Compound pattern, Value value, boolean binding) {
     Pattern.Form form = pattern.form();
     int count = form == Pattern.Form.MAP ? pattern.items().size() / 2 : pattern.items().size();
     int members = form == Pattern.Form.PAR ? Quoted.partsOf(value).size() : (int) value.size();
