@@ -1,7 +1,5 @@
 package tollgate.soundness;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +29,6 @@ import tollgate.machine.value.Fault;
  */
 final class Exchange {
   private static final int CUTS_MAX = 100_000;
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   final List<Progress> progress = new ArrayList<>();
 
@@ -44,7 +41,6 @@ final class Exchange {
   private Hash pairings = Hash.ZERO;
   private long reductions;
   private int deployments;
-  private long machineNs;
   private long height;
   private long timeMs;
 
@@ -102,9 +98,7 @@ final class Exchange {
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    long startNs = THREADS.getCurrentThreadCpuTime();
     Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted));
-    machineNs += THREADS.getCurrentThreadCpuTime() - startNs;
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));
@@ -152,19 +146,6 @@ final class Exchange {
 
   List<Notice> notices() {
     return progress.stream().flatMap(each -> each.notices().stream()).toList();
-  }
-
-  long height() {
-    return height;
-  }
-
-  long stateBytes() {
-    return records.values().stream().mapToLong(value -> Hash.BYTES + value.length).sum();
-  }
-
-  /** The processor time spent inside the machine. */
-  long machineNs() {
-    return machineNs;
   }
 
   Hash pairings() {

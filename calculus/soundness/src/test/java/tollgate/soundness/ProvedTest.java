@@ -124,9 +124,15 @@ class ProvedTest {
         "contract loop(_) = { Nil } | loop!!(1)",
         "contract loop(_) = { deposit(draw(payer, 1), deployer()) }",
         "loop!(draw(payer, 5)) | for (@s <- loop) { deposit(s, deployer()) | deposit(s, deployer()) }",
-        "loop!(draw(payer, 5)) | for (@s <<- loop) { deposit(s, deployer()) }"
+        "loop!(draw(payer, 5)) | for (@s <<- loop) { deposit(s, deployer()) }",
+        """
+        new state, judge in {
+          publish loop | state!(0, draw(payer, 20)) |
+          contract loop(@price) = { for (@best, @pot <- state) { judge!(price, best, pot) } } |
+          contract judge(@price, @best, @pot) = { state!(price + best, pot) }
+        }"""
       })
-  void aProgramThatCouldMintOrRunForEverIsRefused(String body) {
+  void aProgramThatCouldMintRunForEverOrBeRobbedOfItsStateIsRefused(String body) {
     assertThat(Prover.prove(inScope(body), OPTIONS))
         .isInstanceOfSatisfying(
             Unproved.class, refusal -> assertThat(refusal.code()).isNotEqualTo("syntax"));

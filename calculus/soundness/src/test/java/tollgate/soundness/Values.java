@@ -143,7 +143,7 @@ final class Values {
       case LENGTH -> a instanceof String || a instanceof Map ? size(a) : size(items(a));
       case LIST -> operands;
       case SET -> new LinkedHashSet<>(operands);
-      case TO_LIST -> items(a);
+      case TO_LIST -> a instanceof Set ? sorted(a) : items(a);
       case TO_SET -> new LinkedHashSet<>(items(a));
       case CONCAT -> concat(a, b);
       case INSERT -> concat(as(Set.class, a), Set.of(b));
@@ -169,10 +169,14 @@ final class Values {
     return new ArrayList<>((Collection<?>) collection);
   }
 
-  static Set<Object> without(Object set, Object item) {
+  private static Set<Object> without(Object set, Object item) {
     Set<Object> rest = new LinkedHashSet<>(items(set));
     rest.remove(item);
     return rest;
+  }
+
+  private static List<Long> sorted(Object set) {
+    return items(set).stream().map(item -> as(Long.class, item)).sorted().toList();
   }
 
   private static Object concat(Object a, Object b) {
