@@ -39,7 +39,7 @@ final class Delivery implements Dispatch.Job {
   private final BitSet sayInvalid = new BitSet(0);
   private @Nullable Peer current;
   private @Nullable ScheduledFuture<?> timer;
-  private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "no validator answered");
+  private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private int lastValidator;
   private long hedgeMs;
   private int attempts;

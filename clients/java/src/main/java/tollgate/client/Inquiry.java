@@ -20,7 +20,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private final long waitMs;
   private final Function<Peer, CompletableFuture<T>> ask;
   private final CompletableFuture<T> result;
-  private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "no validator answered");
+  private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private int asked;
   private int failed;
   private int denials;

@@ -2,17 +2,37 @@ package tollgate.client;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.machine.Publication;
 import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 
-/** A purse or a published name: something that has a history. */
-public record Subject(String path) {
+/**
+ * A purse or a published name: something that has a history.
+ *
+ * @param topic what its events are addressed to
+ */
+public record Subject(String path, Hash topic) {
   public static Subject purse(Hash address) {
-    return new Subject("/v1/purses/" + address);
+    return new Subject("/v1/purses/" + address, address);
   }
 
   public static Subject name(Name name) {
     String label = URLEncoder.encode(name.label(), StandardCharsets.UTF_8).replace("+", "%20");
-    return new Subject("/v1/names/" + name.publisher() + "/" + label);
+    return new Subject(
+        "/v1/names/" + name.publisher() + "/" + label,
+        Publication.topic(name.publisher(), name.label()));
+  }
+
+  /** A true receipt about something else would still be a lie in this subject's history. */
+  boolean isIn(Receipt receipt) {
+    return Stream.concat(
+                receipt.movements().debits().stream(), receipt.movements().credits().stream())
+            .anyMatch(amount -> amount.purse().equals(topic))
+        || receipt.effects().events().stream().anyMatch(event -> event.topic().equals(topic))
+        || receipt.effects().names().stream().anyMatch(each -> name(each).equals(this))
+        || (receipt.refusal() instanceof Refusal.ShortOfFunds funds && funds.purse().equals(topic));
   }
 }

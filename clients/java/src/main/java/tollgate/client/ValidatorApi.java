@@ -123,7 +123,7 @@ public final class ValidatorApi {
    */
   public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
     String from = cursor.isEmpty() ? "" : "&cursor=" + encode(cursor);
-    return page(subject.path() + "/history?limit=" + limit + from, 0);
+    return page(subject, "/history?limit=" + limit + from, 0);
   }
 
   /**
@@ -134,7 +134,7 @@ public final class ValidatorApi {
    */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
     String query = "/history?order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
-    return page(subject.path() + query, waitMs);
+    return page(subject, query, waitMs);
   }
 
   public CompletableFuture<Published> published(Name name) {
@@ -144,9 +144,18 @@ public final class ValidatorApi {
 
   /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */
   public CompletableFuture<Optional<ChannelType>> openName(Data name) {
+    return typeAt("/v1/open-names", name);
+  }
+
+  /** The type of the name that the registry holds under a URI, by this validator's word. */
+  public CompletableFuture<Optional<ChannelType>> registered(Data.Uri uri) {
+    return typeAt("/v1/registry", uri);
+  }
+
+  private CompletableFuture<Optional<ChannelType>> typeAt(String path, Data name) {
     Encoder body = new Encoder();
     name.write(body);
-    return json(Call.post("/v1/open-names", body.toArray()))
+    return json(Call.post(path, body.toArray()))
         .thenApply(json -> json.find("type").map(ValidatorApi::typeOf));
   }
 
@@ -160,8 +169,14 @@ public final class ValidatorApi {
     return body(call.forJson(), 0).thenApply(JsonValue::parse);
   }
 
-  private CompletableFuture<History> page(String target, long waitMs) {
-    return binary(Call.get(target), waitMs, History::decode)
+  private CompletableFuture<History> page(Subject subject, String query, long waitMs) {
+    return binary(Call.get(subject.path() + query), waitMs, History::decode)
+        .thenApply(
+            claim ->
+                believe(
+                    claim,
+                    claim.items().stream()
+                        .allMatch(item -> subject.isIn(item.receipt().receipt()))))
         .thenApply(
             claim ->
                 new History(

@@ -15,6 +15,7 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.StateTree;
 import tollgate.schema.Balances;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
 
 @Timeout(60)
 class ReadTest {
@@ -59,6 +60,15 @@ class ReadTest {
     CertifiedBalance balance =
         client.read(List.of(0, 1, 2, 3), validator -> validator.balance(PURSE, 0)).join();
     assertThat(balance.proof().balance()).isEqualTo(70);
+  }
+
+  @Test
+  void aTrueReceiptAboutSomethingElseIsNotTakenForHistory() {
+    History.Item stranger = new History.Item("1.0", network.receipt(PURSE, network.quorum()));
+    network.get(0).onRead =
+        new History(List.of(stranger), "1", false, 0).encode(new Encoder()).toArray();
+    assertThat(problemOf(client.validator(0).history(Subject.purse(PURSE), "", 10)))
+        .isEqualTo(ErrorCode.FALSE_ANSWER);
   }
 
   @Test

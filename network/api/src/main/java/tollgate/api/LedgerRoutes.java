@@ -3,6 +3,7 @@ package tollgate.api;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,8 @@ final class LedgerRoutes {
         .get("/v1/purses/{address}", this::purse)
         .post("/v1/balances", this::balances)
         .get("/v1/names/{publisher}/{label}", this::published)
-        .post("/v1/open-names", this::openName)
+        .post("/v1/open-names", (in, out) -> typeOf(in, out, LedgerRoutes::openType))
+        .post("/v1/registry", (in, out) -> typeOf(in, out, LedgerRoutes::registeredType))
         .get("/v1/programs/{hash}", this::program)
         .post("/v1/dry-runs", this::dryRun);
   }
@@ -159,21 +161,30 @@ final class LedgerRoutes {
         "program", Interfaces.of(found.program()));
   }
 
-  private void openName(Request request, Exchange exchange) {
+  private void typeOf(
+      Request request, Exchange exchange, BiFunction<Ledger, Data, Optional<ChannelType>> lookUp) {
     Data name = Decoder.whole(Replies.bytesIn(request, exchange, "name"), Data::read);
     read(
         request,
         exchange,
         LOOKUP_MICROS,
-        ledger -> new ChannelType(ledger.openShapes(name)),
-        reading -> {
-          ChannelType type = reading.value();
-          exchange.replyJson(
-              Json.object(
-                  "height", reading.certified().checkpoint().height(),
-                  "messages", Interfaces.of(type),
-                  "type", type.shapes().isEmpty() ? null : base64(type)));
-        });
+        ledger -> lookUp.apply(ledger, name),
+        reading ->
+            exchange.replyJson(
+                Json.object(
+                    "height", reading.certified().checkpoint().height(),
+                    "messages", reading.value().map(Interfaces::of),
+                    "type", reading.value().map(LedgerRoutes::base64))));
+  }
+
+  private static Optional<ChannelType> openType(Ledger ledger, Data name) {
+    return Optional.of(ledger.openShapes(name))
+        .filter(shapes -> !shapes.isEmpty())
+        .map(ChannelType::new);
+  }
+
+  private static Optional<ChannelType> registeredType(Ledger ledger, Data key) {
+    return key instanceof Data.Uri uri ? ledger.registeredType(uri) : Optional.empty();
   }
 
   private static String base64(ChannelType type) {

@@ -193,6 +193,7 @@ class ApiTest {
     assertThat(api.post("/v1/open-names", question).json().find("type")).isEmpty();
     api.post(SUBMIT, body(call(9, "param a\ncontract @\"board\"(@x) = { Nil }", "")));
     assertThat(api.post("/v1/open-names", question).json().find("type")).isPresent();
+    assertThat(api.post("/v1/registry", question).json().find("type")).isEmpty();
   }
 
   @Test

@@ -25,6 +25,11 @@ import tollgate.schema.ErrorCode;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final System.Logger LOG = System.getLogger(Connection.class.getName());
 
+  /** Many clients read no answer until they have sent all, so a body this size is let pass. */
+  private static final long SKIPPED_BYTES_MAX = 32 << 20;
+
+  private static final int SKIPPING_SPEED_UP = 10;
+
   private final Channel channel;
   private final Crowd crowd;
   private final Router router;
@@ -39,6 +44,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange exchange;
   private @Nullable Runnable giveUpTurn;
   private long bufferedBytes;
+  private boolean isSkippingBody;
   private boolean reading;
   private boolean closed;
 
@@ -212,15 +218,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void admitBody(Exchange current, HttpRequest head) {
     long bytes = HttpUtil.getContentLength(head, 0L);
-    if (bytes > crowd.limits().bodyBytesMax()) {
+    isSkippingBody = bytes > crowd.limits().bodyBytesMax();
+    if (isSkippingBody && (bytes > SKIPPED_BYTES_MAX || HttpUtil.is100ContinueExpected(head))) {
       refuseAsTooLarge(current);
       return;
     }
-    long costMicros =
-        Account.costMicros(
-            HttpUtil.isTransferEncodingChunked(head) ? crowd.limits().bodyBytesMax() : bytes);
-    boolean isDear = costMicros > Account.costMicros(Account.TRUSTED_BYTES);
-    boolean mustPrepay = isDear && !account.covers(costMicros) && crowd.waste().isOverdrawn();
+    long kept = HttpUtil.isTransferEncodingChunked(head) ? crowd.limits().bodyBytesMax() : bytes;
+    long costMicros = Account.costMicros(isSkippingBody ? bytes / SKIPPING_SPEED_UP : kept);
+    boolean isDoubtful =
+        kept > Account.TRUSTED_BYTES && !account.covers(costMicros) && crowd.waste().isOverdrawn();
+    boolean mustPrepay = isSkippingBody || isDoubtful;
     pay(
         crowd.waste(),
         mustPrepay ? costMicros : 0,
@@ -235,6 +242,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void readBody(Exchange current, HttpContent content) {
+    if (isSkippingBody) {
+      if (content instanceof LastHttpContent) {
+        refuseAsTooLarge(current);
+      }
+      return;
+    }
     if (current.bodyBytes() + sizeOf(content) > crowd.limits().bodyBytesMax()) {
       refuseAsTooLarge(current);
       return;

@@ -61,12 +61,13 @@ public final class Router {
   private void dispatch(HttpRequest head, Exchange exchange) {
     QueryStringDecoder target = new QueryStringDecoder(head.uri());
     String[] segments = split(target.rawPath());
+    HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     List<String> allowed = new ArrayList<>(0);
     for (Route route : routes) {
       if (!matches(route.segments, segments)) {
         continue;
       }
-      if (route.method.equals(head.method())) {
+      if (route.method.equals(method)) {
         route.requests++;
         Map<String, List<String>> parameters = parameters(route.segments, segments, target);
         route.handler.accept(new Request(parameters, head.headers(), exchange.source()), exchange);

@@ -36,9 +36,10 @@ class HttpServerTest {
   }
 
   @Test
-  void aBodyOverTheLimitIsRefusedUnread() {
+  void aBodyOverTheLimitIsRefusedAndNotKept() {
     assertThat(bench.connect().post("/good", 40_000).received()).contains("\"bytes\":40000");
-    Socket announced = bench.connect().send(Bench.head("/good", 40_001));
+    assertThat(bench.connect().post("/good", 40_001).received()).contains("413", "too-large");
+    Socket announced = bench.connect().send(Bench.head("/good", 1 << 30));
     assertThat(announced.received()).contains("413", "too-large");
     assertThat(announced.channel.isOpen()).isFalse();
 

@@ -10,6 +10,7 @@ import tollgate.cli.ReceiptText;
 import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
+import tollgate.load.workload.Example;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
@@ -72,7 +73,7 @@ final class Demo {
   private void auction() {
     console.say("\n1. A freight auction. Each step goes to another validator.");
     Draft opening =
-        draft("auction.rho", SELLER)
+        draft(Example.AUCTION, SELLER)
             .argument("lot", LOT)
             .argument("proceeds", wallet(SELLER).address())
             .argument("reserve", 400)
@@ -80,7 +81,7 @@ final class Demo {
     Hash auction = show("A carrier auctions space on " + LOT + ".", send(opening, 0)).id();
     show("Heron bids 500, which is held in escrow.", send(bid(HERON, 500, auction), 1));
     show("Osprey bids 650, and Heron's 500 go home.", send(bid(OSPREY, 650, auction), 2));
-    Draft closing = caller("close.rho", SELLER, "close", auction);
+    Draft closing = caller(Example.CLOSE, SELLER, "close", auction);
     long height = show("The carrier closes the auction, and is paid.", send(closing, 3)).height();
 
     console.say("");
@@ -132,12 +133,12 @@ final class Demo {
         supply != null && supply.spent() == reductions);
   }
 
-  private Draft draft(String example, int user) {
-    return new Draft(client.network().domain(), Examples.prove(example))
+  private Draft draft(Example example, int user) {
+    return new Draft(client.network().domain(), example.program())
         .signedBy(DevelopmentPurses.key(user));
   }
 
-  private Draft caller(String example, int user, String name, Hash auction) {
+  private Draft caller(Example example, int user, String name, Hash auction) {
     Hash seller = DevelopmentPurses.purse(SELLER, 0).address();
     return draft(example, user)
         .argument("lot", LOT)
@@ -145,13 +146,13 @@ final class Demo {
   }
 
   private Draft bid(int user, long amount, Hash auction) {
-    return caller("bid.rho", user, "bid", auction)
+    return caller(Example.BID, user, "bid", auction)
         .argument("amount", amount)
         .purse("wallet", wallet(user));
   }
 
   private Draft payment(Purse company, int clerk) {
-    return draft("transfer.rho", clerk)
+    return draft(Example.TRANSFER, clerk)
         .argument("to", wallet(clerk).address())
         .argument("amount", OVERDRAFT)
         .purse("wallet", company);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +17,6 @@ import tollgate.cli.language.ProofOptions;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Data;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
@@ -44,13 +44,11 @@ final class Linking {
 
   /** With no network, open names are taken to be unused, and each import must name its source. */
   BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
-    Map<Data, Optional<ChannelType>> openNames = new HashMap<>();
     Imports onNetwork =
         Imports.NONE
-            .orLookup(spec -> unchecked(() -> typeOf(spec, file, target, caller)))
-            .withOpenNames(
-                name ->
-                    openNames.computeIfAbsent(name, _ -> unchecked(() -> typeOf(name, target))));
+            .orLookup(once(spec -> typeOf(spec, file, target, caller)))
+            .withOpenNames(once(name -> target.session().read(each -> each.openName(name))))
+            .withRegistry(once(uri -> target.session().read(each -> each.registered(uri))));
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
   }
 
@@ -102,19 +100,21 @@ final class Linking {
     return Optional.of(target.session().read(validator -> validator.published(name)).type());
   }
 
-  private static Optional<ChannelType> typeOf(Data name, Target target) throws IOException {
-    return target.session().read(validator -> validator.openName(name));
+  private interface Lookup<K> {
+    Optional<ChannelType> find(K key) throws IOException;
   }
 
-  private interface Lookup {
-    Optional<ChannelType> get() throws IOException;
-  }
-
-  private static Optional<ChannelType> unchecked(Lookup lookup) {
-    try {
-      return lookup.get();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** The prover asks again at each pass, and must hear the same. */
+  private static <K> Function<K, Optional<ChannelType>> once(Lookup<K> lookup) {
+    Map<K, Optional<ChannelType>> found = new HashMap<>();
+    Function<K, Optional<ChannelType>> unchecked =
+        key -> {
+          try {
+            return lookup.find(key);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    return key -> found.computeIfAbsent(key, unchecked);
   }
 }

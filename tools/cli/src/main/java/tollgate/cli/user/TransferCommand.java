@@ -12,6 +12,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
+import tollgate.load.workload.Example;
 
 @Command(name = "transfer", description = "Moves tokens from one purse to another.")
 final class TransferCommand implements Action {
@@ -46,7 +47,7 @@ final class TransferCommand implements Action {
       Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
       Draft draft =
           signing
-              .draft(Examples.prove("transfer.rho"), party)
+              .draft(Example.TRANSFER.program(), party)
               .argument("to", recipient)
               .argument("amount", tokens);
       return signing.finish(draft, console);

@@ -22,7 +22,7 @@ public final class UserRehearsal {
   /** Sends to a socket of its own that never answers, so it needs no validator. */
   public static void run() throws IOException {
     Path file = Files.createTempFile("tollgate", ".json");
-    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
       NetworkFile.Seat seat =
           new NetworkFile.Seat(
               new ValidatorKey(SigningKey.generate()).toMember("here"),

@@ -54,7 +54,15 @@ final class VerifyCommand implements Action {
   }
 
   private static Claim claimOf(JsonValue saved, Committee committee) {
-    byte[] bytes = saved.get("proof").base64();
+    byte[] bytes =
+        saved
+            .find("proof")
+            .orElseThrow(
+                () ->
+                    Failure.of(
+                        "not-certified",
+                        "the file has no proof. Save a receipt or a balance with --json"))
+            .base64();
     if (saved.find("status").isPresent()) {
       CertifiedReceipt proof = Decoder.whole(bytes, CertifiedReceipt::decode);
       return new Claim(proof.isValid(committee), Shapes.of(proof), ReceiptText.of(proof.receipt()));
