@@ -21,6 +21,7 @@ import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
+import tollgate.validator.snapshot.Pin;
 import tollgate.validator.snapshot.Recovery;
 import tollgate.validator.snapshot.SnapshotWriter;
 import tollgate.validator.snapshot.Snapshots;
@@ -70,10 +71,13 @@ final class Keeper {
     for (int i = 0; i < certified.cuts().size(); i++) {
       records.add(certified.recordOf(i));
       Executed cut = certified.cuts().get(i);
-      if (cut.pinned() != null && i >= certified.firstProvable()) {
-        writer.write(cut.pinned(), cut.anchor(), certified.proofOf(i));
-      } else {
+      Pin pin = cut.pinned();
+      if (pin == null || i < certified.firstProvable()) {
         cut.release();
+      } else if (pin.isForDisk()) {
+        writer.write(pin.view(), cut.anchor(), certified.proofOf(i));
+      } else {
+        snapshots.hold(pin.view(), cut.anchor(), certified.proofOf(i));
       }
     }
     history.add(records, () -> {});

@@ -42,7 +42,6 @@ import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.snapshot.Recovery;
-import tollgate.validator.snapshot.Schedule;
 
 /** One validator. It joins the parts, and holds no rule of its own. */
 public final class Validator implements Network.Receiver {
@@ -179,6 +178,7 @@ public final class Validator implements Network.Receiver {
     host.loop().after(TICK_MICROS, this::tick);
     recovery.tick();
     reads.tick();
+    keeper.snapshots.tick();
     if (freshness.latest().isPresent()) {
       keeper.backfill.tick();
     }
@@ -294,7 +294,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public void install(Ledger ledger) {
       hasDrifted = false;
-      executor.install(ledger, new Schedule(settings.snapshotIntervalMs(), ledger.checkpoint()));
+      executor.install(ledger, keeper.snapshots.pinner(settings.snapshotIntervalMs(), ledger.checkpoint()));
     }
 
     @Override

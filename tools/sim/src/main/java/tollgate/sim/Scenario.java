@@ -71,6 +71,9 @@ public record Scenario(
   }
 
   private static Tuning tuning(SplittableRandom random) {
+    if (random.nextInt(6) == 0) {
+      return Tuning.STANDARD;
+    }
     int termViews = List.of(2, 4, 8, 8, 16, 32, 128).get(random.nextInt(7));
     return new Tuning(
         termViews,

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -84,6 +86,7 @@ public final class Simulation {
         failure,
         List.copyOf(simulation.story),
         simulation.clients.receipts().size(),
+        simulation.counts(),
         simulation.cluster.trace());
   }
 
@@ -172,6 +175,14 @@ public final class Simulation {
       throw new BrokenPromise("the audit found " + result.violations() + result.unreachable());
     }
     tell("the audit is clean: " + result.checked() + ", less " + result.unchecked());
+  }
+
+  private Map<Count, Long> counts() {
+    Map<Count, Long> counts = new EnumMap<>(Count.class);
+    for (Count what : Count.values()) {
+      counts.put(what, cluster.honest().stream().mapToLong(it -> it.countEver(what)).sum());
+    }
+    return counts;
   }
 
   private void expect(Consumer<Runnable> task) {

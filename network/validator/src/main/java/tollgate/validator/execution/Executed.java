@@ -5,19 +5,19 @@ import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Anchor;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
-import tollgate.state.LedgerView;
+import tollgate.validator.snapshot.Pin;
 
 /**
  * A cut that has run here, and is not yet certified.
  *
- * @param pinned the ledger just after it, if a snapshot is due. Someone must close it.
+ * @param pinned the ledger just after it, if a snapshot is due.
  */
 public record Executed(
     Anchor anchor,
     List<CheckedBlock> blocks,
     Checkpoint previous,
     Applied applied,
-    @Nullable LedgerView pinned,
+    @Nullable Pin pinned,
     Times times) {
 
   /** When the cut was handed over, when it began to run, and when it had run. */
@@ -33,7 +33,7 @@ public record Executed(
 
   public void release() {
     if (pinned != null) {
-      pinned.close();
+      pinned.view().close();
     }
   }
 }

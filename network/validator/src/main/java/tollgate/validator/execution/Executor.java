@@ -20,13 +20,14 @@ import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
 import tollgate.state.Cut;
 import tollgate.state.Ledger;
+import tollgate.validator.snapshot.Pin;
 
 /** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
 public final class Executor {
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
   /** One ledger's life. Results from an earlier one are thrown away. */
-  private record Run(Ledger ledger, Predicate<Checkpoint> isSnapshotDue) {}
+  private record Run(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {}
 
   private final Loop loop;
   private final BlockChecks checks;
@@ -55,8 +56,8 @@ public final class Executor {
   }
 
   /** Takes the ledger for the last {@link #restartAt}. Until then, cuts wait. */
-  public void install(Ledger ledger, Predicate<Checkpoint> isSnapshotDue) {
-    run = new Run(ledger, isSnapshotDue);
+  public void install(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {
+    run = new Run(ledger, pinner);
     runChecked();
   }
 
@@ -135,7 +136,7 @@ public final class Executor {
         blocks,
         previous,
         applied,
-        on.isSnapshotDue().test(applied.checkpoint()) ? on.ledger().view() : null,
+        on.pinner().apply(on.ledger()).orElse(null),
         new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
   }
 

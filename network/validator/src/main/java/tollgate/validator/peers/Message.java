@@ -16,8 +16,14 @@ public sealed interface Message {
   int VERSION = 1;
   int OFFERS_MAX = 4;
 
-  /** The heights of the sender's synced snapshots. With {@code asks}, it wants the receiver's. */
-  record Offers(List<Long> heights, boolean asks) implements Message {}
+  /**
+   * The sender's snapshots.
+   *
+   * @param heights those that it has synced
+   * @param liveHeight one that it holds in memory for now, or 0
+   * @param asks whether it needs a snapshot, and wants the receiver's offers
+   */
+  record Offers(List<Long> heights, long liveHeight, boolean asks) implements Message {}
 
   /** Asks for a piece of a snapshot: its head, which is piece 0, or chunk {@code piece - 1}. */
   record PieceRequest(long height, int piece) implements Message {}
@@ -39,8 +45,8 @@ public sealed interface Message {
   default byte[] toFrame() {
     Encoder out =
         switch (this) {
-          case Offers(var heights, var asks) ->
-              start(0).list(heights, (height, to) -> to.nat(height)).bool(asks);
+          case Offers(var heights, var liveHeight, var asks) ->
+              start(0).list(heights, (height, to) -> to.nat(height)).nat(liveHeight).bool(asks);
           case PieceRequest(var height, var piece) -> start(1).nat(height).nat(piece);
           case Piece(var height, var piece, var bytes) ->
               start(2).nat(height).nat(piece).bytes(bytes.array());
@@ -57,7 +63,7 @@ public sealed interface Message {
     int kind = in.u8() - FIRST_KIND;
     in.version(VERSION, "a validator's frame");
     return switch (kind) {
-      case 0 -> new Offers(in.list(OFFERS_MAX, Decoder::nat), in.bool());
+      case 0 -> new Offers(in.list(OFFERS_MAX, Decoder::nat), in.nat(), in.bool());
       case 1 -> new PieceRequest(in.nat(), small(in));
       case 2 -> new Piece(in.nat(), small(in), bytes(in));
       case 3 -> new HistoryRequest(in.nat(), small(in));

@@ -7,11 +7,16 @@ import tollgate.codec.MalformedException;
 import tollgate.consensus.Anchor;
 import tollgate.crypto.Committee;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
 
 /** All of a snapshot but its chunks. */
 record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
   private static final int VERSION = 1;
+
+  static Head of(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
+    return new Head(anchor, certified, Bytes.wrap(view.manifest()));
+  }
 
   static Head decode(Decoder in) {
     in.version(VERSION, "a snapshot");

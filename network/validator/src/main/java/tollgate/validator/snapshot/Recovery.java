@@ -23,6 +23,9 @@ public final class Recovery {
 
   private static final long ASK_MICROS = 1_000_000;
 
+  /** How many times to ask for a live snapshot, before one from a peer's disk will do. */
+  private static final int ASKS_FOR_LIVE = 3;
+
   /** The validator, as recovery sees it. */
   public interface Patient {
     /** Drops the ledger, if any. The next final cut follows the anchor. */
@@ -58,9 +61,8 @@ public final class Recovery {
   private State state = State.LOADING;
   private @Nullable Transfer transfer;
   private long nextAskMicros = Long.MIN_VALUE;
-  private long genesisDueMicros = Long.MAX_VALUE;
+  private int asks;
   private long goneAboveHeight = -1;
-  private long lastDriftHeight;
   private long wantedHeightMin;
 
   public Recovery(
@@ -103,10 +105,9 @@ public final class Recovery {
     goneAboveHeight = patient.finalHeight();
   }
 
-  /** If replay from a snapshot drifts a second time, the next must lie past the first drift. */
+  /** The snapshot must not lie below the drift, or replay could repeat it. */
   public void onDrift(long height) {
-    wantedHeightMin = lastDriftHeight;
-    lastDriftHeight = height;
+    wantedHeightMin = height;
     want();
   }
 
@@ -121,6 +122,8 @@ public final class Recovery {
       transfer.tick();
     } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
       lookForSnapshot();
+    } else {
+      asks = 0;
     }
   }
 
@@ -131,17 +134,21 @@ public final class Recovery {
 
   private void lookForSnapshot() {
     long now = host.loop().nowMicros();
-    long offered = snapshots.newestOffered();
-    if (now >= nextAskMicros && !peers.linked().isEmpty()) {
+    // With fewer links, too few could answer, and the wait for a live snapshot would run out.
+    if (now >= nextAskMicros && peers.linked().size() > peers.committee().faultsMax()) {
       nextAskMicros = now + ASK_MICROS;
+      asks++;
       snapshots.announce(true);
-    } else if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
+    }
+    boolean hasWaited = asks > ASKS_FOR_LIVE;
+    long offered =
+        hasWaited && snapshots.newestOffered() >= leastUsefulHeight()
+            ? snapshots.newestOffered()
+            : snapshots.newestOfferedLive();
+    if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
       fetch(offered);
-    } else if (state == State.UNDECIDED && patient.finalHeight() > 0) {
-      genesisDueMicros = Math.min(genesisDueMicros, now + 2 * ASK_MICROS);
-      if (now >= genesisDueMicros) {
-        buildGenesis();
-      }
+    } else if (hasWaited && state == State.UNDECIDED && patient.finalHeight() > 0) {
+      buildGenesis();
     }
   }
 
@@ -162,6 +169,9 @@ public final class Recovery {
 
   private void onFetched(Optional<Restored> fetched) {
     transfer = null;
+    snapshots.forgetLiveOffers();
+    // After a failure, what is on disks goes first: it stays for as long as it is being read.
+    asks = fetched.isPresent() ? 0 : ASKS_FOR_LIVE + 1;
     if (fetched.isPresent()) {
       metrics.count(Count.SNAPSHOTS_FETCHED);
       adopt(fetched.get());

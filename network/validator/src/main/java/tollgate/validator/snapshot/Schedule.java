@@ -5,20 +5,24 @@ import tollgate.protocol.Checkpoint;
 
 /**
  * Picks the heights to snapshot: the first cut of each interval of cut time, though an idle network
- * passes over most. It is shown each checkpoint in turn, from the genesis or from any snapshot, and
+ * passes over most. It is shown each checkpoint in turn, from the genesis or from any height that it picked, and
  * picks the same heights either way.
  */
-public final class Schedule implements Predicate<Checkpoint> {
+final class Schedule implements Predicate<Checkpoint> {
   static final int IDLE_INTERVALS_MAX = 10;
 
   private final long intervalMs;
   private Checkpoint last;
   private long receiptsAtLastPick;
 
-  public Schedule(long intervalMs, Checkpoint start) {
+  Schedule(long intervalMs, Checkpoint start) {
     this.intervalMs = intervalMs;
     this.last = start;
     this.receiptsAtLastPick = start.receiptCount();
+  }
+
+  long lastTimeMs() {
+    return last.timeMs();
   }
 
   @Override

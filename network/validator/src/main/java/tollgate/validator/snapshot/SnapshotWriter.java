@@ -59,7 +59,7 @@ public final class SnapshotWriter {
             Loop.Worker.BULK,
             () ->
                 file.draft(
-                    new Head(anchor, certified, Bytes.wrap(view.manifest())), view.chunkCount()),
+                    Head.of(view, anchor, certified), view.chunkCount()),
             draft -> new Job(view, draft, anchor.height()).writeFrom(0));
   }
 

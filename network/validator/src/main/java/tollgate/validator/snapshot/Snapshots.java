@@ -6,6 +6,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tollgate.consensus.Anchor;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.Ledger;
+import tollgate.state.LedgerView;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -31,11 +41,32 @@ public final class Snapshots {
   private final Peers peers;
   private final NavigableMap<Long, Long> inUseUntilMicros = new TreeMap<>();
   private final List<List<Long>> offers;
+  private final long[] liveOffers;
+  private final LiveSnapshot live;
+  private final BitSet askers = new BitSet();
 
   public Snapshots(Host host, Peers peers) {
     this.host = host;
     this.peers = peers;
     this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
+    this.liveOffers = new long[peers.committee().size()];
+    this.live = new LiveSnapshot(host.loop());
+  }
+
+  /** What decides after each cut whether to pin a ledger that starts at a checkpoint. */
+  public Function<Ledger, Optional<Pin>> pinner(long intervalMs, Checkpoint start) {
+    return live.pinner(new Schedule(intervalMs, start));
+  }
+
+  /** Takes a view that was pinned for peers, now that it is certified, and tells those who asked. */
+  public void hold(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
+    live.hold(view, anchor, certified);
+    askers.stream().forEach(peer -> peers.send(peer, ourOffers(false)));
+    askers.clear();
+  }
+
+  public void tick() {
+    live.tick();
   }
 
   /** Restores the newest snapshot on disk that is whole, and deletes any above it. */
@@ -65,41 +96,50 @@ public final class Snapshots {
     return inUseUntilMicros.isEmpty() ? 0 : Math.min(inUseUntilMicros.firstKey(), quorumHeight());
   }
 
-  /** The newest snapshot that some honest peer offers, since more do than can lie; or 0. */
-  public long newestOffered() {
-    NavigableMap<Long, Integer> servers = new TreeMap<>(Comparator.reverseOrder());
-    offers.stream().flatMap(List::stream).forEach(height -> servers.merge(height, 1, Integer::sum));
-    servers.values().removeIf(count -> count <= peers.committee().faultsMax());
-    return servers.isEmpty() ? 0 : servers.firstKey();
+  /** The newest snapshot on disk that some honest peer offers, since more do than can lie; or 0. */
+  long newestOffered() {
+    return newestOfMany(offers.stream().flatMap(List::stream));
+  }
+
+  /** The same for snapshots in peers' memory. */
+  long newestOfferedLive() {
+    return newestOfMany(Arrays.stream(liveOffers).boxed());
+  }
+
+  /** What peers hold in memory is soon gone. */
+  void forgetLiveOffers() {
+    Arrays.fill(liveOffers, 0);
   }
 
   List<Integer> serversOf(long height) {
-    return peers.linked().stream().filter(peer -> offers.get(peer).contains(height)).toList();
+    return peers.linked().stream()
+        .filter(peer -> liveOffers[peer] == height || offers.get(peer).contains(height))
+        .toList();
   }
 
   /** Tells peers what we keep. With {@code asks}, each replies in kind. */
-  public void announce(boolean asks) {
+  void announce(boolean asks) {
     peers.linked().forEach(peer -> peers.send(peer, ourOffers(asks)));
   }
 
   public void onOffers(int peer, Message.Offers theirs) {
     offers.set(peer, theirs.heights().stream().distinct().sorted().toList());
+    liveOffers[peer] = theirs.liveHeight();
     if (theirs.asks()) {
+      live.want();
+      askers.set(peer);
       peers.send(peer, ourOffers(false));
     }
   }
 
   public void onRequest(int peer, Message.PieceRequest request) {
     long height = request.height();
-    if (!inUseUntilMicros.containsKey(height)) {
-      peers.send(peer, new Message.Piece(height, request.piece(), Bytes.EMPTY));
-      return;
-    }
-    inUseUntilMicros.put(height, host.loop().nowMicros() + IN_USE_MICROS);
-    peers.serve(
-        peer,
-        () ->
-            Optional.of(new Message.Piece(height, request.piece(), read(height, request.piece()))));
+    int piece = request.piece();
+    live.reader(height, piece)
+        .or(() -> diskReader(height, piece))
+        .ifPresentOrElse(
+            reader -> peers.serve(peer, () -> Optional.of(new Message.Piece(height, piece, reader.get()))),
+            () -> peers.send(peer, new Message.Piece(height, piece, Bytes.EMPTY)));
   }
 
   /** Takes in a snapshot that has just been sealed. */
@@ -133,7 +173,20 @@ public final class Snapshots {
 
   private Message ourOffers(boolean asks) {
     return new Message.Offers(
-        inUseUntilMicros.descendingKeySet().stream().limit(Message.OFFERS_MAX).toList(), asks);
+        inUseUntilMicros.descendingKeySet().stream().limit(Message.OFFERS_MAX).toList(), live.offeredHeight(), asks);
+  }
+
+  private long newestOfMany(Stream<Long> offered) {
+    NavigableMap<Long, Integer> servers = new TreeMap<>();
+    offered.forEach(height -> servers.merge(height, 1, Integer::sum));
+    servers.values().removeIf(count -> count <= peers.committee().faultsMax());
+    return servers.isEmpty() ? 0 : servers.lastKey();
+  }
+
+  private Optional<Supplier<Bytes>> diskReader(long height, int piece) {
+    return inUseUntilMicros.replace(height, host.loop().nowMicros() + IN_USE_MICROS) == null
+        ? Optional.empty()
+        : Optional.of(() -> read(height, piece));
   }
 
   private Bytes read(long height, int piece) {

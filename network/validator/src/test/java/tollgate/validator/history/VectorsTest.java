@@ -44,7 +44,7 @@ class VectorsTest {
     Bytes some = Bytes.ofText("abc");
     for (Message message :
         List.of(
-            new Message.Offers(List.of(1200L, 2400L), true),
+            new Message.Offers(List.of(1200L, 2400L), 2500, true),
             new Message.PieceRequest(1200, 3),
             new Message.Piece(1200, 3, some),
             new Message.HistoryRequest(900, 5),

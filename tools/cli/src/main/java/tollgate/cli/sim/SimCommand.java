@@ -2,6 +2,8 @@ package tollgate.cli.sim;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
@@ -54,6 +56,7 @@ final class SimCommand implements Action {
   private record Failed(long seed, String message, String scenario) {}
 
   private final List<Failed> failures = new ArrayList<>();
+  private final Map<String, Long> exercised = new TreeMap<>();
   private long done;
   private long receipts;
 
@@ -72,7 +75,7 @@ final class SimCommand implements Action {
         .gather(Gatherers.mapConcurrent(threads, Simulation::run))
         .forEach(outcome -> report(outcome, first == last, console));
     console.result(
-        Json.object("seeds", done, "receipts", receipts, "failures", failures),
+        Json.object("seeds", done, "receipts", receipts, "exercised", exercised, "failures", failures),
         "%d seeds, %d receipts, %d failures".formatted(done, receipts, failures.size()));
     return failures.isEmpty() ? OK : BAD_RESULT;
   }
@@ -93,6 +96,7 @@ final class SimCommand implements Action {
     Scenario scenario = outcome.scenario();
     done++;
     receipts += outcome.receipts();
+    outcome.counts().forEach((what, count) -> exercised.merge(Json.word(what), count, Long::sum));
     if (isAlone) {
       console.say(scenario.toString());
       outcome.story().forEach(console::say);

@@ -74,6 +74,7 @@ public final class Liar implements Member.Mouth {
       case Message.Blocks blocks -> rewriteBlocks(peer, blocks);
       case Message.Proposal proposal -> rewriteProposal(peer, proposal);
       case Message.Appeal _ when lie == Lie.WITHHOLD_VOTES || lie == Lie.INVALID_VOTES -> List.of();
+      case Message.Answer _ when lie == Lie.WITHHOLD_ANSWERS -> List.of();
       case Message.Answer answer when lie == Lie.FALSE_ANSWERS ->
           List.of(new Message.Answer(answer.nonce(), Standing.READY, List.of(), 0));
       case Message.Cuts _ when lie == Lie.FALSE_ANSWERS ->
@@ -165,7 +166,7 @@ public final class Liar implements Member.Mouth {
 
   private byte[] badOldData(byte[] honest) {
     return random.nextInt(4) == 0
-        ? new tollgate.validator.peers.Message.Offers(List.of(1L << 40), false).toFrame()
+        ? new tollgate.validator.peers.Message.Offers(List.of(1L << 40), 1L << 41, false).toFrame()
         : flipped(honest);
   }
 

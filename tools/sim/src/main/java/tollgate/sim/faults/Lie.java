@@ -32,5 +32,7 @@ public enum Lie {
   /** Offers snapshots that do not exist, and garbles those that do, and history too. */
   BAD_SNAPSHOTS,
   /** Flips a bit in some frames. */
-  GARBLE
+  GARBLE,
+  /** Votes, so that the network goes on, but never answers a validator that is coming back. */
+  WITHHOLD_ANSWERS
 }

@@ -2,6 +2,8 @@ package tollgate.sim.world;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.EnumMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.crypto.FakeSignatures;
@@ -25,6 +27,7 @@ public final class Member {
 
   private final Cluster cluster;
   private final int index;
+  private final Map<Count, Long> earlierCounts = new EnumMap<>(Count.class);
   private MemoryDisk disk = new MemoryDisk();
   private Life life;
   private @Nullable Mouth liar;
@@ -57,6 +60,11 @@ public final class Member {
 
   public long count(Count what) {
     return validator().metrics().of(what);
+  }
+
+  /** Over all its restarts. */
+  public long countEver(Count what) {
+    return count(what) + earlierCounts.getOrDefault(what, 0L);
   }
 
   public boolean isUp() {
@@ -101,6 +109,9 @@ public final class Member {
   /** With a genesis that is not the network's, it will drift. */
   public void restart(Genesis genesis) {
     kill();
+    for (Count what : Count.values()) {
+      earlierCounts.put(what, countEver(what));
+    }
     life = launch(genesis);
   }
 

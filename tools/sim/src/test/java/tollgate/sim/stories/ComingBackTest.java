@@ -62,6 +62,32 @@ class ComingBackTest {
   }
 
   @Test
+  void anEmptyDiskIsServedThePresentAndReplaysLittle() {
+    Rig rig = new Rig(2, 4, Settings.STANDARD);
+    rig.payFor(20);
+    long height = rig.at(0).status().height();
+    rig.wipe(1);
+    rig.payFor(4);
+
+    assertThat(rig.at(1).status().snapshotHeight()).isGreaterThan(height);
+    rig.assertHasAllSaved(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 15})
+  void withNoLiveSnapshotAnEmptyDiskTakesOneFromDiskOrStartsFromTheGenesis(int secondsBefore) {
+    Rig rig = new Rig(2, 4, Settings.STANDARD.withSnapshotIntervalMs(10_000));
+    rig.payFor(secondsBefore);
+    for (int member = 1; member < 4; member++) {
+      rig.lie(member, said -> said instanceof Message.Offers it ? new Message.Offers(it.heights(), 0, false) : said);
+    }
+    rig.wipe(0);
+
+    rig.assertHasAllSaved(0);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(secondsBefore / 10);
+  }
+
+  @Test
   void wipingEveryDiskInTurnLosesNoReceipt() {
     Rig rig = new Rig(3);
     rig.payFor(6);
@@ -199,7 +225,7 @@ class ComingBackTest {
   void aSnapshotThatOnlyLiarsOfferIsNeverFetched() {
     Rig rig = new Rig(11, 7, Rig.SETTINGS);
     rig.payFor(10);
-    rig.lie(2, message -> new Message.Offers(List.of(1L << 40), false));
+    rig.lie(2, message -> new Message.Offers(List.of(1L << 40), 1L << 41, false));
     rig.wipe(0);
     rig.assertHasAllSaved(0);
   }
