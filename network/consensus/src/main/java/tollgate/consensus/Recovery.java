@@ -37,6 +37,7 @@ final class Recovery {
   private final VoteLog voteLog;
   private final Memory memory;
   private final long nonce;
+  private final long startMicros;
   private final BitSet answeredReady = new BitSet();
   private final BitSet answeredUnlost = new BitSet();
   private Standing standing = Standing.INTACT;
@@ -53,7 +54,8 @@ final class Recovery {
     this.voteLog = voteLog;
     this.memory = memory;
     this.nonce = nonce;
-    finalizedMicros = context.nowMicros();
+    startMicros = context.nowMicros();
+    finalizedMicros = startMicros;
     if (!memory.isIntact) {
       becomeLost("its disk is empty or damaged");
     }
@@ -112,6 +114,9 @@ final class Recovery {
     if (standing == Standing.READY) {
       return;
     }
+    if (standing == Standing.INTACT && isOneAnswerShort()) {
+      raiseFence();
+    }
     if (passingView != null && progress.hasSettled(passingView)) {
       becomeReady();
     } else if (standing == Standing.INTACT && !isTrustingDisk && isNeeded(progress)) {
@@ -122,6 +127,15 @@ final class Recovery {
     } else if (context.microsSince(askedMicros) > ASK_MICROS && passingView == null) {
       ask();
     }
+  }
+
+  /**
+   * Liars who vote but never answer would keep us out for ever. One answer less is enough: if our
+   * disk is current its log binds us, and if it is old we are among the faulty, so they are fewer.
+   */
+  private boolean isOneAnswerShort() {
+    return context.microsSince(startMicros) > STALL_MICROS
+        && answeredReady.cardinality() >= context.committee().quorum() - 1;
   }
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
