@@ -33,10 +33,10 @@ final class Bundler {
     this.roster = roster;
   }
 
-  /** Sends a block of ours on its way. */
-  void publish(Block block) {
+  /** Sends blocks of ours on their way. */
+  void publish(List<Block> blocks) {
     if (!context.usesRelays() || context.tuning().bundleMicros() == 0) {
-      context.peers().sendToAll(new Blocks(Hop.LAST, List.of(block)));
+      context.peers().sendToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
     int bundler =
@@ -45,9 +45,9 @@ final class Bundler {
             .findFirst()
             .orElse(context.self());
     if (bundler == context.self()) {
-      collect(block);
+      blocks.forEach(this::collect);
     } else {
-      context.peers().send(bundler, new Blocks(Hop.TO_BUNDLER, List.of(block)));
+      context.peers().send(bundler, new Blocks(Hop.TO_BUNDLER, blocks));
     }
   }
 

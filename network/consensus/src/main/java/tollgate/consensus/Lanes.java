@@ -83,7 +83,7 @@ final class Lanes {
   }
 
   void onTick(int leader) {
-    ownLane.onTick(leader);
+    ownLane.onTick(leader, picker.mayHoldBack(context.self()));
     fetcher.onTick(order.certificates().currentView());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();

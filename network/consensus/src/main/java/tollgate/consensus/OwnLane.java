@@ -97,23 +97,20 @@ final class OwnLane {
     }
   }
 
-  void onTick(int leader) {
+  void onTick(int leader, boolean mayBeHeldBack) {
     adjustPace();
+    long patienceMicros = mayBeHeldBack ? 5 * RESEND_MICROS : RESEND_MICROS;
     if (pending.isEmpty()
-        || context.microsSince(pending.firstEntry().getValue().sentMicros) < RESEND_MICROS
+        || context.microsSince(pending.firstEntry().getValue().sentMicros) < patienceMicros
         || !chain.isLinkedUp()) {
       return;
     }
     context.counters().count("blocks_resent");
     List<Block> all = pending.values().stream().map(ours -> ours.block).toList();
     all.forEach(blocks::add);
-    Blocks message = new Blocks(Hop.LAST, all);
-    // The leader can hand them on. If that does not help, the fault may be the leader's.
-    if (waitedMicros() < 2 * RESEND_MICROS || waitedMicros() > 8 * RESEND_MICROS) {
-      context.peers().send(leader, message);
-    } else {
-      context.peers().sendToAll(message);
-    }
+    // The leader can hand them on, and today's bundler can if our link to the leader is at fault.
+    context.peers().send(leader, new Blocks(Hop.LAST, all));
+    bundler.publish(all);
     pending.values().forEach(ours -> ours.sentMicros = context.nowMicros());
   }
 
@@ -137,7 +134,7 @@ final class OwnLane {
     madeMicros = context.nowMicros();
     pending.put(lastSequence, new Pending(block, madeMicros));
     pendingBytes += block.sizeBytes();
-    bundler.publish(block);
+    bundler.publish(List.of(block));
     blocks.add(block);
     offer();
   }

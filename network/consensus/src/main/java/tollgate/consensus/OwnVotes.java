@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class OwnVotes {
   private final Relay relay;
   private final Clocks clocks;
   private final Map<Ballot, Sent> open = new LinkedHashMap<>();
+  private final Map<Ballot.Kind, Long> certifiedMicros = new EnumMap<>(Ballot.Kind.class);
   private long appealedMicros = Peers.LONG_AGO;
 
   OwnVotes(Context context, Certificates certificates, Relay relay, Clocks clocks) {
@@ -61,6 +63,7 @@ final class OwnVotes {
   }
 
   void onCertificate(Ballot certified) {
+    certifiedMicros.put(certified.kind(), context.nowMicros());
     Sent sent = open.get(certified);
     if (sent != null) {
       context.counters().time(stageOf(certified), context.microsSince(sent.atMicros));
@@ -69,11 +72,18 @@ final class OwnVotes {
   }
 
   void onTick() {
-    if (!open.isEmpty()
-        && context.microsSince(open.values().iterator().next().atMicros) > PATIENCE_MICROS
-        && context.microsSince(appealedMicros) > PATIENCE_MICROS) {
+    if (context.microsSince(appealedMicros) > PATIENCE_MICROS
+        && open.values().stream().anyMatch(this::isStuck)) {
       appeal();
     }
+  }
+
+  /**
+   * While certificates keep coming, the network is only slow, and appeals would slow it further.
+   */
+  private boolean isStuck(Sent sent) {
+    long lastMicros = certifiedMicros.getOrDefault(sent.vote.ballot().kind(), Peers.LONG_AGO);
+    return context.microsSince(Math.max(sent.atMicros, lastMicros)) > PATIENCE_MICROS;
   }
 
   /**

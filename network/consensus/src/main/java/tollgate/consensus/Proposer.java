@@ -31,6 +31,7 @@ final class Proposer {
   private final Deque<Sent> relayed = new ArrayDeque<>();
   private long proposedView;
   private long forwardedView;
+  private long notarizedMicros = Peers.LONG_AGO;
   private long proposedMicros = Peers.LONG_AGO;
   private long hurriedMicros = Peers.LONG_AGO;
 
@@ -100,10 +101,14 @@ final class Proposer {
     }
   }
 
-  /** If relays have failed a proposal, it goes to everyone. */
+  /** When notarizations stop, the relays may have failed, so proposals go to everyone. */
   void onTick() {
-    relayed.removeIf(sent -> sent.proposal.cut().view() < order.certificates().currentView());
-    while (!relayed.isEmpty() && context.microsSince(relayed.getFirst().atMicros) > RESEND_MICROS) {
+    if (relayed.removeIf(sent -> sent.proposal.cut().view() < order.certificates().currentView())) {
+      notarizedMicros = context.nowMicros();
+    }
+    while (!relayed.isEmpty()
+        && context.microsSince(Math.max(relayed.getFirst().atMicros, notarizedMicros))
+            > RESEND_MICROS) {
       context.counters().count("proposals_resent");
       context.peers().sendToAll(relayed.removeFirst().proposal);
     }

@@ -53,7 +53,6 @@
  * <h2>Speed only</h2>
  *
  * Regions, relays ({@link tollgate.consensus.Relay}), bundles ({@link tollgate.consensus.Bundler})
- * and attendance decide how fast things arrive. When they fail, votes, cuts and blocks go to
- * everyone.
+ * and attendance decide how fast things arrive. When they fail, votes and cuts go to everyone.
  */
 package tollgate.consensus;
