@@ -46,20 +46,20 @@ final class Search {
   private final Rewrites rewrites = new Rewrites();
   private final List<ImportSpec> imports = new ArrayList<>();
   private final Map<Integer, ChannelType> importTypes = new LinkedHashMap<>();
-  private Draft draft;
   private Flow flow;
 
   Search(Source source, String text, Options options, ImportTypes types) {
     this.source = source;
     this.text = text;
     this.options = options;
-    lower();
-    for (Draft.Import each : draft.imports()) {
-      String name = draft.variables().name(each.variable());
+    flow = lower();
+    for (Draft.Import each : flow.draft().imports()) {
+      String name = flow.draft().variables().name(each.variable());
       imports.add(
           new ImportSpec(name, each.label().text(), each.label().suffixParameter(), each.file()));
       importTypes.put(
-          each.variable(), types.of(imports.getLast(), draft.variables().at(each.variable())));
+          each.variable(),
+          types.of(imports.getLast(), flow.draft().variables().at(each.variable())));
     }
   }
 
@@ -93,16 +93,16 @@ final class Search {
       throw objection;
     }
     Terms.forEachProc(
-        draft.body(),
+        flow.draft().body(),
         proc -> {
           if (proc instanceof Proc.Receive receive
               && receive.persistent()
               && receive.binds().getFirst().channel() instanceof Expr.Var name) {
-            rewrites.unroll(draft.variables().at(name.slot()));
+            rewrites.unroll(flow.draft().variables().at(name.slot()));
           }
         });
     try {
-      lower();
+      flow = lower();
       return find(true);
     } catch (Objection _) {
       throw objection;
@@ -110,19 +110,21 @@ final class Search {
   }
 
   /** Lowers the source, and again while its flow shows more about quotes and {@code ...@rest}. */
-  private void lower() {
-    boolean hasNews = true;
-    while (hasNews) {
-      hasNews = false;
-      draft = Lowering.lower(source, rewrites);
-      flow = Flow.of(draft);
-      for (int quote : flow.quotesNeverRun()) {
+  private Flow lower() {
+    while (true) {
+      Draft draft = Lowering.lower(source, rewrites);
+      Flow found = Flow.of(draft);
+      boolean hasNews = false;
+      for (int quote : found.quotesNeverRun()) {
         hasNews |= rewrites.treatAsData(quote);
       }
       for (Map.Entry<Proc.Bind, Draft.Variadic> entry : draft.variadic().entrySet()) {
-        for (int arity : flow.arities(entry.getKey()).tailSet(entry.getValue().arityMin())) {
+        for (int arity : found.arities(entry.getKey()).tailSet(entry.getValue().arityMin())) {
           hasNews |= rewrites.addArity(entry.getValue().at(), arity);
         }
+      }
+      if (!hasNews) {
+        return found;
       }
     }
   }
@@ -132,15 +134,16 @@ final class Search {
     while (true) {
       Routes routes = Routes.of(flow, separating);
       Sorts.assign(flow, routes, importTypes, options.imports());
-      Tolls tolls = new Tolls(draft, flow, routes, naturalLoops);
+      Tolls tolls = new Tolls(flow.draft(), flow, routes, naturalLoops);
       if (lift(tolls.captures())) {
-        lower();
+        flow = lower();
         continue;
       }
       switch (tolls.solve()) {
         case Tolls.Solution solution -> {
           Program program =
-              new Assembly(draft, flow, routes, solution).program(importTypes, options.imports());
+              new Assembly(flow.draft(), flow, routes, solution)
+                  .program(importTypes, options.imports());
           return new Found(new Proof(check(program), imports, solution::explain), routes, solution);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
@@ -157,7 +160,8 @@ final class Search {
     for (Tolls.Capture capture : captures) {
       hasNews |=
           rewrites.lift(
-              draft.variables().at(capture.name()), draft.variables().at(capture.variable()));
+              flow.draft().variables().at(capture.name()),
+              flow.draft().variables().at(capture.variable()));
     }
     return hasNews;
   }

@@ -1,7 +1,7 @@
 package tollgate.prover.draft;
 
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
 import tollgate.kernel.Proc;
@@ -18,7 +18,7 @@ public record Draft(
     List<Import> imports,
     List<Publication> publications,
     List<Draw> draws,
-    Map<Proc.Bind, Variadic> variadic,
+    IdentityHashMap<Proc.Bind, Variadic> variadic,
     Proc body) {
 
   /** A label, and the index of the parameter that ends it or {@code NO_SUFFIX}. */

@@ -3,11 +3,10 @@ package tollgate.prover.draft;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Disjoint sets of objects, by identity. */
 public final class Partition {
-  private final Map<Object, Object> parents = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Object> parents = new IdentityHashMap<>();
 
   /** The member that stands for an object's set. */
   public Object find(Object member) {
@@ -23,7 +22,7 @@ public final class Partition {
   /** Some members, set by set, in the order that they are given. */
   public <T> List<List<T>> groups(List<T> members) {
     List<List<T>> groups = new ArrayList<>();
-    Map<Object, List<T>> byRoot = new IdentityHashMap<>();
+    IdentityHashMap<Object, List<T>> byRoot = new IdentityHashMap<>();
     for (T member : members) {
       List<T> group = byRoot.computeIfAbsent(find(member), _ -> new ArrayList<>());
       if (group.isEmpty()) {

@@ -44,8 +44,8 @@ public final class Flow {
   private final Store store;
   private final Matching matching;
   private final Operations operations;
-  private final Map<Expr, Set<Value>> results = new IdentityHashMap<>();
-  private final Map<Expr.Quote, Value.Code> codes = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr, Set<Value>> results = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr.Quote, Value.Code> codes = new IdentityHashMap<>();
   private final Map<Value, List<Proc.Send>> sendsOnNames = new LinkedHashMap<>();
   private final Map<Value, List<Proc.Send>> sendsOnComputedNames = new LinkedHashMap<>();
 
@@ -240,6 +240,10 @@ public final class Flow {
     List<Set<Value>> operands = new ArrayList<>();
     apply.operands().forEach(operand -> operands.add(values(operand)));
     return operands;
+  }
+
+  public Draft draft() {
+    return draft;
   }
 
   /** The primitive that an application stands for. */

@@ -24,7 +24,7 @@ public final class Routes {
 
   private final Flow flow;
   private final List<Route> all = new ArrayList<>();
-  private final Map<Object, Route> bySite = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Route> bySite = new IdentityHashMap<>();
   private final Map<Value, List<Route>> byChannel = new LinkedHashMap<>();
 
   private Routes(Flow flow) {
@@ -87,7 +87,7 @@ public final class Routes {
   private List<Route> group(
       List<Proc.Send> sends, List<Flow.Listener> listeners, Partition partition) {
     List<Route> routes = new ArrayList<>();
-    Map<Object, Route> byRoot = new IdentityHashMap<>();
+    IdentityHashMap<Object, Route> byRoot = new IdentityHashMap<>();
     for (Flow.Listener listener : listeners) {
       Proc.Bind bind = listener.bind();
       join(partition.find(bind), bind.channel(), bind.shape().arity(), byRoot, routes)

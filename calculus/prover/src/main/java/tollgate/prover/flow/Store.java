@@ -18,7 +18,8 @@ final class Store {
   private static final int EXACT_VALUES_MAX = 16;
 
   private final List<Set<Value>> variables = new ArrayList<>();
-  private final Map<Object, Map<Kind, Value.Collection>> collections = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Map<Kind, Value.Collection>> collections =
+      new IdentityHashMap<>();
   private boolean hasGrown;
 
   Store(int variableCount) {

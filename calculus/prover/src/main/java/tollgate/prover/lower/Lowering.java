@@ -30,7 +30,7 @@ public final class Lowering {
   final Quotes quotes = new Quotes(this);
   final Matches matches = new Matches(this);
   final Builtins builtins = new Builtins(this);
-  final Map<Proc.Bind, Draft.Variadic> variadic = new IdentityHashMap<>();
+  final IdentityHashMap<Proc.Bind, Draft.Variadic> variadic = new IdentityHashMap<>();
 
   /** Copies of private contracts that are yet to be lowered. */
   final Queue<Runnable> copies = new ArrayDeque<>();

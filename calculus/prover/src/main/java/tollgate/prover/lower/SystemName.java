@@ -110,8 +110,9 @@ final class SystemName implements Binding {
           "It holds only what programs insert, and none of RChain's own contracts.");
     }
     Service service = service(uri, at);
-    boolean fits = service != null && service.arity() == arguments.size();
-    return fits ? service.body().apply(arguments) : null;
+    return service != null && service.arity() == arguments.size()
+        ? service.body().apply(arguments)
+        : null;
   }
 
   /** Puts the contract beside {@code body}, if anything needs it. */

@@ -3,7 +3,6 @@ package tollgate.prover.toll;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Data;
@@ -33,7 +32,7 @@ final class Billing {
   /** Each comes before those inside it. */
   final List<Activation> activations = new ArrayList<>(List.of(root));
 
-  private final Map<Object, Activation> bySite = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Activation> bySite = new IdentityHashMap<>();
 
   Billing(Draft draft, Flow flow, Routes routes) {
     this.draft = draft;

@@ -30,7 +30,7 @@ final class Block {
     Set<Integer> all = new TreeSet<>();
     inequalities.forEach(each -> all.addAll(each.notNegative().unknowns().keySet()));
     unknowns = new ArrayList<>(all);
-    unknowns.sort(Comparator.comparing(it -> -objective.coefficient(it)));
+    unknowns.sort(Comparator.comparingLong(it -> -objective.coefficient(it)));
   }
 
   /** Writes a small solution in whole numbers, by rounding up each fractional unknown in turn. */

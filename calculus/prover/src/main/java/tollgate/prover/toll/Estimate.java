@@ -107,7 +107,7 @@ record Estimate(Basic sort, @Nullable Size size, Facts ifTrue, Facts ifFalse) {
   }
 
   private Estimate negated() {
-    return truth(ifFalse, ifTrue);
+    return truth(/* ifTrue= */ ifFalse, /* ifFalse= */ ifTrue);
   }
 
   private static Estimate truth(Facts ifTrue, Facts ifFalse) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Measure;
 import tollgate.kernel.Shape;
@@ -22,6 +23,10 @@ final class Measures {
   private final Cycles cycles;
   private final Set<Integer> naturalLoops;
   private final Map<Route, Map<Span, Measure>> ofRoutes = new HashMap<>();
+
+  /** The activations whose guards gave guesses, and how far one turn brings each span down. */
+  private final Map<Activation, Map<Span, Long>> strides = new LinkedHashMap<>();
+
   private boolean hasGrown;
 
   final Set<Tolls.Capture> captures = new LinkedHashSet<>();
@@ -30,6 +35,14 @@ final class Measures {
     this.billing = billing;
     this.cycles = cycles;
     this.naturalLoops = naturalLoops;
+    choose();
+    measureStrides();
+    ofRoutes.clear();
+    billing.activations.forEach(activation -> activation.measures.clear());
+    choose();
+  }
+
+  private void choose() {
     billing.activations.forEach(this::guess);
     do {
       hasGrown = false;
@@ -62,6 +75,9 @@ final class Measures {
         }
       }
     }
+    if (!guesses.isEmpty()) {
+      strides.putIfAbsent(activation, new HashMap<>());
+    }
     guesses.values().forEach(guess -> want(activation, guess, true));
   }
 
@@ -69,7 +85,8 @@ final class Measures {
     Span span = fact.span();
     OptionalLong floor = payment.facts().floor(span, activation.floor(span));
     if (floor.isPresent()) {
-      long offset = stride(activation, payment, span) - floor.getAsLong();
+      long stride = strides.getOrDefault(activation, Map.of()).getOrDefault(span, 1L);
+      long offset = stride - floor.getAsLong();
       return List.of(new Measure(span.high(), span.low(), offset, false));
     }
     return naturalLoops.contains(activation.funder().at)
@@ -85,17 +102,33 @@ final class Measures {
     return one.offset() >= other.offset() ? one : other;
   }
 
-  /** How far a contract that calls itself brings a span down, or else 1. */
-  private static long stride(Activation activation, Charge.Payment payment, Span span) {
-    if (payment instanceof Charge.Toll toll
-        && messagesOf(span).equals(List.of(0))
-        && activation.messages.getFirst().route() == toll.route()) {
-      Size next = toll.bound(overFields(new Measure(span.high(), span.low(), 0, false)));
-      if (next != null && next.spans().equals(List.of(span))) {
-        return Math.max(1, -next.constant());
+  /**
+   * A measure must stay a whole stride above 0 under its guard, or a turn frees less than it could.
+   * Carrying a guess back round its cycle has added the stride up, unless another guess is in the
+   * way.
+   */
+  private void measureStrides() {
+    strides.forEach(
+        (activation, ofSpans) -> {
+          long guessers =
+              strides.keySet().stream()
+                  .filter(it -> cycles.shareCycle(it.funder(), activation.funder()))
+                  .count();
+          for (Charge.Payment payment : activation.payments) {
+            if (guessers == 1 && cycles.repeats(activation, payment)) {
+              of(payment)
+                  .forEach(measure -> measureStride(activation, payment.bound(measure), ofSpans));
+            }
+          }
+        });
+  }
+
+  private void measureStride(Activation activation, @Nullable Size next, Map<Span, Long> ofSpans) {
+    for (Measure now : inHand(activation)) {
+      if (next != null && next.spans().equals(List.of(Span.of(now)))) {
+        ofSpans.merge(Span.of(now), Math.max(1, now.offset() - next.constant()), Math::max);
       }
     }
-    return 1;
   }
 
   /** Whoever pays for a measure needs the measures that it is made of. */

@@ -25,8 +25,8 @@ final class Needs {
   private static final long WEIGHT_OF_THE_FUEL = 16;
 
   final LinearProgram program = new LinearProgram();
-  final Map<Charge.Payment, Form> paid = new IdentityHashMap<>();
-  final Map<Proc.Eval, Cost> runs = new IdentityHashMap<>();
+  final IdentityHashMap<Charge.Payment, Form> paid = new IdentityHashMap<>();
+  final IdentityHashMap<Proc.Eval, Cost> runs = new IdentityHashMap<>();
 
   private final Billing billing;
   private final Cycles cycles;
