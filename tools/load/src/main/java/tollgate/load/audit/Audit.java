@@ -23,12 +23,12 @@ public final class Audit {
   private static final int VALIDATORS_AT_ONCE = 128;
   private static final long POLL_MS = 200;
 
-  private final Subject subject;
   private final List<Witness> witnesses;
   private final Duration patience;
   private final Consumer<String> progress;
   private final Findings findings = new Findings();
   private final Balances balances = new Balances(findings);
+  private Subject subject;
 
   private interface Question<T> {
     T putTo(int validator) throws IOException;
@@ -57,6 +57,11 @@ public final class Audit {
             .map(Heard::validator)
             .toList();
     Checkpoint end = askInTurn(answering, this::awaitEndOfRun);
+    // A minority may simply be behind. Only if a quorum lacks a certified height is it lost.
+    if (3 * answering.size() <= 2 * witnesses.size() && subject.hasAnswersAbove(end.height())) {
+      findings.couldNotCheck("the answers above height " + end.height() + ", without a quorum");
+      subject = subject.withoutAnswersAbove(end.height());
+    }
     progress.accept("asking " + answering.size() + " validators about height " + end.height());
     List<Integer> current =
         ask(answering, validator -> survey(validator, end)).stream().map(Heard::validator).toList();
@@ -174,7 +179,10 @@ public final class Audit {
       }
     }
     AuditResult soFar = findings.result();
-    Object first = soFar.isClean() ? soFar.unreachable().getFirst() : soFar.violations().getFirst();
+    String first =
+        soFar.isClean()
+            ? soFar.unreachable().getFirst().reason()
+            : soFar.violations().getFirst().message();
     throw new IOException("no validator can supply the run's checkpoints: " + first);
   }
 

@@ -53,6 +53,18 @@ final class Subject {
     return answered;
   }
 
+  boolean hasAnswersAbove(long height) {
+    return lastAnswerHeight > height;
+  }
+
+  Subject withoutAnswersAbove(long height) {
+    List<Line.Sent> kept =
+        run.sent().stream()
+            .filter(it -> it.answer() == null || it.answer().height() <= height)
+            .toList();
+    return new Subject(new Run(run.header(), run.openings(), kept));
+  }
+
   /** Whether all answers lie at or below a checkpoint, and all timers were due by then. */
   boolean isOverAt(Checkpoint checkpoint) {
     return checkpoint.height() >= lastAnswerHeight && checkpoint.timeMs() >= lastTimerMs;

@@ -1,6 +1,7 @@
 package tollgate.load.plan;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
 
@@ -38,6 +39,20 @@ public record Population(DevelopmentPurses purses, int regions) {
 
   public int jointPurse(int joint) {
     return purses.count() + DevelopmentPurses.COMPANIES + joint;
+  }
+
+  public boolean hasPurse(int number) {
+    return number >= 0 && number < purses.size();
+  }
+
+  /** Whether a deployment's user, region and purses all exist. */
+  public boolean covers(Planned planned) {
+    return planned.user() >= 0
+        && planned.user() < users()
+        && planned.region() >= 0
+        && planned.region() < regions
+        && Stream.concat(planned.action().draws().stream(), planned.action().deposits().stream())
+            .allMatch(sum -> hasPurse(sum.purse()));
   }
 
   public Purse purse(int number) {

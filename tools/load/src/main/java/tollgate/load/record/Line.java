@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Planned;
+import tollgate.load.plan.Population;
 
 /** One line of a record. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "line")
@@ -18,6 +19,18 @@ import tollgate.load.plan.Planned;
 })
 public sealed interface Line {
   int VERSION = 1;
+
+  /** Whether it is complete, and names only users, regions and purses that exist. */
+  default boolean fits(Population population) {
+    return switch (this) {
+      case Header it -> it.regions.size() == population.regions();
+      case Opening it ->
+          it.purses.size() == it.balances.size()
+              && it.purses.stream().allMatch(population::hasPurse);
+      case Sent it -> (it.answer == null) != (it.unserved == null) && population.covers(it.planned);
+      case End _ -> true;
+    };
+  }
 
   /**
    * What the run was.

@@ -58,6 +58,11 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
     if (!lines.getLast().equals(new Line.End(sent.size()))) {
       throw new MalformedException(file + " lacks lines: its run was cut short, or it was edited");
     }
+    for (int i = 0; i < lines.size(); i++) {
+      if (!lines.get(i).fits(header.plan().population())) {
+        throw new MalformedException(file + ", line " + (i + 1) + ": it does not fit the header");
+      }
+    }
     return new Run(header, all(Line.Opening.class, lines), sent);
   }
 
@@ -67,7 +72,11 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
       for (String text = in.readLine(); text != null; text = in.readLine()) {
         boolean marked = lines.isEmpty() && text.startsWith(BYTE_ORDER_MARK);
         if (!text.isBlank()) {
-          lines.add(RecordJson.READER.readValue(marked ? text.substring(1) : text));
+          Line line = RecordJson.READER.readValue(marked ? text.substring(1) : text);
+          if (line == null) {
+            throw new MalformedException(file + ", line " + (lines.size() + 1) + ": it is null");
+          }
+          lines.add(line);
         }
       }
     } catch (JsonProcessingException e) {

@@ -74,16 +74,19 @@ public record Report(
         Waits.percentile(lateMs, 50), Waits.percentile(lateMs, 99), Waits.percentile(lateMs, 100));
   }
 
-  /** A silence starts at a receipt or, if nothing was waiting then, at the next deployment. */
+  /**
+   * A silence starts at a receipt or, if nothing was waiting then, at the next deployment. One that
+   * never ends is counted up to the last deployment.
+   */
   private static Silence longestSilence(List<Line.Sent> sent) {
     long[] receiptsMs = receiptsMs(sent).sorted().toArray();
-    long[] sendsMs =
-        sent.stream().filter(s -> s.answer() != null).mapToLong(Report::atMs).sorted().toArray();
+    long[] sendsMs = sent.stream().mapToLong(Report::atMs).sorted().toArray();
     Silence longest = new Silence(0, 0);
-    for (int i = 0; i < receiptsMs.length; i++) {
+    for (int i = 0; i <= receiptsMs.length && i < sendsMs.length; i++) {
       long fromMs = i == 0 ? sendsMs[0] : Math.max(receiptsMs[i - 1], sendsMs[i]);
-      if (receiptsMs[i] - fromMs > longest.lengthMs()) {
-        longest = new Silence(fromMs, receiptsMs[i] - fromMs);
+      long untilMs = i < receiptsMs.length ? receiptsMs[i] : sendsMs[sendsMs.length - 1];
+      if (untilMs - fromMs > longest.lengthMs()) {
+        longest = new Silence(fromMs, untilMs - fromMs);
       }
     }
     return longest;

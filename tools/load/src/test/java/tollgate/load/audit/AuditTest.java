@@ -68,6 +68,17 @@ class AuditTest {
   }
 
   @Test
+  void certifiedHeightsAreLostOnlyIfAQuorumLacksThem() throws IOException {
+    Rehearsed behind = with(TRUE, "cuts", TRUE.cuts().subList(0, 9));
+    Witness down = answering("height", () -> raise(new IOException("refused")));
+    Run answers = with(RECORD, "openings", List.of());
+    assertThat(broken(answers, behind, behind, behind, down)).contains(Promise.SAVED);
+    AuditResult minority = audit(answers, behind, behind, down, down);
+    assertThat(minority.violations()).isEmpty();
+    assertThat(minority.unchecked()).singleElement().asString().contains("above height 8");
+  }
+
+  @Test
   void aSavedDeploymentIsLostOrChanged() throws IOException {
     assertThat(broken(RECORD, TRUE.replacing(TRANSFER))).contains(Promise.SAVED);
     Receipt changed = with(TRANSFER, "status", Receipt.Status.FAULTED);
@@ -172,8 +183,12 @@ class AuditTest {
             List.of(was.debits().getFirst(), more),
             was.credits().stream().map(it -> it.purse().equals(more.purse()) ? more : it).toList(),
             was.burnt());
-    assertThat(broken(TRUE.replacing(low, with(low, "movements", raised))))
-        .contains(Promise.RIGHT_WINNER);
+    var fromOthers = RECORD.sent().stream().filter(sent -> !sent.id().equals(low.id())).toList();
+    assertThat(
+            broken(
+                with(RECORD, "sent", fromOthers),
+                TRUE.replacing(low, with(low, "movements", raised))))
+        .containsOnly(Promise.RIGHT_WINNER);
   }
 
   @Test

@@ -82,11 +82,12 @@ class RunTest {
     String text = Files.readString(write(0, Share.ALL));
     assertRefused("no header", file(""));
     assertRefused("line 1", file("freight"));
-    assertRefused("no header", file("null"));
+    assertRefused("line 1", file("null"));
     assertRefused("version 2", file(text.replace("\"version\":1", "\"version\":2")));
     assertRefused("cut short", file(text.substring(0, text.lastIndexOf('{'))));
     assertRefused("line 2", file(text.replaceFirst("\"id\":\"", "\"id\":\"x")));
     assertRefused("line 2", file(text.replaceFirst("\"id\":\"[0-9a-f]*\",", "")));
+    assertRefused("does not fit", file(text.replaceFirst("\"from\":", "\"from\":9999")));
     assertRefused("UTF-8", Files.write(folder.resolve("binary"), new byte[] {-1, -2}));
   }
 

@@ -55,6 +55,14 @@ class ReportTest {
     assertThat(report(0).longestSilence()).isEqualTo(new Report.Silence(9_100, 2_000));
   }
 
+  @Test
+  void aNetworkThatNeverResumesIsSilentToTheEnd() {
+    answered(0, 100, 0);
+    unserved(50, 0);
+    unserved(8_100, 0);
+    assertThat(report(0).longestSilence()).isEqualTo(new Report.Silence(100, 8_000));
+  }
+
   private void answered(long atMs, long waitMs, int region) {
     Answer answer = new Answer(waitMs, 0, 1, false, 1, 0);
     sent.add(new Line.Sent(Hash.ZERO, planned(atMs, region), 0, answer, null));
