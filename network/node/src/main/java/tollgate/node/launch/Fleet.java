@@ -39,7 +39,8 @@ public final class Fleet {
     if (validator.isRunning()) {
       children.remove(validator);
     } else {
-      children.put(validator, validator.start(cores));
+      int evenShare = Runtime.getRuntime().availableProcessors() / validators.size();
+      children.put(validator, validator.start(cores, cores.isEmpty() ? evenShare : cores.size()));
     }
   }
 

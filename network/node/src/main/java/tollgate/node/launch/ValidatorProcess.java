@@ -30,6 +30,7 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   public static final String OPTIONS_VARIABLE = "TOLLGATE_NODE_OPTS";
 
   private static final Duration STOP_TIME_MAX = Duration.ofSeconds(15);
+  private static final int GC_THREADS_MAX = 4;
 
   /** The usual name of a validator's own folder. */
   static String nameOf(int index) {
@@ -66,15 +67,19 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
     return process().isPresent();
   }
 
-  /** Starts it in a session of its own, on these cores if any are given, and does not wait. */
-  Process start(List<Integer> cores) throws IOException {
+  /**
+   * Starts it in a session of its own, on these cores if any are given, and does not wait.
+   *
+   * @param share how many cores it can count on
+   */
+  Process start(List<Integer> cores, int share) throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
     if (!cores.isEmpty()) {
       String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
       command.addAll(List.of("taskset", "-c", list));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(jvmOptions());
+    command.addAll(jvmOptions(share));
     command.addAll(List.of(NodeMain.class.getName(), configFile().toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -133,11 +138,12 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
     return folder.resolve("pid");
   }
 
-  private List<String> jvmOptions() throws IOException {
+  private List<String> jvmOptions(int coreShare) throws IOException {
     try (InputStream in = ValidatorProcess.class.getResourceAsStream("validator.options")) {
       String usual = new String(Objects.requireNonNull(in).readAllBytes(), StandardCharsets.UTF_8);
       String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index);
-      return Stream.concat(usual.lines(), Stream.of(extra.split("\\s+")))
+      String collector = "-XX:ParallelGCThreads=" + Math.clamp(coreShare, 1, GC_THREADS_MAX);
+      return Stream.concat(usual.lines(), Stream.of((collector + " " + extra).split("\\s+")))
           .filter(option -> !option.isBlank() && !option.startsWith("#"))
           .toList();
     }
