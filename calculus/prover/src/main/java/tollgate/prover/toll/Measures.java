@@ -89,9 +89,23 @@ final class Measures {
       long offset = stride - floor.getAsLong();
       return List.of(new Measure(span.high(), span.low(), offset, false));
     }
-    return naturalLoops.contains(activation.funder().at)
+    return mayAssumeNatural(activation, fact)
         ? List.of(new Measure(span.high(), span.low(), -fact.value(), true))
         : List.of();
+  }
+
+  /** Only if every turn is guarded by that one equality would passing it mean never stopping. */
+  private boolean mayAssumeNatural(Activation activation, Facts.Fact exclusion) {
+    return naturalLoops.contains(activation.funder().at)
+        && activation.payments.stream()
+            .filter(payment -> cycles.repeats(activation, payment))
+            .map(Charge.Payment::facts)
+            .allMatch(
+                facts ->
+                    facts.all().contains(exclusion)
+                        && facts
+                            .floor(exclusion.span().reversed(), OptionalLong.empty())
+                            .isEmpty());
   }
 
   /** Of two guesses for a span, the one that stays above 0 for longer. */

@@ -75,7 +75,8 @@ final class SimCommand implements Action {
         .gather(Gatherers.mapConcurrent(threads, Simulation::run))
         .forEach(outcome -> report(outcome, first == last, console));
     console.result(
-        Json.object("seeds", done, "receipts", receipts, "exercised", exercised, "failures", failures),
+        Json.object(
+            "seeds", done, "receipts", receipts, "exercised", exercised, "failures", failures),
         "%d seeds, %d receipts, %d failures".formatted(done, receipts, failures.size()));
     return failures.isEmpty() ? OK : BAD_RESULT;
   }
