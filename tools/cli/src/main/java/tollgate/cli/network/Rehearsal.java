@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import tollgate.cli.Main;
+import tollgate.cli.user.UserRehearsal;
 
 /** What the launcher runs after a build, while the JVM records the classes for its start cache. */
 public final class Rehearsal {
@@ -33,6 +34,7 @@ public final class Rehearsal {
     Path program = Files.writeString(Files.createTempFile("tollgate", ".rho"), PROGRAM);
     try {
       Main.run(System.out, System.err, "--help");
+      UserRehearsal.run();
       for (String example : args) {
         Main.run(System.out, System.err, "prove", example);
       }
