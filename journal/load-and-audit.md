@@ -68,6 +68,9 @@ Signing is its largest cost, so it is done up to 4,096 deployments ahead, on ano
 - **A flood is not what was offered.** Validators stop reading a wasteful connection. Of 10,000 a second offered to eight
   validators over 2,048 connections, 13% left the generator. A report of "10,000 a second, p99 unchanged" would have been
   misleading, so the report gives offered, sent and held back.
+- **The worst flood was the smallest.** Doors throttled the 64 KiB proofs and the million-step loops.
+  What passed was the waker, one send of a known program, from 1,000 keys at five a second each: sixteen validators
+  admitted 54,303 in 12 s, and the honest p99 went from 526 to 1,678 ms. Nothing sets such a deployment apart from an honest one.
 - **An infinite percentile must not be `null`.** In jq and JavaScript, `null <= 1000` is true, so a run that lost more than one
   deployment in a hundred would have passed. It is the string `"Infinity"`.
 - **A network that never came back had a longest silence of 0**, because only gaps between receipts were counted. The run's
