@@ -50,3 +50,14 @@ showed none: p99 119 ms against 109 without. With a flood at one validator, and 
 against 863, but the machine's load average reached 187 in that run, so it says little. The door already throttles its
 sources, and used under 2 s of CPU in either run. So the priorities were removed. They may deserve another try on a quiet
 machine with a saturated core.
+
+## Higher rates, and coming back from them
+
+Those options fixed the young generation at 48 MB and used one collector thread. At 13,000 a second that thread had the
+validator paused for 41% of the time. Now the young generation is a fifth of the heap, the heap grows when collecting takes
+too long, and a validator started with several cores gets a collector thread for each, up to four. At 12,000 a second three
+threads each took 12%.
+
+A heap that has grown stays grown: after a cold start into overload, one held 764 MB with 170 MB live. G1 shrinks only
+after marking, and marks only when nearly full. `HeapTrim` asks for a concurrent marking once collections have become rare.
+After a burst it took a heap from 398 MB back to 256, with a longest pause of 43 ms, and the process from 562 MiB to 378.

@@ -12,7 +12,7 @@ final class HeapTrim {
   private static final Duration PERIOD = Duration.ofSeconds(20);
 
   /** With more collections than this in a period, the room is still being used. */
-  private static final int QUIET_COLLECTIONS_MAX = 15;
+  private static final int QUIET_COLLECTIONS_MAX = 25;
 
   private HeapTrim() {}
 
@@ -30,7 +30,7 @@ final class HeapTrim {
         long heapBytes = runtime.totalMemory();
         if (collections() - before <= QUIET_COLLECTIONS_MAX
             && heapBytes > firstBytes * 5 / 4
-            && runtime.freeMemory() > heapBytes * 2 / 5) {
+            && runtime.freeMemory() > heapBytes / 3) {
           // The validator's JVM options make this a concurrent marking, not a pause.
           System.gc();
         }
