@@ -186,7 +186,10 @@ final class ProcessParser {
 
   private Proc.Declaration declaration() {
     Bind.Formals formals = binds.formals();
-    cursor.expect("<-");
+    // F1R3FLY's grammar also has `let x = value`.
+    if (!cursor.accept("=")) {
+      cursor.expect("<-");
+    }
     return new Proc.Declaration(formals, cursor.separated(",", this::parallel));
   }
 

@@ -58,6 +58,7 @@ class ParserTest {
           if (a) if (b) c else d means if (a) { if (b) c else d }
           a :: b (*) c :: () means a :: ((b (*) c) :: ())
           x -o means x - o
+          let x = 1 in { x } means let x <- 1 in { x }
           contract f(x) = { Nil } means for (x <= f) { Nil }
           for (a <- x; b <- y) { Nil } means for (a <- x) { for (b <- y) { Nil } }
           """)
