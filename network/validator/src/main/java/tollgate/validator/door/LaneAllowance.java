@@ -8,11 +8,11 @@ import tollgate.validator.pace.Allowance;
  * good standing.
  */
 final class LaneAllowance {
-  /** For each of the two kinds and all lanes together: a twenty-fifth of every validator's core. */
-  static final long NETWORK_MICROS_PER_SECOND = 40_000;
+  /** For each of the two kinds and all lanes together: 3% of every validator's core. */
+  static final long NETWORK_MICROS_PER_SECOND = 30_000;
 
   /** A busy honest lane has more long lists too. */
-  static final long EARNED = 40;
+  static final long EARNED = 10;
 
   private static final long BURST_MIN = 3 * Cost.MIDDLING_MAX;
   private static final long BURST_SECONDS = 4;

@@ -19,8 +19,8 @@ import tollgate.validator.pace.Recent;
 
 /** Checks signatures and proofs, and remembers recent verdicts. Any thread may use it. */
 public final class Verdicts {
-  /** About two seconds of the peak, which is as far apart as most copies come. */
-  private static final int VERDICT_BYTES_MAX = 1 << 20;
+  /** Over half a second of the peak. Copies come together, and more would only burden the GC. */
+  private static final int VERDICT_BYTES_MAX = 256 << 10;
 
   /** Counted as encoded. A checked program takes several times as much. */
   private static final int PROGRAM_BYTES_MAX = 1 << 20;
