@@ -114,7 +114,7 @@ final class Recovery {
     if (standing == Standing.READY) {
       return;
     }
-    if (standing == Standing.INTACT && isOneAnswerShort()) {
+    if (standing == Standing.INTACT && hasWaitedForReadyPeers()) {
       raiseFence();
     }
     if (passingView != null && progress.hasSettled(passingView)) {
@@ -130,18 +130,22 @@ final class Recovery {
   }
 
   /**
-   * Liars who vote but never answer would keep us out for ever. One answer less is enough: if our
-   * disk is current its log binds us, and if it is old we are among the faulty, so they are fewer.
+   * Liars who vote but never answer would keep us out for ever, with any peer that waits as we do.
+   * These answers are enough: if our disk is current its log binds us, and if it is old we are
+   * among the faulty, so that some peer with a current disk has both answered and voted.
    */
-  private boolean isOneAnswerShort() {
-    return context.microsSince(startMicros) > STALL_MICROS
-        && answeredReady.cardinality() >= context.committee().quorum() - 1;
+  private boolean hasWaitedForReadyPeers() {
+    return context.microsSince(startMicros) > STALL_MICROS && hasUnlostQuorum();
+  }
+
+  private boolean hasUnlostQuorum() {
+    return answeredUnlost.cardinality() >= context.committee().quorum() - 1;
   }
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
     return context.microsSince(finalizedMicros) > STALL_MICROS
-        && answeredUnlost.cardinality() >= context.committee().quorum() - 1
+        && hasUnlostQuorum()
         && progress.hasCaughtUp();
   }
 

@@ -42,7 +42,8 @@
  *   <li>Once a quorum of ready peers has answered, and our current view is c, the <i>fence</i> is c
  *       + 2k + 1. Any certificate that existed was voted for by one of those peers, so it is at
  *       most c + k, and an earlier run of ours voted at most k + 1 further, or in the first k + 1
- *       views of a term opened by a skip. After 2 s, if we are not lost, one answer less will do.
+ *       views of a term opened by a skip. After 2 s, if we are not lost, it is enough that a quorum
+ *       less one have answered that they are not lost.
  *   <li>Become <i>ready</i>, and vote, after a finalization at or past the fence and past those
  *       first views, once all up to it is synced and run.
  *   <li>If nothing has been finalized for 2 s, we hold every final cut that we know of, we are not

@@ -31,6 +31,11 @@ class SimulationTest {
   }
 
   @Test
+  void twoThatRestartTogetherAreNotKeptOutByLiarsWhoNeverAnswer() {
+    assertAllPass(Stream.of(Scenario.of(1195)));
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     Outcome first = Simulation.run(Scenario.of(7, 4));
     assertThat(Simulation.run(Scenario.of(7, 4))).isEqualTo(first);
