@@ -294,7 +294,8 @@ public final class Validator implements Network.Receiver {
     @Override
     public void install(Ledger ledger) {
       hasDrifted = false;
-      executor.install(ledger, keeper.snapshots.pinner(settings.snapshotIntervalMs(), ledger.checkpoint()));
+      executor.install(
+          ledger, keeper.snapshots.pinner(settings.snapshotIntervalMs(), ledger.checkpoint()));
     }
 
     @Override

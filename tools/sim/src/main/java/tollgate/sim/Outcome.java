@@ -2,8 +2,8 @@ package tollgate.sim;
 
 import java.util.List;
 import java.util.Map;
-import tollgate.validator.metrics.Count;
 import org.jspecify.annotations.Nullable;
+import tollgate.validator.metrics.Count;
 
 /**
  * How one seed ended.
@@ -14,4 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param trace a digest of every frame, the same whenever the seed is run
  */
 public record Outcome(
-    Scenario scenario, @Nullable String failure, List<String> story, int receipts, Map<Count, Long> counts, long trace) {}
+    Scenario scenario,
+    @Nullable String failure,
+    List<String> story,
+    int receipts,
+    Map<Count, Long> counts,
+    long trace) {}

@@ -166,14 +166,19 @@ public final class Door {
   private Throttle.Claim claimOf(
       Submission submission, int programBytes, long bound, boolean isCovered) {
     Hash program = submission.deployment().programHash();
-    long cost = submission.costByHash() + Cost.ofSteps(lane.throttle().stepsOf(program, bound));
+    long cost = submission.costByHash();
     if (programBytes > 0
         && !lane.mempool().hasProgram(program)
         && !lane.ledgerHasProgram(program)) {
       // A new program is never light: a flood could otherwise hide each long run under a new hash.
       cost = Math.max(cost + Cost.ofBytes(programBytes), Cost.LIGHT_MAX + 1);
     }
-    return new Throttle.Claim(submission.source(), submission.payer(), cost, isCovered);
+    return new Throttle.Claim(
+        submission.source(),
+        submission.payer(),
+        cost,
+        lane.throttle().stepsOf(program, bound),
+        isCovered);
   }
 
   private void answerFromHistory(Submission submission) {

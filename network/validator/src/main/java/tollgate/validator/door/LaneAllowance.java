@@ -15,7 +15,7 @@ final class LaneAllowance {
   static final long EARNED = 10;
 
   private static final long BURST_MIN = 3 * Cost.MIDDLING_MAX;
-  private static final long BURST_SECONDS = 4;
+  private static final long BURST_SECONDS = 2;
 
   /** While a flood of heavy ones begins, all lanes together use this many times their share. */
   private static final long PEAK_FACTOR = 5;

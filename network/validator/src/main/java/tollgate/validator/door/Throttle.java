@@ -27,9 +27,14 @@ final class Throttle {
   /**
    * A claim on our lane.
    *
+   * @param costOfBytes what it costs to carry and check
    * @param isCovered false if the payer has more in flight here than it holds
    */
-  record Claim(long source, Hash payer, long cost, boolean isCovered) {}
+  record Claim(long source, Hash payer, long costOfBytes, long steps, boolean isCovered) {
+    long cost() {
+      return costOfBytes + Cost.ofSteps(steps);
+    }
+  }
 
   private record Shipped(int lane, Entry entry) {}
 
@@ -67,6 +72,7 @@ final class Throttle {
   /** Takes a claim's share of the lane, and returns how long it must wait; or nothing. */
   OptionalLong admit(Claim claim) {
     if (!hasRoom(claim)) {
+      chargeIfLongRun(claim, payers, claim.payer());
       return OptionalLong.empty();
     }
     if (isPlain(claim)) {
@@ -120,6 +126,16 @@ final class Throttle {
     }
   }
 
+  /**
+   * Whoever keeps asking for long runs may well be waking them too, with deployments that look
+   * light.
+   */
+  private <K extends Comparable<K>> void chargeIfLongRun(Claim claim, Standings<K> among, K who) {
+    if (Cost.ofSteps(claim.steps()) > Cost.LIGHT_MAX) {
+      among.charge(who, Cost.MIDDLING_MAX, now());
+    }
+  }
+
   private void settle(int inLane, Hash payer, OptionalLong source, long waste) {
     if (waste == 0) {
       conduct.reward(inLane);
@@ -169,6 +185,7 @@ final class Throttle {
     boolean hasRoom = lane.hasRoom(claim.cost(), mayUseReserve, now());
     if (!hasRoom) {
       bulkSenders.charge(claim.source(), claim.cost(), now());
+      chargeIfLongRun(claim, sources, claim.source());
     }
     return hasRoom;
   }

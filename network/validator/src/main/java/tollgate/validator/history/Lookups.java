@@ -22,8 +22,15 @@ public final class Lookups {
   static final int RECEIPTS_READ_MAX = 5_000;
   private static final int RECEIPTS_CACHED_MAX = 2_000;
 
+  /** However large they are. Under overload cuts swell, and clients who resend ask for them. */
+  private static final int CUTS_CACHED_MIN = 8;
+
   /** A record with all that its receipts' proofs need. Audits ask for neighbours in turn. */
   private record Opened(CutRecord record, ReceiptTree tree, CertifiedCheckpoint certified) {
+    int size() {
+      return record.receipts().size() + certified.chain().size();
+    }
+
     CertifiedReceipt proof(int index) {
       return new CertifiedReceipt(record.receipts().get(index), tree.path(index), certified);
     }
@@ -33,7 +40,7 @@ public final class Lookups {
   private final Recent<Long, Opened> opened =
       new Recent<>(
           RECEIPTS_CACHED_MAX,
-          each -> each.record().receipts().size() + each.certified().chain().size());
+          each -> Math.min(each.size(), RECEIPTS_CACHED_MAX / CUTS_CACHED_MIN));
 
   Lookups(Shelf shelf) {
     this.shelf = shelf;
@@ -170,7 +177,7 @@ public final class Lookups {
         }
       }
       order.arrange(here).stream().limit((long) limit - items.size()).forEach(items::add);
-      receiptsRead += record.receipts().size() + cut.certified().chain().size();
+      receiptsRead += cut.size();
     }
   }
 }

@@ -47,7 +47,8 @@ final class LiveSnapshot {
       if (isClosed || piece > view.chunkCount()) {
         return Bytes.EMPTY;
       }
-      return Bytes.wrap(piece == 0 ? Head.of(view, anchor, certified).toBytes() : view.chunk(piece - 1));
+      return Bytes.wrap(
+          piece == 0 ? Head.of(view, anchor, certified).toBytes() : view.chunk(piece - 1));
     }
 
     void close() {
@@ -67,7 +68,8 @@ final class LiveSnapshot {
   /** Decides after each cut, on the worker that runs them, whether to pin the ledger. */
   Function<Ledger, Optional<Pin>> pinner(Schedule schedule) {
     return ledger -> {
-      boolean opensSecond = ledger.checkpoint().timeMs() / GRID_MS > schedule.lastTimeMs() / GRID_MS;
+      boolean opensSecond =
+          ledger.checkpoint().timeMs() / GRID_MS > schedule.lastTimeMs() / GRID_MS;
       boolean isForDisk = schedule.test(ledger.checkpoint());
       return isForDisk || (opensSecond && isWanted.getAndSet(false))
           ? Optional.of(new Pin(ledger.view(), isForDisk))

@@ -5,8 +5,8 @@ import tollgate.protocol.Checkpoint;
 
 /**
  * Picks the heights to snapshot: the first cut of each interval of cut time, though an idle network
- * passes over most. It is shown each checkpoint in turn, from the genesis or from any height that it picked, and
- * picks the same heights either way.
+ * passes over most. It is shown each checkpoint in turn, from the genesis or from any height that
+ * it picked, and picks the same heights either way.
  */
 final class Schedule implements Predicate<Checkpoint> {
   static final int IDLE_INTERVALS_MAX = 10;

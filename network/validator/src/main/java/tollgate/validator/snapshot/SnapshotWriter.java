@@ -2,7 +2,6 @@ package tollgate.validator.snapshot;
 
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import tollgate.codec.Bytes;
 import tollgate.consensus.Anchor;
 import tollgate.host.Host;
 import tollgate.host.Loop;
@@ -57,9 +56,7 @@ public final class SnapshotWriter {
     host.loop()
         .work(
             Loop.Worker.BULK,
-            () ->
-                file.draft(
-                    Head.of(view, anchor, certified), view.chunkCount()),
+            () -> file.draft(Head.of(view, anchor, certified), view.chunkCount()),
             draft -> new Job(view, draft, anchor.height()).writeFrom(0));
   }
 

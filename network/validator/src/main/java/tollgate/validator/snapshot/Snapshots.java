@@ -3,27 +3,27 @@ package tollgate.validator.snapshot;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import tollgate.consensus.Anchor;
-import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.protocol.Checkpoint;
-import tollgate.state.Ledger;
-import tollgate.state.LedgerView;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
+import tollgate.consensus.Anchor;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.Ledger;
+import tollgate.state.LedgerView;
 import tollgate.validator.files.FramedFile;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
@@ -58,7 +58,9 @@ public final class Snapshots {
     return live.pinner(new Schedule(intervalMs, start));
   }
 
-  /** Takes a view that was pinned for peers, now that it is certified, and tells those who asked. */
+  /**
+   * Takes a view that was pinned for peers, now that it is certified, and tells those who asked.
+   */
   public void hold(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
     live.hold(view, anchor, certified);
     askers.stream().forEach(peer -> peers.send(peer, ourOffers(false)));
@@ -138,7 +140,9 @@ public final class Snapshots {
     live.reader(height, piece)
         .or(() -> diskReader(height, piece))
         .ifPresentOrElse(
-            reader -> peers.serve(peer, () -> Optional.of(new Message.Piece(height, piece, reader.get()))),
+            reader ->
+                peers.serve(
+                    peer, () -> Optional.of(new Message.Piece(height, piece, reader.get()))),
             () -> peers.send(peer, new Message.Piece(height, piece, Bytes.EMPTY)));
   }
 
@@ -173,7 +177,9 @@ public final class Snapshots {
 
   private Message ourOffers(boolean asks) {
     return new Message.Offers(
-        inUseUntilMicros.descendingKeySet().stream().limit(Message.OFFERS_MAX).toList(), live.offeredHeight(), asks);
+        inUseUntilMicros.descendingKeySet().stream().limit(Message.OFFERS_MAX).toList(),
+        live.offeredHeight(),
+        asks);
   }
 
   private long newestOfMany(Stream<Long> offered) {

@@ -1,9 +1,9 @@
 package tollgate.sim.world;
 
 import java.io.UncheckedIOException;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.EnumMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.crypto.FakeSignatures;

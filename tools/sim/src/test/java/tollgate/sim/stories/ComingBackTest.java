@@ -79,7 +79,12 @@ class ComingBackTest {
     Rig rig = new Rig(2, 4, Settings.STANDARD.withSnapshotIntervalMs(10_000));
     rig.payFor(secondsBefore);
     for (int member = 1; member < 4; member++) {
-      rig.lie(member, said -> said instanceof Message.Offers it ? new Message.Offers(it.heights(), 0, false) : said);
+      rig.lie(
+          member,
+          said ->
+              said instanceof Message.Offers it
+                  ? new Message.Offers(it.heights(), 0, false)
+                  : said);
     }
     rig.wipe(0);
 

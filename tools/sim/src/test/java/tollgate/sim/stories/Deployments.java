@@ -50,6 +50,12 @@ final class Deployments {
     return Bytes.wrap(ProgramCodec.encode(new Program(header, Linear.of(10), body, source)));
   }
 
+  /** Does nothing, but reserves this much fuel. */
+  static Bytes idleProgram(long fuel) {
+    return Bytes.wrap(
+        ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(fuel), Proc.NIL, "")));
+  }
+
   Deployment pay(int user, Hash to, long amount, Window window) {
     return pay(PAY, user, to, amount, window);
   }

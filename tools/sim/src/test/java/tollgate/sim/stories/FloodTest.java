@@ -112,6 +112,23 @@ class FloodTest {
   }
 
   @Test
+  void aSourceThatKeepsAskingForLongRunsLosesItsLightOnesToo() {
+    List<Bytes> programs = List.of(Deployments.idleProgram(100_000), Deployments.idleProgram(1));
+    programs.forEach(program -> rig.deploy(0, rig.deployments.run(program, 1, rig.window(30_000))));
+    Leak leak =
+        flood(
+            1000,
+            door ->
+                programs.forEach(
+                    program ->
+                        send(
+                            door,
+                            rig.deployments.run(program, hostileUser(), rig.window(30_000)))));
+
+    assertThat(leak.entries()).isLessThan(350);
+  }
+
+  @Test
   void aBusyHonestSourceIsNotOneAmongThousandsAtTheDoor() {
     rig.deploy(0, rig.payment());
     Bytes unsound = Bytes.wrap(Family.UNDERFUNDED.program(8_000, 0));
