@@ -1,0 +1,97 @@
+# The prover
+
+## The problem
+
+Ordinary Rholang has no types and no annotations, passes names in messages and collections, and loops by sending to itself.
+The checker wants a shape and a toll at every send and receive. The prover must find them, in under a second with the JVM's start.
+
+## The design
+
+One set of values for each variable (0-CFA) shows which sends can meet which receives. Those that can form a *route*, with one
+shape. Guards on a cycle suggest the sizes that a toll may depend on, those guesses are carried back to whoever pays, and a linear
+program gives the useless ones the coefficient 0. Guessing too much is therefore harmless, which keeps the guessing simple.
+
+The prover repeats the checker's reasoning about sizes rather than sharing its code. The checker's is tuned to be small and linear in
+bytes, and knows the measures before it starts; the prover's must find them. `FuzzTest` holds the two together: in 8,000 generated
+programs the checker refused no proof that was found. One gap is known: of `a and b` the checker keeps one fact and the prover both.
+
+## What real programs needed
+
+The plain analysis proves 32 of RChain's 38 examples. Each row turns one remedy off. The second column is the 44 programs of
+`programs.txt`, which were written to exercise these remedies and so overstate their worth.
+
+| Without | RChain | Ours | What it is for |
+|---|---|---|---|
+| nothing | 38 | 44 | |
+| assuming that a counter stops at an equality | 35 | 39 | `match n { 0 => ... }` has no bound if `n` may be negative |
+| unrolling over literal arguments | 35 | 40 | `dupe.rho` costs 10^depth, and two examples walk `[1, [2, [3, []]]]`, whose length is always 2 |
+| a route for each method | 38 | 43 | `contract o(@"show")` calling `o!("get")` looks like a cycle. Padding gives each method its own arity |
+| passing captured limits as fields | 38 | 44 | `i < n` with `n` captured. Unrolling hides the loss here; with a parameter nothing does |
+| all four | 32 | 30 | |
+
+Rejected without being built: a hidden counter that each turn tests. It would bound any loop whose turns can be counted in advance, but it
+is a run-time test of funds that the author did not write.
+
+## The count
+
+`rchain/rchain` at 25e523580 has 88 `.rho` files under `rholang/examples` and `rholang/src/test/resources`. 50 are left out:
+
+| Files | Why |
+|---|---|
+| 33 in `examples/linking` | They are input for the `export`/`import` preprocessor `link.scala`, and not in the grammar |
+| 12 in `examples/old` | They predate the grammar: calls without `!`, `match ... with`, free names |
+| 3 in `examples/vault_demo`, and `bond/bond.rho` | They need the vault or staking contracts |
+| `failure_tests/unbound_name_test.rho` | It must be refused, and is, at the misspelt name |
+
+**All of the other 38 prove and run unedited, with no fault, and 37 give the result that their authors meant.** The results were read against
+each file's comments and RChain's interpreter source; no RChain node was run. The ten that report on `testResult` were also run with that
+name printed, and all gave `true`.
+
+The one is `tut-philosophers.rho`. It was written when `;` meant a join. In the current grammar `;` receives in turn, each
+philosopher takes one utensil, and they deadlock: a legal outcome, and with oldest-first pairing the certain one. Reading `;` as a
+join would print the meal, but would leave a message in place that Rholang consumes, so it was not done. Fresh names, registry URIs and
+the hash in `tut-hash-functions.rho` differ from RChain's in value, and one quoted `for` in `tut-sets-methods.rho` prints as `Code(…)`.
+
+Two other collections were first tried when the prover was written. Most of their failures are files that are not programs of this grammar.
+
+| Collection | Files | Run cleanly | The rest |
+|---|---|---|---|
+| `JoshOrndorff/LearnRholangByExample` | 59 | 47 | 7 fragments with free names, 1 with an old peek sign, 3 that break a bundle's rights and fault, 1 with a `for` as a pattern |
+| `F1R3FLY-io/rholang-rs`, less its copies of the old and linking examples | 94 | 51 | 23 in other syntax (agents, method sends, path maps, old forms), 8 with free names, 10 with system contracts that Tollgate lacks, 1 type fault, 1 with no bound found |
+
+That last one sends each row back with `seq` 1 to a contract that matches `seq` 0. Flow does not look that far into a quote.
+RChain's own `ListOps.rho` is refused too: its functions take the caller's code and call one another through one name.
+
+## How tight
+
+Of the 44 programs, 32 have a bound within 1% of what they use. Loops that count by one are exact. Slack comes from bulk primitives, which reserve two steps and
+mostly use one, and from taking the dearer branch on every turn (1.59 for insertion sort). Two kinds stay loose:
+
+- A coefficient is a whole number, so a counter that strides by 10 with 5 steps a turn reserves twice its use, and by 100, twenty times.
+- A list taken out of a tuple or map has no known length, and is reserved for at 8,192 items.
+
+## The solver
+
+| Library | CPU for a 12-row program in a cold JVM, above an empty `main` (median of 5) |
+|---|---|
+| Hipparchus | 65 ms |
+| Commons Math 3 | 83 ms |
+| ojAlgo | 299 ms |
+
+ojAlgo has integer programming, but rounding one unknown up at a time has been enough. Tolls that no cycle touches are worked out
+directly, so most programs never load a solver.
+
+The first version (60b47f4) solved one linear program for the whole source. With a hundred loops that stop at an equality, or one bad loop among
+a hundred, it had not finished after 60 s, because finding the conflict solves it again many times. Solving each connected block alone
+(db49289) takes 0.8 s and 1.7 s. The same commit caps each set of values at 16, which took 1,200 receives on one name from over 60 s to 1.7 s. A chain of 1,000
+contracts written last to first still takes 13 s, since flow makes one pass over the program for each link. All these were measured on a shared machine at load averages of 50 or more.
+
+## Bugs that tests found
+
+- `tut-rcon.rho` ran and printed nothing. It matches on `@"age"!(age + 1)`, and the machine sees into a quoted send only if its operands are
+  atoms. Operands are now worked out when the quote is made, but only for quotes that the program never runs, since that moves a fault.
+- The assumption that a counter stops at its equality makes a caller fault if it would pass it. That is right only if passing it means never
+  stopping. Among 2,500 generated programs run on the machine, one that ends was made to fault, because the equality guarded only some turns. It must
+  now guard all of them, and it is tried only after the cycle has failed without it. The two that still fault do run for ever in Rholang. A loop that
+  also has an exit that bounds nothing, and is called past its equality on purpose, would still fault.
+- `count(payer)` crashed the encoder with an unbound slot. Garbling the examples found it.
