@@ -49,11 +49,15 @@ final class StatusRoutes {
     }
   }
 
-  /** A validator that is not ready says so in the code too, lest its height pass for current. */
+  /**
+   * A validator that has yet to catch up answers 503, lest its height pass for current. One that
+   * had caught up and then saw the network stall does not: its height is what people come to ask.
+   */
   private void status(Exchange exchange) {
-    Status status = summarize(validator.status());
-    int code = status.ready() ? OK : ErrorCode.NOT_READY.httpStatus();
-    exchange.reply(code, MediaType.JSON, Json.toBytes(status));
+    ValidatorStatus status = validator.status();
+    boolean hasCaughtUp = status.phase() == Phase.READY || status.phase() == Phase.STALE;
+    int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
+    exchange.reply(code, MediaType.JSON, Json.toBytes(summarize(status)));
   }
 
   private Status summarize(ValidatorStatus status) {
