@@ -24,7 +24,9 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
@@ -194,6 +196,30 @@ class ApiTest {
     api.post(SUBMIT, body(call(9, "param a\ncontract @\"board\"(@x) = { Nil }", "")));
     assertThat(api.post("/v1/open-names", question).json().find("type")).isPresent();
     assertThat(api.post("/v1/registry", question).json().find("type")).isEmpty();
+  }
+
+  @Test
+  void aRegisteredNameHasTheTypeOfItsContract() throws Exception {
+    String source =
+        """
+        param a
+        new c, insert(`rho:registry:insertArbitrary`), out(`rho:io:stdout`) in {
+          contract c(@n: Nat) = { out!(n) } | insert!(bundle+{*c}, *out)
+        }
+        """;
+    JsonValue receipt = api.post(SUBMIT, body(call(19, source, ""))).json();
+    String uri = receipt.get("output").list(JsonValue::text).getFirst().replace("`", "");
+    Encoder key = new Encoder();
+    new Data.Uri(uri).write(key);
+    JsonValue found = api.post("/v1/registry", Map.of("name", Shapes.base64(key.toArray()))).json();
+    ChannelType type = ChannelType.read(new Decoder(found.get("type").base64()));
+    assertThat(type.shapes())
+        .singleElement()
+        .satisfies(
+            shape -> {
+              assertThat(shape.fields()).containsExactly(Sort.Basic.NAT);
+              assertThat(shape.toll().isZero()).isFalse();
+            });
   }
 
   @Test
