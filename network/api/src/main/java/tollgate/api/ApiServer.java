@@ -60,6 +60,7 @@ public final class ApiServer implements AutoCloseable {
             .channel(channelType)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(http.entrance(tls.isPresent()))
             .childHandler(initializer(tls, http))
             .bind(options.listen())
             .awaitUninterruptibly();

@@ -12,7 +12,16 @@ final class Account {
   private static final long OPENING_CREDIT_MICROS = 300;
   private static final long CREDIT_MICROS_MAX = 5_000;
 
-  private long creditMicros = OPENING_CREDIT_MICROS;
+  private final Budget gifts;
+  private final long giftMicros;
+  private long creditMicros;
+
+  /** The opening credit is a gift from a budget, or reconnecting would buy it again and again. */
+  Account(Budget gifts) {
+    this.gifts = gifts;
+    this.giftMicros = gifts.isOverdrawn() ? 0 : OPENING_CREDIT_MICROS;
+    this.creditMicros = giftMicros;
+  }
 
   static long costMicros(long bytes) {
     return REQUEST_MICROS + bytes / BYTES_PER_MICRO;
@@ -32,5 +41,12 @@ final class Account {
     long balance = creditMicros + usefulMicros / 2 - wastedMicros;
     creditMicros = Math.clamp(balance, 0, CREDIT_MICROS_MAX);
     return Math.max(0, -balance);
+  }
+
+  /** A connection that leaves poorer than it came has used up its gift. */
+  void close() {
+    if (creditMicros < giftMicros) {
+      gifts.take(giftMicros);
+    }
   }
 }

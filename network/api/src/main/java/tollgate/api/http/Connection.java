@@ -34,7 +34,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Crowd crowd;
   private final Router router;
   private final Executor renderer;
-  private final Account account = new Account();
+  private final Account account;
   private final long number;
 
   /** What had been read already when reading stopped: at most one buffer's worth. */
@@ -53,6 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.crowd = crowd;
     this.router = router;
+    this.account = new Account(crowd.gifts());
     this.number = crowd.join(this);
   }
 
@@ -149,6 +150,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (exchange != null) {
       exchange.abandon();
     }
+    account.close();
     channel.close();
   }
 

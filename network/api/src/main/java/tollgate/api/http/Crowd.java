@@ -29,6 +29,8 @@ public final class Crowd {
   private final EventExecutor loop;
   private final Budget waste;
   private final Budget reads;
+  private final Budget gifts;
+  private final Budget arrivals;
 
   /** For each phase, its connections and when they entered it, oldest first. */
   private final Map<Phase, SequencedMap<Connection, Long>> phases = new EnumMap<>(Phase.class);
@@ -43,6 +45,8 @@ public final class Crowd {
     this.loop = loop;
     this.waste = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.reads = new Budget(limits.readPercent(), loop, this::nowMicros);
+    this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
+    this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
     for (Phase phase : Phase.values()) {
       phases.put(phase, new LinkedHashMap<>());
     }
@@ -71,6 +75,14 @@ public final class Crowd {
 
   Budget reads() {
     return reads;
+  }
+
+  Budget gifts() {
+    return gifts;
+  }
+
+  Budget arrivals() {
+    return arrivals;
   }
 
   long nowMicros() {

@@ -1,6 +1,7 @@
 package tollgate.api.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.EventExecutor;
@@ -13,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 public final class HttpServer {
   private static final int HEAD_BYTES_MAX = 8 << 10;
   private static final long SWEEP_MS = 2_000;
+  private static final long CONNECTION_MICROS = 50;
+  private static final long TLS_CONNECTION_MICROS = 2_000;
 
   private final Router router;
   private final Crowd crowd;
@@ -25,6 +28,11 @@ public final class HttpServer {
     this.crowd = new Crowd(limits, loop);
     this.sweeper =
         loop.scheduleWithFixedDelay(crowd::dropTheSlow, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** The handler for a listener, which paces the connections that it accepts. */
+  public ChannelHandler entrance(boolean isTls) {
+    return new Entrance(crowd.arrivals(), isTls ? TLS_CONNECTION_MICROS : CONNECTION_MICROS);
   }
 
   public void accept(Channel channel) {

@@ -7,6 +7,7 @@ package tollgate.api.http;
  * @param transferMsMax the time allowed for sending one request, or for reading one response
  * @param wastePercent the share of the core for requests that come to nothing
  * @param readPercent the share of the core for reads
+ * @param arrivalPercent the share of the core for accepting connections
  */
 public record Limits(
     int connectionsMax,
@@ -15,6 +16,8 @@ public record Limits(
     long transferMsMax,
     long idleMsMax,
     int wastePercent,
-    int readPercent) {
-  public static final Limits DEFAULT = new Limits(8192, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25);
+    int readPercent,
+    int arrivalPercent) {
+  public static final Limits DEFAULT =
+      new Limits(8192, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
 }

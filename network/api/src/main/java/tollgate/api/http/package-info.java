@@ -8,6 +8,8 @@
  *   <li>Useful requests earn their connection credit, and wasted ones spend it. A connection with
  *       none left waits for its turn in one budget that all waste shares, so more connections buy
  *       no more of the core. Reads share a second budget.
+ *   <li>A new connection is given a little credit, unless too many have lately left with theirs
+ *       spent. A flood that waits for no answer meets only the budget for accepting connections.
  *   <li>A connection carries one exchange at a time, and is not read until that has been paid for
  *       and written. While waste is over its budget, a body that its connection's credit does not
  *       cover is paid for before it is read.

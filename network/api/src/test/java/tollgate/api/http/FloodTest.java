@@ -1,11 +1,14 @@
 package tollgate.api.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.api.http.Bench.Socket;
 
@@ -31,6 +34,36 @@ class FloodTest {
     }
     assertThat(bench.submissionsRead).isBetween(40, 110);
     assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void reconnectingBuysNoMoreSmallWasteAndUsefulNewcomersStillPass() {
+    Socket socket = bench.connect().post("/junk", 0);
+    for (int ms = 0; ms < 2_000; ms++) {
+      for (int i = 0; i < 10 && !socket.received().isEmpty(); i++) {
+        socket.channel.finishAndReleaseAll();
+        socket = bench.connect().post("/junk", 0);
+      }
+      bench.advanceMs(1);
+    }
+    assertThat(bench.submissionsRead).isBetween(300, 700);
+    assertThat(bench.connect().post("/good", 500).received()).contains("200 OK");
+    assertThat(bench.connect().get("/echo/read").received()).contains("200 OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 8800", "true, 220"})
+  void aListenerAcceptsNoMoreThanItsShare(boolean isTls, int expected) {
+    EmbeddedChannel listener = new EmbeddedChannel(bench.server.entrance(isTls));
+    for (int ms = 0; ms < 1_000; ms++) {
+      for (int i = 0; i < 1_000 && listener.config().isAutoRead(); i++) {
+        listener.writeInbound("a connection");
+      }
+      bench.advanceMs(1);
+    }
+    assertThat(listener.inboundMessages().size()).isCloseTo(expected, withinPercentage(2));
+    bench.advanceMs(100);
+    assertThat(listener.config().isAutoRead()).isTrue();
   }
 
   @Test
@@ -86,7 +119,7 @@ class FloodTest {
 
   @Test
   void waitersThatFillEveryPlaceDoNotSqueezeOutNewcomers() {
-    Bench small = new Bench(new Limits(20, 1_000, 100_000, 10_000, 60_000, 2, 25));
+    Bench small = new Bench(new Limits(20, 1_000, 100_000, 10_000, 60_000, 2, 25, 40));
     Stream.generate(small::connect).limit(20).forEach(each -> each.get("/wait"));
     Socket honest = small.connect();
     Stream.generate(small::connect).limit(50).forEach(each -> each.get("/wait"));

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import tollgate.api.http.Bench.Socket;
 
 class HttpServerTest {
-  private static final Limits SMALL = new Limits(4, 40_000, 100_000, 10_000, 60_000, 2, 25);
+  private static final Limits SMALL = new Limits(4, 40_000, 100_000, 10_000, 60_000, 2, 25, 40);
 
   private final Bench bench = new Bench(SMALL);
 
