@@ -1,0 +1,146 @@
+"""A small honest record, written as real bytes, for the tests to spoil."""
+
+import json
+from collections import Counter
+from dataclasses import dataclass, field
+
+from witness import wire
+from witness.evidence import Evidence, LoadAnswer
+from witness.record import Closing, Exchange, Fault, Header, Line, Payment
+from witness.report import Report
+from witness.wire import Status, digest, nat, sized
+
+PAYER, SHARED, PAYEE = (bytes([i]) * 32 for i in (1, 2, 3))
+PAID, REFUSED, LATER, UNSENT = (bytes([i]) * 32 for i in (4, 5, 6, 7))
+GENESIS = {PAYER: 1_000_000_000, SHARED: 100_000, PAYEE: 0}
+FUEL = 3
+
+
+def many(items: list[bytes]) -> bytes:
+    return nat(len(items)) + b"".join(items)
+
+
+@dataclass
+class Outcome:
+    id: bytes
+    debits: dict[bytes, int] = field(default_factory=dict)
+    credits: dict[bytes, int] = field(default_factory=dict)
+    burnt: int = 0
+    reductions: int = 0
+    status: Status = Status.EXECUTED
+    demand: int = 0
+
+    def encode(self, height: int) -> bytes:
+        head = b"\1" + self.id + bytes([self.status]) + nat(height) + bytes(34)
+        moves = [many([p + nat(t) for p, t in m.items()]) for m in (self.debits, self.credits)]
+        refusal = b"\1\0" + SHARED + nat(self.demand) + bytes(2) if self.demand else b"\0"
+        body = nat(self.reductions) + bytes(4) + b"".join(moves) + nat(self.burnt)
+        return head + body + bytes(5) + refusal
+
+
+def transfer(id_: bytes, tokens: int) -> Outcome:
+    return Outcome(id_, {PAYER: FUEL, SHARED: tokens}, {PAYEE: tokens}, FUEL, FUEL)
+
+
+@dataclass
+class Story:
+    """Two race for a purse, validator 3 is cut off and restarted, and a third payment follows."""
+
+    cuts: list[list[Outcome]] = field(
+        default_factory=lambda: [
+            [transfer(PAID, 60_000)],
+            [Outcome(REFUSED, status=Status.REFUSED, demand=60_000)],
+            [],
+            [transfer(LATER, 1)],
+        ]
+    )
+    times_ms: tuple[int, ...] = (0, 1_000, 2_000, 8_000, 13_000)
+    voters: int = 0b0111
+    minted: int = 0
+    """Appears in the payee's purse at height 3, with no receipt."""
+    stolen: int = 0
+    """Moves there from the payer's, with no receipt."""
+    lines: list[Line] = field(default_factory=list)
+    load: list[LoadAnswer] = field(default_factory=list)
+
+    def broken(self) -> set[str]:
+        return self.report().broken()
+
+    def report(self) -> Report:
+        payments = ((PAID, 500, 60_000), (LATER, 12_500, 1), (UNSENT, 500, 1))
+        purses = PAYER.hex(), SHARED.hex(), PAYEE.hex()
+        lines: list[Line] = [Header(4), Fault("minority", 3_000, 12_000, [3], [3]), Closing(20_000)]
+        lines += [Payment(id_.hex(), at_ms, *purses, tokens) for id_, at_ms, tokens in payments]
+        lines += [self.receipt(0, 1_100, 1), self.balances(1, 2_100, 2), self.latest(3, 4_000, 2)]
+        lines += [self.receipt(0, 13_100, 4), self.status(3, 14_000, 4), self.history(20_100)]
+        lines += [self.balances(2, 20_200, 4), denial("submit", 15_000, UNSENT, "expired", 410)]
+        return Report(Evidence.of(lines + self.lines, self.load))
+
+    def status(self, validator: int, at_ms: int, height: int) -> Exchange:
+        body = json.dumps({"height": height, "stateHash": self._state_root(height).hex()})
+        return Exchange("status", validator, "", at_ms, at_ms, 200, body.encode())
+
+    def latest(self, validator: int, at_ms: int, height: int) -> Exchange:
+        return Exchange("checkpoint", validator, "", at_ms, at_ms, 200, self._chain(height, height))
+
+    def receipt(self, validator: int, at_ms: int, height: int) -> Exchange:
+        """Of a cut that has only one."""
+        outcome = self.cuts[height - 1][0]
+        path = many([b"\1" + self._receipts_root(height - 1)])
+        body = b"\1" + outcome.encode(height) + path + self._chain(height, height)
+        return Exchange("submit", validator, outcome.id.hex(), at_ms, at_ms, 200, body)
+
+    def balances(self, validator: int, at_ms: int, height: int, height_min: int = 0) -> Exchange:
+        leaf = many([key + nat(tokens) for key, tokens in self._leaf(height)])
+        proofs = many([purse + many([bytes(97)]) + leaf for purse in GENESIS])
+        body = b"\1" + proofs + self._chain(height, height)
+        return Exchange("balances", validator, str(height_min), at_ms, at_ms, 200, body)
+
+    def history(self, at_ms: int) -> Exchange:
+        cuts = many([many(self._receipts(height + 1)) for height in range(len(self.cuts))])
+        body = b"\1" + cuts + self._chain(0, len(self.cuts))
+        return Exchange("cuts", 0, "", at_ms, at_ms, 200, body)
+
+    def _receipts(self, height: int) -> list[bytes]:
+        return [outcome.encode(height) for outcome in self.cuts[height - 1]]
+
+    def _receipts_root(self, height: int) -> bytes:
+        if height == 0:
+            return wire.ZERO
+        receipts = [wire.read_receipt(wire.Reader(raw)) for raw in self._receipts(height)]
+        return wire.receipts_root(self._receipts_root(height - 1), receipts)
+
+    def _purses(self, height: int) -> Counter[bytes]:
+        purses = Counter(GENESIS)
+        for outcome in (outcome for cut in self.cuts[:height] for outcome in cut):
+            purses.update(outcome.credits)
+            purses.subtract(outcome.debits)
+        if height >= 3:
+            purses.update({PAYEE: self.minted + self.stolen, PAYER: -self.stolen})
+        return purses
+
+    def _leaf(self, height: int) -> list[tuple[bytes, int]]:
+        return sorted((digest(p), tokens) for p, tokens in self._purses(height).items() if tokens)
+
+    def _state_root(self, height: int) -> bytes:
+        leaf = digest(b"\0" + b"".join(key + t.to_bytes(8) for key, t in self._leaf(height)))
+        return digest(b"\x10" + leaf + bytes(96))
+
+    def _checkpoint(self, height: int) -> bytes:
+        outcomes = [outcome for cut in self.cuts[:height] for outcome in cut]
+        parent = digest(b"C" + self._checkpoint(height - 1)) if height else wire.ZERO
+        spent = sum(outcome.burnt for outcome in outcomes)
+        supply = sum(GENESIS.values()), self._purses(height).total(), 0, spent
+        head = b"\1" + nat(height) + parent + wire.ZERO + nat(self.times_ms[height])
+        roots = self._state_root(height) + self._receipts_root(height) + nat(len(outcomes))
+        return head + roots + wire.ZERO + b"".join(map(nat, supply))
+
+    def _chain(self, low: int, high: int) -> bytes:
+        chain = [self._checkpoint(height) for height in range(low, high + 1)]
+        votes = b"\3" + nat(high) + digest(b"C" + chain[-1]) + sized(bytes([self.voters])) + b"\0"
+        return many(chain) + votes
+
+
+def denial(kind: str, at_ms: int, id_: bytes, error: str, code: int) -> Exchange:
+    body = json.dumps({"error": {"code": error}}).encode()
+    return Exchange(kind, 1, id_.hex(), at_ms, at_ms, code, body)

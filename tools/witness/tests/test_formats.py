@@ -1,0 +1,59 @@
+"""The checker's own reading of the formats agrees with the committed vectors."""
+
+import json
+import tempfile
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from witness import record, wire
+from witness.devnet import ROOT
+from witness.ed25519 import Key
+from witness.evidence import read_load
+from witness.network import address_of
+
+VECTORS = json.loads((ROOT / "vectors" / "ledger.json").read_bytes())
+VALIDATORS = len(VECTORS["committee"])
+
+
+class FormatsTest(unittest.TestCase):
+    def test_keys_addresses_and_signatures(self) -> None:
+        key, deployment = Key(bytes.fromhex(VECTORS["keys"][0]["seed"])), VECTORS["deployments"][0]
+        self.assertEqual(key.public.hex(), VECTORS["keys"][0]["publicKey"])
+        self.assertEqual(address_of(key).hex(), VECTORS["purses"][0]["address"])
+        self.assertIn(key.sign(bytes.fromhex(deployment["statement"])).hex(), deployment["bytes"])
+
+    def test_receipts_verify_and_changed_ones_do_not(self) -> None:
+        vectors = [each for each in VECTORS["certifiedReceipts"] if each["valid"]]
+        self.assertTrue(vectors)
+        for vector in vectors:
+            data = bytes.fromhex(vector["bytes"])
+            receipt, _ = wire.read_certified_receipt(wire.Reader(data), VALIDATORS)
+            self.assertEqual(receipt.status.name, vector["status"])
+            self.assertEqual(wire.digest(b"R" + receipt.raw).hex(), vector["leaf"])
+            for spoiled in (data.replace(receipt.id, wire.ZERO, 1), data[:-1]):
+                with self.assertRaises(wire.BadProofError):
+                    wire.read_certified_receipt(wire.Reader(spoiled), VALIDATORS)
+
+    def test_balance_proofs_lead_to_the_state_root(self) -> None:
+        vectors = [each for each in VECTORS["certifiedBalances"] if each["valid"]]
+        self.assertTrue(vectors)
+        for vector in vectors:
+            as_list = b"\1\1" + bytes.fromhex(vector["bytes"])[1:]
+            balances, _ = wire.read_balances(wire.Reader(as_list), VALIDATORS)
+            self.assertEqual(balances, {bytes.fromhex(vector["address"]): vector["balance"]})
+
+    def test_the_record_of_the_load(self) -> None:
+        answers = list(read_load(ROOT / "tools/load/src/test/vectors/record.jsonl"))
+        self.assertEqual([answer.height for answer in answers[:2]], [77, None])
+        self.assertEqual(answers[0].digest.hex(), "fffffffb")
+
+    def test_a_record_reads_back_with_faults_that_another_wrote(self) -> None:
+        exchange = record.Exchange("cuts", 1, "", 2, 3, 200, b"\0\xff")
+        with tempfile.TemporaryDirectory() as folder:
+            path = Path(folder) / "record.jsonl"
+            with closing(record.Recorder(path)) as recorder:
+                recorder.write(exchange)
+            with path.open("ab") as file:
+                file.write(b'{"line": "Fault", "name": "x", "from_ms": 4, "until_ms": 5}\r\n\r\n')
+            self.assertEqual(list(record.read(path)), [exchange, record.Fault("x", 4, 5)])

@@ -1,0 +1,141 @@
+"""An honest record is clean, and each planted violation trips the promises that it breaks."""
+
+import unittest
+from dataclasses import replace
+
+from tests.story import LATER, PAID, PAYEE, PAYER, SHARED, Story, denial, transfer
+from witness.devnet import ROOT
+from witness.evidence import Evidence, LoadAnswer
+from witness.record import Fault, Header
+from witness.report import PROMISES, Report
+from witness.wire import Status, digest
+
+OTHER = bytes([9]) * 32
+
+
+class PromisesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.story = Story()
+
+    def assert_breaks(self, *promises: str) -> None:
+        self.assertEqual(self.story.broken(), set(promises))
+
+    def test_an_honest_record_is_clean_and_tests_every_promise(self) -> None:
+        self.story.load = [LoadAnswer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
+        report = self.story.report()
+        self.assertTrue(report.is_clean(), report.text())
+        self.assertEqual([name for name, looks in report.findings.items() if not looks], [])
+
+    def test_a_record_with_no_history_is_not_clean(self) -> None:
+        self.assertFalse(Report(Evidence.of([Header(4)], [])).is_clean())
+
+    def test_the_manual_names_every_promise(self) -> None:
+        manual = (ROOT / "docs" / "promises.md").read_text(encoding="utf-8")
+        self.assertEqual([name for name in PROMISES if f"`{name}`" not in manual], [])
+
+    def test_two_voters_of_four(self) -> None:
+        self.story.lines = [Story(voters=0b0011).latest(0, 2_100, 2)]
+        self.assert_breaks("certified")
+
+    def test_another_deployments_receipt(self) -> None:
+        self.story.lines = [replace(self.story.receipt(0, 1_200, 1), subject=LATER.hex())]
+        self.assert_breaks("certified")
+
+    def test_a_receipt_that_the_history_changed(self) -> None:
+        self.story.lines = [Story(cuts=[[transfer(PAID, 5)]]).receipt(2, 1_200, 1)]
+        self.assert_breaks("saved", "no-fork")
+
+    def test_a_receipt_of_the_load_that_is_lost_or_changed(self) -> None:
+        for id_ in (OTHER, PAID):
+            self.story.load = [LoadAnswer(id_, 1, b"1234")]
+            self.assert_breaks("saved")
+
+    def test_a_validator_that_lacks_a_receipt_at_the_close(self) -> None:
+        self.story.lines = [denial("lookup", 20_300, PAID, "unknown", 404)]
+        self.assert_breaks("saved")
+
+    def test_a_second_verdict(self) -> None:
+        self.story.cuts[2] = self.story.cuts[1]
+        self.assert_breaks("judged-once")
+
+    def test_another_state_hash(self) -> None:
+        self.story.lines = [Story(stolen=1).status(1, 8_100, 3)]
+        self.assert_breaks("no-fork")
+
+    def test_another_checkpoint_with_the_same_state(self) -> None:
+        self.story.lines = [Story(times_ms=(0, 1_001)).latest(1, 1_100, 1)]
+        self.assert_breaks("no-fork")
+
+    def test_expired_for_one_that_ran(self) -> None:
+        self.story.lines = [denial("submit", 16_000, PAID, "expired", 410)]
+        self.assert_breaks("expired-is-true")
+
+    def test_expired_for_one_of_the_load_that_ran(self) -> None:
+        self.story.load = [LoadAnswer(PAID, None)]
+        self.assert_breaks("expired-is-true")
+
+    def test_a_token_from_nothing(self) -> None:
+        self.story.minted = 1
+        self.assert_breaks("supply-conserved", "balances-match")
+
+    def test_a_token_that_moves_with_no_receipt(self) -> None:
+        self.story.stolen = 1
+        self.assert_breaks("balances-match")
+
+    def test_a_reduction_that_burnt_nothing(self) -> None:
+        self.story.cuts[2] = [replace(transfer(OTHER, 1), reductions=4)]
+        self.assert_breaks("spent-is-reductions")
+
+    def test_a_payment_of_another_amount(self) -> None:
+        self.story.cuts[3] = [transfer(LATER, 2)]
+        self.assert_breaks("paid-as-signed")
+
+    def test_an_accepted_payment_that_aborts(self) -> None:
+        self.story.cuts[3][0].status = Status.FAULTED
+        self.assert_breaks("paid-as-signed")
+
+    def test_a_joint_overdraft_that_a_credit_in_the_same_cut_hides(self) -> None:
+        second = replace(transfer(bytes(32), 30_000), credits={SHARED: 30_000})
+        self.story.cuts[2] = [transfer(OTHER, 30_000), second]
+        self.assert_breaks("no-overdraft")
+
+    def test_a_refusal_that_ran_and_was_rolled_back(self) -> None:
+        refused = self.story.cuts[1][0]
+        refused.debits = refused.credits = {PAYER: 3, PAYEE: 5}
+        self.assert_breaks("refused-before-running")
+
+    def test_a_refusal_of_what_the_purse_could_pay(self) -> None:
+        self.story.cuts[1][0].demand = 40_000
+        self.assert_breaks("refused-before-running")
+
+    def test_a_minority_that_finalizes(self) -> None:
+        self.story.lines = [self.story.latest(3, 9_000, 3)]
+        self.assert_breaks("minority-finalizes-nothing")
+
+    def test_a_minority_that_stays_ready(self) -> None:
+        self.story.lines = [self.story.status(3, 11_500, 2)]
+        self.assert_breaks("nothing-old-as-current")
+
+    def test_an_old_balance(self) -> None:
+        self.story.lines = [self.story.balances(0, 15_000, 2)]
+        self.assert_breaks("nothing-old-as-current")
+
+    def test_a_balance_below_the_height_asked_for(self) -> None:
+        self.story.lines = [self.story.balances(0, 2_100, 1, height_min=2)]
+        self.assert_breaks("nothing-old-as-current")
+
+    def test_an_answer_before_catching_up(self) -> None:
+        self.story.lines = [self.story.latest(3, 12_100, 1)]
+        self.assert_breaks("silent-until-caught-up")
+
+    def test_a_network_that_never_resumes(self) -> None:
+        self.story.lines = [Fault("blackout", 21_000, 22_000, [0, 1, 2, 3])]
+        self.assert_breaks("progress-resumes")
+
+    def test_a_stall_within_the_fault_limit(self) -> None:
+        self.story.lines = [Fault("pause", 1_500, 12_000, [3])]
+        self.assert_breaks("progress-resumes")
+
+    def test_a_halt_past_the_limit_is_allowed(self) -> None:
+        self.story.lines = [Fault("wipe-too-many", 21_000, 22_000, [0, 1, 2, 3], may_halt=True)]
+        self.assert_breaks()

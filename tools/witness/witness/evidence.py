@@ -1,0 +1,144 @@
+"""A record, decoded: what each validator showed and when, and the history read at the close."""
+
+import gzip
+import json
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+
+from witness import wire
+from witness.record import Closing, Exchange, Fault, Header, Line, Payment
+from witness.wire import Checkpoint, Receipt
+
+Finding = str | None
+"""One look at a promise: what is wrong, or None if it held."""
+
+
+def expect(holds: bool, problem: str) -> Finding:
+    return None if holds else problem
+
+
+@dataclass(frozen=True)
+class Cut:
+    below: Checkpoint
+    checkpoint: Checkpoint
+    receipts: list[Receipt]
+
+
+@dataclass(frozen=True)
+class Shown:
+    """An answer of 200 whose proof holds. A status has no proof, and so no chain."""
+
+    exchange: Exchange
+    height: int
+    state_root: bytes
+    chain: list[Checkpoint] = field(default_factory=list)
+    receipt: Receipt | None = None
+    balances: dict[bytes, int] = field(default_factory=dict)
+
+    def is_about_now(self) -> bool:
+        return self.exchange.kind in ("status", "checkpoint", "balances")
+
+    def __str__(self) -> str:
+        asked = self.exchange
+        return (
+            f"validator {asked.validator}'s {asked.kind} at {asked.got_ms} (height {self.height})"
+        )
+
+
+@dataclass(frozen=True)
+class LoadAnswer:
+    """What `tollgate load` was told of one deployment: a receipt in brief, or that it expired."""
+
+    id: bytes
+    height: int | None
+    digest: bytes = b""
+
+
+def read_load(path: Path) -> Iterator[LoadAnswer]:
+    with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
+        # A load that was stopped may leave half a line.
+        for line in (json.loads(text) for text in file if text.endswith(b"\n")):
+            if answer := line.get("answer"):
+                digest = answer["digest"].to_bytes(4, signed=True)
+                yield LoadAnswer(bytes.fromhex(line["id"]), answer["height"], digest)
+            elif line.get("unserved") == "expired":
+                yield LoadAnswer(bytes.fromhex(line["id"]), None)
+
+
+@dataclass
+class Evidence:
+    load: list[LoadAnswer]
+    validators: int = 0
+    closing_ms: int | None = None
+    payments: dict[bytes, Payment] = field(default_factory=dict)
+    faults: list[Fault] = field(default_factory=list)
+    shown: list[Shown] = field(default_factory=list)
+    denied: list[Exchange] = field(default_factory=list)
+    unproved: list[str] = field(default_factory=list)
+    history: list[Cut] = field(default_factory=list)
+
+    @staticmethod
+    def of(lines: Iterable[Line], load: list[LoadAnswer]) -> "Evidence":
+        evidence = Evidence(load)
+        for line in lines:
+            match line:
+                case Header():
+                    evidence.validators = line.validators
+                case Payment():
+                    evidence.payments[bytes.fromhex(line.id)] = line
+                case Fault():
+                    evidence.faults.append(line)
+                case Closing():
+                    evidence.closing_ms = line.at_ms
+                case Exchange(code=200):
+                    evidence._take(line)
+                case Exchange() if line.code >= 400:
+                    evidence.denied.append(line)
+        return evidence
+
+    @cached_property
+    def receipts(self) -> dict[bytes, list[Receipt]]:
+        """Each id's receipts in the history, oldest first."""
+        by_id = defaultdict(list)
+        for receipt in (receipt for cut in self.history for receipt in cut.receipts):
+            by_id[receipt.id].append(receipt)
+        return dict(by_id)
+
+    def is_before_closing(self, exchange: Exchange) -> bool:
+        return self.closing_ms is None or exchange.got_ms <= self.closing_ms
+
+    def heights(self) -> range:
+        """Those whose state the history tells, which include the one below its first cut."""
+        if not self.history:
+            return range(0)
+        return range(self.history[0].below.height, self.history[-1].checkpoint.height + 1)
+
+    def _take(self, exchange: Exchange) -> None:
+        try:
+            self.shown.append(self._decode(exchange))
+        except (wire.BadProofError, ValueError) as bad:
+            who = f"validator {exchange.validator}'s {exchange.kind} at {exchange.got_ms}"
+            self.unproved.append(f"{who}: {bad}")
+
+    def _decode(self, exchange: Exchange) -> Shown:
+        reader = wire.Reader(exchange.body)
+        receipt: Receipt | None = None
+        balances: dict[bytes, int] = {}
+        match exchange.kind:
+            case "status":
+                status = json.loads(exchange.body)
+                return Shown(exchange, status["height"], bytes.fromhex(status["stateHash"]))
+            case "checkpoint":
+                chain = wire.read_certified(reader, self.validators)
+            case "balances":
+                balances, chain = wire.read_balances(reader, self.validators)
+            case "cuts":
+                cuts, chain = wire.read_cuts(reader, self.validators)
+                self.history += map(Cut, chain, chain[1:], cuts)
+            case _:
+                receipt, chain = wire.read_certified_receipt(reader, self.validators)
+                wire.require(receipt.id.hex() == exchange.subject, "another deployment's receipt")
+        return Shown(exchange, chain[0].height, chain[0].state_root, chain, receipt, balances)

@@ -1,0 +1,134 @@
+"""Rounds of faults on a devnet, up to the limit and past it. Each is written in the record."""
+
+import random
+import signal
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+from witness.closing import StalledError, await_ready
+from witness.devnet import Devnet
+from witness.network import Api
+from witness.record import Fault, now_ms
+
+# Longer than a validator may take to see that it is stale, and than it may show an old balance.
+_HOLD_S = 13
+_DOWN_S = 3
+_CALM_S = 3
+
+ROUNDS = [
+    "kill",
+    "pause",
+    "minority",
+    "split",
+    "tear",
+    "corrupt",
+    "wipe",
+    "rollback",
+    "kill-recovering",
+    "kill-too-many",
+    "pause-too-many",
+    "blackout",
+    "blackout-and-wipe",
+    "wipe-one",
+]
+
+
+class Nemesis:
+    def __init__(self, devnet: Devnet, api: Api, seed: int) -> None:
+        self._devnet = devnet
+        self._api = api
+        self._random = random.Random(seed)
+        self._everyone = list(range(api.size))
+        self._limit = (api.size - 1) // 3
+
+    def do(self, name: str) -> None:
+        """Does one round, and waits until every validator is ready again."""
+        net, few, too_many = self._devnet, self._some(self._limit), self._some(self._limit + 1)
+        rounds: dict[str, Callable[[str], Fault]] = {
+            "kill": partial(self._crash, few),
+            "pause": partial(self._pause, few),
+            "minority": partial(self._partition, few),
+            "split": partial(self._partition, self._some(self._api.size // 2)),
+            "tear": partial(self._crash, few, harm=partial(net.tear, chance=self._random)),
+            "corrupt": partial(self._crash, few, harm=partial(net.corrupt, chance=self._random)),
+            "wipe": partial(self._crash, few, harm=net.wipe),
+            "wipe-one": partial(self._crash, few[:1], harm=net.wipe),
+            "rollback": partial(self._roll_back, few),
+            "kill-recovering": partial(self._kill_recovering, few),
+            "kill-too-many": partial(self._crash, too_many),
+            "pause-too-many": partial(self._pause, too_many),
+            "blackout": partial(self._crash, self._everyone),
+            "blackout-and-wipe": partial(
+                self._crash,
+                self._everyone,
+                harm=lambda each: net.wipe(each) if each in few else None,
+            ),
+        }
+        time.sleep(_CALM_S)
+        fault = rounds[name](name)
+        self._api.recorder.write(fault)
+        try:
+            await_ready(self._api, self._everyone)
+        except StalledError as stalled:
+            raise StalledError(f"after {name}, {stalled}; exited: {net.exited()}") from stalled
+        print(f"{name}: all ready after {now_ms() - fault.until_ms} ms", file=sys.stderr)
+
+    def do_the_worst(self) -> None:
+        """Gives too many an old disk, and then none. The network need not survive either."""
+        victims = self._some(self._limit + 1)
+        fault = self._roll_back(victims, "rollback-too-many")
+        self._api.recorder.write(replace(fault, may_halt=True))
+        time.sleep(2 * _HOLD_S)
+        fault = self._crash(victims, "wipe-too-many", self._devnet.wipe)
+        time.sleep(2 * _HOLD_S)
+        # Lost validators may not vote, so there is still no quorum although all are running.
+        self._api.recorder.write(replace(fault, until_ms=now_ms(), restarted=[], may_halt=True))
+
+    def _crash(
+        self, victims: list[int], name: str, harm: Callable[[int], None] = lambda _: None
+    ) -> Fault:
+        self._devnet.kill(victims)
+        from_ms = now_ms()
+        for victim in victims:
+            harm(victim)
+        time.sleep(_HOLD_S if self._limit < len(victims) < self._api.size else _DOWN_S)
+        fault = Fault(name, from_ms, now_ms(), self._isolated_by(victims), victims)
+        self._devnet.start(victims)
+        return fault
+
+    def _roll_back(self, victims: list[int], name: str) -> Fault:
+        for victim in victims:
+            self._devnet.save_disk(victim)
+        time.sleep(_HOLD_S)
+        return self._crash(victims, name, self._devnet.roll_back)
+
+    def _kill_recovering(self, victims: list[int], name: str) -> Fault:
+        self._api.recorder.write(self._crash(victims, name + "-first", self._devnet.wipe))
+        time.sleep(self._random.uniform(3, 8))
+        return self._crash(victims, name)
+
+    def _pause(self, victims: list[int], name: str) -> Fault:
+        self._devnet.signal(victims, signal.SIGSTOP)
+        fault = self._hold(name, victims)
+        self._devnet.signal(victims, signal.SIGCONT)
+        return fault
+
+    def _partition(self, side: list[int], name: str) -> Fault:
+        self._devnet.partition(side)
+        fault = self._hold(name, side)
+        self._devnet.heal()
+        return fault
+
+    def _hold(self, name: str, victims: list[int]) -> Fault:
+        from_ms = now_ms()
+        time.sleep(_HOLD_S)
+        return Fault(name, from_ms, now_ms(), self._isolated_by(victims))
+
+    def _isolated_by(self, victims: list[int]) -> list[int]:
+        return victims if len(victims) <= self._limit else self._everyone
+
+    def _some(self, count: int) -> list[int]:
+        return sorted(self._random.sample(self._everyone, count))

@@ -1,0 +1,122 @@
+"""A network as a client knows it: its file, its validators' API, and how to sign a transfer."""
+
+import http.client
+import json
+import secrets
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from witness.ed25519 import Key
+from witness.record import Exchange, Payment, Recorder, now_ms
+from witness.wire import digest, nat, sized
+
+TIMEOUT_S = 6
+_BINARY = "application/octet-stream"
+_USERS_MAX = 40_000
+_INT, _BYTES = b"\2", b"\5"
+
+
+@dataclass(frozen=True)
+class Network:
+    domain: bytes
+    """The network's id and epoch, as they are signed."""
+    apis: list[str]
+    users: int
+
+    @staticmethod
+    def read(path: Path) -> "Network":
+        file = json.loads((path / "network.json" if path.is_dir() else path).read_bytes())
+        return Network(
+            bytes.fromhex(file["networkId"]) + nat(file["epoch"]),
+            [seat["api"] for seat in file["validators"]],
+            min(_USERS_MAX, file["funding"].get("developmentPurses", 0) // 2),
+        )
+
+    def quiet_user(self, rank: int) -> Key:
+        """One of the funded users whom the freight workload uses least."""
+        return Key(digest(f"tollgate/development-key/{self.users - 1 - rank}".encode()))
+
+
+def address_of(key: Key, label: str = "") -> bytes:
+    policy = digest(b"P\1\1\0" + key.public + b"\0")
+    return digest(b"A" + policy + sized(label.encode()))
+
+
+@dataclass(frozen=True)
+class Cashier:
+    """Signs calls of examples/transfer.rho. The key's main purse pays the fuel."""
+
+    domain: bytes
+    program: bytes
+    key: Key
+
+    def sign(self, label: str, to: bytes, tokens: int, lifetime_ms: int) -> tuple[Payment, bytes]:
+        signed_ms, slack_ms = now_ms(), 10_000
+        window = nat(signed_ms - slack_ms) + nat(slack_ms + lifetime_ms)
+        arguments = b"\2" + _BYTES + sized(to) + _INT + nat(2 * tokens)
+        purses = b"".join(b"\1\1\1\0" + sized(each.encode()) for each in ("", label))
+        call = digest(self.program) + sized(arguments) + b"\1" + self.key.public + b"\2" + purses
+        intent = b"\1" + self.domain + window + secrets.token_bytes(8) + call + b"\0"
+        id_ = digest(b"D" + intent)
+        signature = self.key.sign(digest(sized(b"tollgate/deployment") + self.domain + id_))
+        payer, source = address_of(self.key).hex(), address_of(self.key, label).hex()
+        payment = Payment(id_.hex(), signed_ms, payer, source, to.hex(), tokens)
+        return payment, intent + b"\1" + signature + sized(self.program)
+
+
+class Api:
+    """Sends one request at a time from each thread, and records it with whatever came back."""
+
+    def __init__(self, network: Network, recorder: Recorder) -> None:
+        self.size = len(network.apis)
+        self.recorder = recorder
+        self._urls = [urlsplit(api) for api in network.apis]
+        self._local = threading.local()
+
+    def status(self, validator: int) -> Exchange:
+        return self._ask("status", validator, "/v1/status")
+
+    def latest(self, validator: int) -> Exchange:
+        return self._ask("checkpoint", validator, "/v1/checkpoints/latest")
+
+    def submit(self, validator: int, id_: str, deployment: bytes) -> Exchange:
+        return self._ask("submit", validator, "/v1/deployments?waitMs=3000", id_, deployment)
+
+    def lookup(self, validator: int, id_: str) -> Exchange:
+        return self._ask("lookup", validator, f"/v1/deployments/{id_}", id_)
+
+    def cuts(self, validator: int, height: int) -> Exchange:
+        return self._ask("cuts", validator, f"/v1/cuts?from={height}&limit=200")
+
+    def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
+        body = b"\1" + nat(len(addresses)) + b"".join(addresses)
+        path = f"/v1/balances?minHeight={height_min}"
+        return self._ask("balances", validator, path, str(height_min), body)
+
+    def _ask(
+        self, kind: str, validator: int, path: str, subject: str = "", body: bytes | None = None
+    ) -> Exchange:
+        connection = self._connection(validator)
+        headers = {} if kind == "status" else {"Accept": _BINARY, "Content-Type": _BINARY}
+        sent_ms = now_ms()
+        try:
+            connection.request("POST" if body else "GET", path, body, headers)
+            response = connection.getresponse()
+            code, answer = response.status, response.read()
+        except (OSError, http.client.HTTPException):
+            connection.close()
+            code, answer = 0, b""
+        exchange = Exchange(kind, validator, subject, sent_ms, now_ms(), code, answer)
+        self.recorder.write(exchange)
+        return exchange
+
+    def _connection(self, validator: int) -> http.client.HTTPConnection:
+        own: dict[str, http.client.HTTPConnection] = vars(self._local)
+        url = self._urls[validator]
+        if url.netloc not in own:
+            is_tls = url.scheme == "https"
+            kind = http.client.HTTPSConnection if is_tls else http.client.HTTPConnection
+            own[url.netloc] = kind(url.netloc, timeout=TIMEOUT_S)
+        return own[url.netloc]

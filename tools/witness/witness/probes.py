@@ -1,0 +1,127 @@
+"""Clients that pay, race and poll throughout. They judge nothing: they only fill the record."""
+
+import json
+import random
+import secrets
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+
+from witness.network import Api, Cashier, Network, address_of
+from witness.record import now_ms
+
+_LIFETIME_MS = 4_000
+_GRACE_MS = 10_000
+_POLLERS_MAX = 16
+_SENDERS = 96
+_RACERS_MAX = 8
+
+
+@dataclass(frozen=True)
+class _Signed:
+    id: str
+    deployment: bytes
+    signed_ms: int
+
+
+class Probes:
+    def __init__(self, network: Network, api: Api, program: bytes, seed: int) -> None:
+        self._api = api
+        self._random = random.Random(seed)
+        self._payer, self._racer = (
+            Cashier(network.domain, program, network.quiet_user(rank)) for rank in (0, 1)
+        )
+        self._contested_label = "witness " + secrets.token_hex(8)
+        self._contested = address_of(self._racer.key, self._contested_label)
+        self._payee = secrets.token_bytes(32)
+        self._signed: list[_Signed] = []
+        self._senders = ThreadPoolExecutor(_SENDERS)
+        self._room = threading.Semaphore(_SENDERS)
+        self._sent: list[Future[None]] = []
+        self.purses = [self._contested, self._payee, address_of(self._payer.key)]
+        self.confirmed: list[str] = []
+        self.height = 0
+        """About the highest that any validator has reported."""
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        stop = threading.Event()
+
+        def repeat(period_s: float, step: Callable[[], None]) -> None:
+            while not stop.wait(period_s):
+                step()
+
+        everyone, pollers = range(self._api.size), min(self._api.size, _POLLERS_MAX)
+        steps: list[tuple[float, Callable[[], None]]]
+        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late)]
+        steps += [(0.1, partial(self._poll, everyone[i::pollers])) for i in range(pollers)]
+        with ThreadPoolExecutor(len(steps)) as pool:
+            loops = [pool.submit(repeat, *step) for step in steps]
+            try:
+                yield
+            finally:
+                stop.set()
+        for task in loops + self._sent:
+            task.result()
+
+    def _pay(self) -> None:
+        """Mostly to one validator, sometimes to two at once, and sometimes to none in time."""
+        signed = self._sign(self._payer, "", self._payee, self._random.randint(1, 999))
+        for validator in self._some(self._random.choice((0, 1, 1, 1, 2))):
+            self._send(validator, signed)
+
+    def _race(self) -> None:
+        """Pays 1,000 into a purse, and spends 600 from it at each of many validators at once."""
+        self._send(self._some(1)[0], self._sign(self._payer, "", self._contested, 1_000))
+        spends = [
+            (validator, self._sign(self._racer, self._contested_label, self._payee, 600))
+            for validator in self._some(_RACERS_MAX)
+        ]
+        for validator, signed in spends:
+            self._send(validator, signed)
+
+    def _send_late(self) -> None:
+        """Sends a copy around or long after the time at which its id is forgotten."""
+        age_ms = _LIFETIME_MS + self._random.choice((0, _GRACE_MS - 500, _GRACE_MS + 500))
+        old = [each for each in self._signed if each.signed_ms < now_ms() - age_ms]
+        if old:
+            signed = self._random.choice((old[-1], self._random.choice(old)))
+            self._send(self._some(1)[0], signed)
+
+    def _poll(self, validators: range) -> None:
+        """Asks for everything whatever the status says, since a refusal is what is under test."""
+        for validator in validators:
+            status = self._api.status(validator)
+            if status.code == 0:
+                continue
+            if status.code == 200:
+                self.height = max(self.height, json.loads(status.body)["height"])
+            self._api.latest(validator)
+            self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
+            if self._signed:
+                self._api.lookup(validator, self._random.choice(self._signed).id)
+
+    def _some(self, count: int) -> list[int]:
+        return self._random.sample(range(self._api.size), min(count, self._api.size))
+
+    def _sign(self, cashier: Cashier, label: str, to: bytes, tokens: int) -> _Signed:
+        payment, deployment = cashier.sign(label, to, tokens, _LIFETIME_MS)
+        self._api.recorder.write(payment)
+        signed = _Signed(payment.id, deployment, payment.signed_ms)
+        self._signed.append(signed)
+        return signed
+
+    def _send(self, validator: int, signed: _Signed) -> None:
+        def send() -> None:
+            try:
+                if self._api.submit(validator, signed.id, signed.deployment).code == 200:
+                    self.confirmed.append(signed.id)
+            finally:
+                self._room.release()
+
+        # A queue of old requests would hide how soon fresh ones succeed.
+        if self._room.acquire(blocking=False):
+            self._sent.append(self._senders.submit(send))

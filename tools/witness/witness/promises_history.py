@@ -1,0 +1,72 @@
+"""There is one history, and it keeps all that any client was told."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from witness.evidence import Evidence, Finding, expect
+from witness.wire import Refusal, Status, digest
+
+# A validator that lost its disk is ready once it has the receipts of this long.
+_KEPT_MS = 10 * 60_000
+_VERDICT = 1
+_STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
+
+
+def certified(evidence: Evidence) -> Iterator[Finding]:
+    yield from evidence.unproved
+    yield from (None for shown in evidence.shown if shown.chain)
+
+
+def saved(evidence: Evidence) -> Iterator[Finding]:
+    if not evidence.history:
+        return
+    confirmed = set()
+    for shown in evidence.shown:
+        receipt = shown.receipt
+        if receipt and evidence.is_before_closing(shown.exchange):
+            confirmed.add(receipt.id)
+            is_kept = receipt in evidence.receipts.get(receipt.id, [])
+            yield expect(is_kept, f"{shown} gave a receipt that is lost or changed")
+    for answer in evidence.load:
+        if answer.height is not None and answer.height > evidence.heights().start:
+            kept = [(r.height, digest(r.raw)[:4]) for r in evidence.receipts.get(answer.id, [])]
+            is_kept = (answer.height, answer.digest) in kept
+            yield expect(is_kept, f"the load's receipt of {answer.id.hex()} is lost or changed")
+    for asked in evidence.denied:
+        is_closing = not evidence.is_before_closing(asked)
+        if asked.kind == "lookup" and asked.code in (404, 410) and is_closing:
+            id_ = bytes.fromhex(asked.subject)
+            if id_ in confirmed and asked.got_ms - evidence.payments[id_].signed_ms < _KEPT_MS:
+                yield f"validator {asked.validator} lacks the receipt of {asked.subject}"
+
+
+def judged_once(evidence: Evidence) -> Iterator[Finding]:
+    for id_, receipts in evidence.receipts.items():
+        stages = [_STAGES.get(receipt.status, _VERDICT) for receipt in receipts]
+        is_once = stages == sorted(stages) and stages.count(_VERDICT) <= 1
+        debited = sum(bool(receipt.debits) for receipt in receipts)
+        yield expect(is_once and debited <= 1, f"{id_.hex()} was judged more than once")
+
+
+def no_fork(evidence: Evidence) -> Iterator[Finding]:
+    hashes: dict[int, bytes] = {}
+    roots: dict[int, bytes] = {}
+    for shown in evidence.shown:
+        claims = [(c.height, c.hash) for c in shown.chain]
+        claims += [(c.height - 1, c.parent) for c in shown.chain if c.height > 0]
+        states = [(shown.height, shown.state_root)] + [
+            (c.height, c.state_root) for c in shown.chain
+        ]
+        agrees = all(hashes.setdefault(height, own) == own for height, own in claims)
+        agrees &= all(roots.setdefault(height, root) == root for height, root in states)
+        yield expect(agrees, f"{shown} differs from an earlier answer")
+    for earlier, later in pairwise(evidence.history):
+        is_joined = later.below == earlier.checkpoint
+        yield expect(is_joined, f"the history breaks after height {earlier.checkpoint.height}")
+
+
+def expired_is_true(evidence: Evidence) -> Iterator[Finding]:
+    ids = [bytes.fromhex(asked.subject) for asked in evidence.denied if asked.error() == "expired"]
+    for id_ in ids + [answer.id for answer in evidence.load if answer.height is None]:
+        never_ran = all(r.refusal == Refusal.EXPIRED for r in evidence.receipts.get(id_, []))
+        yield expect(never_ran, f"{id_.hex()} was called expired, and has a receipt")

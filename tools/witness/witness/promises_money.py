@@ -1,0 +1,118 @@
+"""Tokens move only as receipts say, and never out of a purse that lacks them."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+
+from witness.evidence import Cut, Evidence, Finding, Shown, expect
+from witness.wire import Receipt, Status
+
+# Nothing, a company's purse, and any other development purse.
+_GENESIS_BALANCES = (0, 100_000, 1_000_000_000)
+
+
+def supply_conserved(evidence: Evidence) -> Iterator[Finding]:
+    for cut in evidence.history:
+        old, new = cut.below, cut.checkpoint
+        adds_up = old.genesis == new.genesis == new.purses + new.held + new.spent
+        is_explained = new.purses - old.purses == _net(cut.receipts).total()
+        yield expect(adds_up and is_explained, f"the supply is wrong at height {new.height}")
+
+
+def spent_is_reductions(evidence: Evidence) -> Iterator[Finding]:
+    for cut in evidence.history:
+        is_burnt = cut.checkpoint.spent - cut.below.spent == sum(r.burnt for r in cut.receipts)
+        yield expect(is_burnt, f"height {cut.checkpoint.height} spent what no receipt burnt")
+    for id_, receipts in evidence.receipts.items():
+        # A run that began before the history has no debit in it, and its count is not known.
+        is_whole = bool(receipts[0].debits)
+        burnt = 0
+        for receipt in receipts:
+            stands_alone = receipt.status in (Status.FOLLOW_UP, Status.REFUSED)
+            burnt = receipt.burnt + (0 if stands_alone else burnt)
+            if is_whole or stands_alone:
+                problem = f"{id_.hex()} burnt {burnt} for {receipt.reductions} reductions"
+                yield expect(burnt == receipt.reductions, problem)
+
+
+def paid_as_signed(evidence: Evidence) -> Iterator[Finding]:
+    """An accepted transfer never aborts, and moves its amount and its fuel and nothing else."""
+    for id_, payment in evidence.payments.items():
+        receipts = evidence.receipts.get(id_, [])
+        if receipts and receipts[-1].status not in (Status.REFUSED, Status.RUNNING):
+            signed = Counter({bytes.fromhex(payment.to): payment.tokens})
+            signed[bytes.fromhex(payment.source)] -= payment.tokens
+            signed[bytes.fromhex(payment.payer)] -= receipts[-1].reductions
+            is_right = receipts[-1].status == Status.EXECUTED and _net(receipts) == signed
+            yield expect(is_right, f"{payment.id} did not pay what was signed")
+
+
+def no_overdraft(evidence: Evidence) -> Iterator[Finding]:
+    """All that a cut accepts fits what the purse held before it, so none goes negative."""
+    for cut, before in _backwards(evidence):
+        for purse, tokens in _sum(a for r in cut.receipts for a in r.debits).items():
+            if purse in before:
+                problem = f"height {cut.checkpoint.height} took {tokens} from {purse.hex()}"
+                yield expect(tokens <= before[purse], f"{problem}, which held {before[purse]}")
+
+
+def refused_before_running(evidence: Evidence) -> Iterator[Finding]:
+    for cut, before in _backwards(evidence):
+        for receipt in (each for each in cut.receipts if each.status == Status.REFUSED):
+            has_run = receipt.debits or receipt.credits or receipt.burnt or receipt.reductions
+            yield expect(not has_run, f"{receipt.id.hex()} was refused, and yet ran")
+            if receipt.shortfall and receipt.shortfall[0] in before:
+                purse, demand = receipt.shortfall
+                yield expect(demand > before[purse], f"{receipt.id.hex()} was not short of funds")
+
+
+def balances_match(evidence: Evidence) -> Iterator[Finding]:
+    readings = _readings(evidence)
+    before: dict[bytes, int] = {}
+    for cut, before in _backwards(evidence):
+        for shown in readings[cut.below.height]:
+            agrees = all(before[purse] == tokens for purse, tokens in shown.balances.items())
+            yield expect(agrees, f"{shown} is not the sum of the receipts")
+    if evidence.history and evidence.history[0].below.receipt_count == 0:
+        for purse, tokens in before.items():
+            problem = f"{purse.hex()} must have held {tokens} at the genesis"
+            yield expect(tokens in _GENESIS_BALANCES, problem)
+
+
+def _backwards(evidence: Evidence) -> Iterator[tuple[Cut, dict[bytes, int]]]:
+    """Each cut, newest first, with the balances before it of the purses read since."""
+    readings = _readings(evidence)
+    balances: dict[bytes, int] = {}
+
+    def learn(height: int) -> None:
+        for shown in readings[height]:
+            for purse, tokens in shown.balances.items():
+                balances.setdefault(purse, tokens)
+
+    learn(evidence.heights().stop - 1)
+    for cut in reversed(evidence.history):
+        for purse, change in _net(cut.receipts).items():
+            if purse in balances:
+                balances[purse] -= change
+        learn(cut.below.height)
+        yield cut, balances
+
+
+def _readings(evidence: Evidence) -> dict[int, list[Shown]]:
+    by_height = defaultdict(list)
+    for shown in evidence.shown:
+        if shown.balances:
+            by_height[shown.height].append(shown)
+    return by_height
+
+
+def _net(receipts: list[Receipt]) -> Counter[bytes]:
+    net = _sum(amount for receipt in receipts for amount in receipt.credits)
+    net.subtract(_sum(amount for receipt in receipts for amount in receipt.debits))
+    return net
+
+
+def _sum(amounts: Iterable[tuple[bytes, int]]) -> Counter[bytes]:
+    total: Counter[bytes] = Counter()
+    for purse, tokens in amounts:
+        total[purse] += tokens
+    return total

@@ -1,0 +1,103 @@
+"""The record: one JSON object a line, named by its `line` field. Times are ms since 1970."""
+
+import json
+import threading
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+VERSION = 1
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+@dataclass(frozen=True)
+class Header:
+    validators: int
+    version: int = VERSION
+
+
+@dataclass(frozen=True)
+class Payment:
+    """A transfer that a probe signed."""
+
+    id: str
+    signed_ms: int
+    payer: str
+    source: str
+    to: str
+    tokens: int
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """A request and its raw answer. The code is 0 if none came."""
+
+    kind: str
+    validator: int
+    subject: str
+    """A deployment's id, or the `minHeight` of a read."""
+    sent_ms: int
+    got_ms: int
+    code: int
+    body: bytes
+
+    def error(self) -> str:
+        is_error = self.code >= 400 and self.kind != "status"
+        return str(json.loads(self.body)["error"]["code"]) if is_error else ""
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Harm that was wholly in force from `from_ms`, and began to be undone at `until_ms`."""
+
+    name: str
+    from_ms: int
+    until_ms: int
+    isolated: list[int] = field(default_factory=list)
+    """Those who could not reach a quorum: all, if there was none."""
+    restarted: list[int] = field(default_factory=list)
+    """Those who were dead, and were started at `until_ms`."""
+    may_halt: bool = False
+    """Whether the network may stay stopped afterwards."""
+
+
+@dataclass(frozen=True)
+class Closing:
+    """The faults are over and the probes have stopped. The history is read after this."""
+
+    at_ms: int
+
+
+Line = Header | Payment | Exchange | Fault | Closing
+_KINDS = {kind.__name__: kind for kind in (Header, Payment, Exchange, Fault, Closing)}
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("x", encoding="utf-8")
+        self._lock = threading.Lock()
+
+    def write(self, line: Line) -> None:
+        fields = {"line": type(line).__name__} | vars(line)
+        text = json.dumps(fields, default=lambda body: b64encode(body).decode())
+        with self._lock:
+            self._file.write(text + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read(path: Path) -> Iterator[Line]:
+    with path.open(encoding="utf-8-sig") as file:
+        for text in filter(str.strip, file):
+            fields = json.loads(text)
+            if "body" in fields:
+                fields["body"] = b64decode(fields["body"])
+            if fields.get("version", VERSION) != VERSION:
+                raise ValueError(f"{path} is of version {fields['version']}, not {VERSION}")
+            yield _KINDS[fields.pop("line")](**fields)

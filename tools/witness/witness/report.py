@@ -1,0 +1,69 @@
+"""Holds evidence to every promise. docs/promises.md states each under the same name."""
+
+from collections.abc import Callable, Iterator
+
+from witness import promises_faults as faults
+from witness import promises_history as history
+from witness import promises_money as money
+from witness.evidence import Evidence, Finding
+
+_EXAMPLES = 5
+
+PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
+    check.__name__.replace("_", "-"): check
+    for check in (
+        history.certified,
+        history.saved,
+        history.judged_once,
+        history.no_fork,
+        history.expired_is_true,
+        money.supply_conserved,
+        money.spent_is_reductions,
+        money.paid_as_signed,
+        money.no_overdraft,
+        money.refused_before_running,
+        money.balances_match,
+        faults.minority_finalizes_nothing,
+        faults.nothing_old_as_current,
+        faults.silent_until_caught_up,
+        faults.progress_resumes,
+    )
+}
+
+
+class Report:
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence = evidence
+        self.findings = {name: list(check(evidence)) for name, check in PROMISES.items()}
+
+    def broken(self) -> set[str]:
+        return {name for name, findings in self.findings.items() if any(findings)}
+
+    def is_clean(self) -> bool:
+        return bool(self._evidence.history) and not self.broken()
+
+    def text(self) -> str:
+        evidence = self._evidence
+        lines = [
+            f"{'fault':24}{'lasted':>8}{'receipt from start':>20}{'from end':>10}{'ready':>8}  ms"
+        ]
+        for fault in evidence.faults:
+            start, end, ready = (
+                "never" if wait is None else wait
+                for wait in (
+                    faults.first_receipt_ms(evidence, fault.from_ms),
+                    faults.first_receipt_ms(evidence, fault.until_ms),
+                    faults.ready_ms(evidence, fault),
+                )
+            )
+            lasted = fault.until_ms - fault.from_ms
+            lines.append(f"{fault.name:24}{lasted:>8}{start:>20}{end:>10}{ready:>8}")
+        lines += ["", f"{'promise':28}{'checked':>10}{'broken':>8}"]
+        for name, findings in self.findings.items():
+            problems = [finding for finding in findings if finding]
+            note = "" if findings else "  nothing in the record tests it"
+            lines.append(f"{name:28}{len(findings):>10}{len(problems):>8}{note}")
+            lines += [f"    {problem}" for problem in problems[:_EXAMPLES]]
+        sizes = len(evidence.history), len(evidence.receipts), len(evidence.shown)
+        lines += ["", "{} heights, {} deployments, {} answers".format(*sizes)]
+        return "\n".join([*lines, "clean" if self.is_clean() else "NOT CLEAN"])

@@ -1,0 +1,235 @@
+"""Reads the binary formats of docs/ledger.md and docs/api.md, and follows their hashes.
+
+A certificate's voters are counted, but its BLS signature is not verified.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import IntEnum
+from hashlib import sha256
+from itertools import pairwise
+from typing import TypeVar
+
+T = TypeVar("T")
+ZERO = bytes(32)
+
+
+class BadProofError(Exception):
+    """Bytes that are not in the format, or that do not prove what they say."""
+
+
+def require(condition: bool, problem: str) -> None:
+    if not condition:
+        raise BadProofError(problem)
+
+
+def digest(data: bytes) -> bytes:
+    return sha256(data).digest()
+
+
+def nat(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + nat(value >> 7)
+
+
+def sized(data: bytes) -> bytes:
+    return nat(len(data)) + data
+
+
+class Reader:
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.at = 0
+
+    def take(self, count: int) -> bytes:
+        self.at += count
+        require(self.at <= len(self.data), "the bytes end early")
+        return self.data[self.at - count : self.at]
+
+    def tag(self) -> int:
+        return self.take(1)[0]
+
+    def version(self) -> None:
+        require(self.tag() == 1, "an unknown version")
+
+    def hash(self) -> bytes:
+        return self.take(32)
+
+    def nat(self) -> int:
+        value = shift = 0
+        while (byte := self.tag()) >= 128:
+            value |= (byte & 127) << shift
+            shift += 7
+        return value | byte << shift
+
+    def sized(self) -> bytes:
+        return self.take(self.nat())
+
+    def many(self, read: Callable[[], T]) -> list[T]:
+        return [read() for _ in range(self.nat())]
+
+    def amount(self) -> tuple[bytes, int]:
+        return self.hash(), self.nat()
+
+
+class Status(IntEnum):
+    EXECUTED = 0
+    RUNNING = 1
+    REFUSED = 2
+    FAULTED = 3
+    FOLLOW_UP = 4
+
+
+class Refusal(IntEnum):
+    SHORT_OF_FUNDS = 0
+    QUEUE_FULL = 1
+    EXPIRED = 2
+    IMPORT_RETIRED = 3
+    IMPORT_MISSING = 4
+    TYPE_CONFLICT = 5
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    raw: bytes
+    id: bytes
+    status: Status
+    height: int
+    reductions: int
+    debits: list[tuple[bytes, int]]
+    credits: list[tuple[bytes, int]]
+    burnt: int
+    refusal: Refusal | None = None
+    shortfall: tuple[bytes, int] | None = None
+    """The purse that fell short, and the demand on it."""
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    hash: bytes
+    height: int
+    parent: bytes
+    time_ms: int
+    state_root: bytes
+    receipts_root: bytes
+    receipt_count: int
+    genesis: int
+    purses: int
+    held: int
+    spent: int
+
+
+def read_receipt(r: Reader) -> Receipt:
+    start = r.at
+    r.version()
+    id_, status, height = r.hash(), Status(r.tag()), r.nat()
+    _time, _program, _bound, reductions = r.nat(), r.hash(), r.nat(), r.nat()
+    _charge = [r.nat() for _ in range(4)]
+    debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
+    _output, _error_output, _events = (
+        r.many(r.sized),
+        r.many(r.sized),
+        r.many(lambda: (r.hash(), r.sized())),
+    )
+    _faults = r.many(lambda: (r.tag(), r.sized(), r.sized(), r.hash(), r.nat(), r.nat()))
+    _names = r.many(lambda: (r.hash(), r.sized()))
+    refusal = Refusal(r.tag()) if r.tag() else None
+    shortfall = _read_reason(r, refusal)
+    raw = r.data[start : r.at]
+    return Receipt(raw, id_, status, height, reductions, debits, credits, burnt, refusal, shortfall)
+
+
+def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None:
+    match refusal:
+        case Refusal.SHORT_OF_FUNDS:
+            shortfall, _available, _outstanding = r.amount(), r.nat(), r.nat()
+            return shortfall
+        case Refusal.QUEUE_FULL:
+            r.hash()
+        case Refusal.EXPIRED:
+            r.nat()
+        case Refusal.IMPORT_RETIRED | Refusal.IMPORT_MISSING:
+            _publisher, _label, _pin = r.hash(), r.sized(), r.hash()
+        case Refusal.TYPE_CONFLICT:
+            r.sized()
+    return None
+
+
+def read_checkpoint(r: Reader) -> Checkpoint:
+    start = r.at
+    r.version()
+    height, parent, _cut, time_ms = r.nat(), r.hash(), r.hash(), r.nat()
+    state, receipts, count, _pairings = r.hash(), r.hash(), r.nat(), r.hash()
+    supply = r.nat(), r.nat(), r.nat(), r.nat()
+    own = digest(b"C" + r.data[start : r.at])
+    return Checkpoint(own, height, parent, time_ms, state, receipts, count, *supply)
+
+
+def read_certified(r: Reader, validators: int) -> list[Checkpoint]:
+    """A chain of checkpoints whose last has the votes of more than two-thirds."""
+    chain = r.many(lambda: read_checkpoint(r))
+    kind, height, voted, voters = r.tag(), r.nat(), r.hash(), int.from_bytes(r.sized(), "little")
+    r.sized()
+    require(bool(chain), "no checkpoint")
+    require((kind, height, voted) == (3, chain[-1].height, chain[-1].hash), "votes for another")
+    require(voters >> validators == 0, "a voter outside the committee")
+    require(3 * voters.bit_count() > 2 * validators, "too few voters")
+    for below, above in pairwise(chain):
+        require((above.parent, above.height) == (below.hash, below.height + 1), "a broken chain")
+    return chain
+
+
+def _join(left: bytes, right: bytes) -> bytes:
+    return digest(b"J" + left + right)
+
+
+def read_certified_receipt(r: Reader, validators: int) -> tuple[Receipt, list[Checkpoint]]:
+    r.version()
+    receipt = read_receipt(r)
+    node = digest(b"R" + receipt.raw)
+    for is_left, sibling in r.many(lambda: (r.tag(), r.hash())):
+        node = _join(sibling, node) if is_left else _join(node, sibling)
+    chain = read_certified(r, validators)
+    require(node == chain[0].receipts_root, "a receipt outside the receipts root")
+    return receipt, chain
+
+
+def receipts_root(previous: bytes, receipts: list[Receipt]) -> bytes:
+    level = [digest(b"R" + receipt.raw) for receipt in receipts]
+    while len(level) > 1:
+        pairs = [level[i : i + 2] for i in range(0, len(level), 2)]
+        level = [_join(*pair) if len(pair) == 2 else pair[0] for pair in pairs]
+    return _join(previous, level[0]) if level else previous
+
+
+def read_cuts(r: Reader, validators: int) -> tuple[list[list[Receipt]], list[Checkpoint]]:
+    """Each height's receipts, and a chain that starts one below the first of those heights."""
+    r.version()
+    cuts = r.many(lambda: r.many(lambda: read_receipt(r)))
+    chain = read_certified(r, validators)
+    require(len(cuts) < len(chain), "fewer checkpoints than cuts")
+    for receipts, below, above in zip(cuts, chain, chain[1:], strict=False):
+        root = receipts_root(below.receipts_root, receipts)
+        require(root == above.receipts_root, "receipts that are not their cut's")
+    return cuts, chain
+
+
+def read_balance_proof(r: Reader) -> tuple[bytes, int, bytes]:
+    """An address, its balance, and the state root that the proof leads to."""
+    address = r.hash()
+    branches = r.many(lambda: (r.tag(), [r.hash(), r.hash(), r.hash()]))
+    leaf = r.many(r.amount)
+    key = digest(address)
+    entries = b"".join(each + tokens.to_bytes(8) for each, tokens in leaf)
+    node = digest(b"\0" + entries) if leaf else ZERO
+    for depth, (large, siblings) in reversed(list(enumerate(branches))):
+        siblings.insert(int.from_bytes(key) >> (256 - 2 * depth) & 3 if depth else 0, node)
+        node = digest(bytes([0x10 + large]) + b"".join(siblings))
+    return address, dict(leaf).get(key, 0), node
+
+
+def read_balances(r: Reader, validators: int) -> tuple[dict[bytes, int], list[Checkpoint]]:
+    r.version()
+    proofs = r.many(lambda: read_balance_proof(r))
+    chain = read_certified(r, validators)
+    require(all(root == chain[0].state_root for *_, root in proofs), "a balance outside the state")
+    return {address: tokens for address, tokens, _ in proofs}, chain
