@@ -12,6 +12,10 @@ import tollgate.consensus.Message.Hop;
 /** Makes our blocks, and proposes each payload until a cut that holds it is final. */
 final class OwnLane {
   private static final long RESEND_MICROS = 600_000;
+
+  /** Resending a large backlog at the usual pace would fill the links, and crowd out the votes. */
+  private static final long RESEND_MICROS_PER_BYTE = 2;
+
   private static final long PACE_MICROS_MIN = 4_000;
   private static final long PACE_MICROS_MAX = 100_000;
   private static final long RATE_WINDOW_MICROS = 250_000;
@@ -111,7 +115,8 @@ final class OwnLane {
     // The leader can hand them on, and today's bundler can if our link to the leader is at fault.
     context.peers().send(leader, new Blocks(Hop.LAST, all));
     bundler.publish(all);
-    pending.values().forEach(ours -> ours.sentMicros = context.nowMicros());
+    long sentMicros = context.nowMicros() + pendingBytes * RESEND_MICROS_PER_BYTE;
+    pending.values().forEach(ours -> ours.sentMicros = sentMicros);
   }
 
   /** We fill only half our lane's room, since peers learn of finality later than we may. */

@@ -88,6 +88,22 @@ final class AgreementTest {
     cluster.assertAllServed();
   }
 
+  @Test
+  void resendingABacklogLeavesRoomInTheLinksForVotes() {
+    Cluster cluster = ready(4);
+    cluster.isCut = (from, to) -> from % 2 != to % 2;
+    for (int i = 0; i < 8; i++) {
+      cluster.get(0).submit(200_000);
+    }
+    cluster.world.runFor(SECOND);
+    cluster.bytesSent = 0;
+    cluster.world.runFor(20 * SECOND);
+    int peers = 3;
+    assertThat(cluster.bytesSent / 20 / peers).isLessThan(1_000_000);
+    cluster.isCut = (_, _) -> false;
+    cluster.assertAllServed();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-3600, 3600})
   void oneBadClockDoesNotHaltANetworkThatNeedsEveryVote(long skewSeconds) {

@@ -40,6 +40,7 @@ final class Cluster {
   final List<Member> members;
   final List<Long> waitsMicros = new ArrayList<>();
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
+  long bytesSent;
 
   private final Committee committee;
   private final Tuning tuning;
@@ -109,6 +110,7 @@ final class Cluster {
   }
 
   private long carry(int from, int to, byte[] frame) {
+    bytesSent += frame.length;
     if (to == (from + 1) % members.size() || members.size() < 50) {
       switch (Message.fromFrame(frame)) {
         case Message.Vote vote -> note(from, vote.votes());
@@ -181,7 +183,11 @@ final class Cluster {
     }
 
     void submit() {
-      Bytes payload = Bytes.ofText("payload " + submitted++);
+      submit(0);
+    }
+
+    void submit(int paddingBytes) {
+      Bytes payload = Bytes.ofText("payload " + submitted++ + " ".repeat(paddingBytes));
       queue.add(payload);
       waiting.put(payload, world.nowMicros());
       loop.run(consensus::offer);
