@@ -29,7 +29,6 @@ public final class Log {
   private final String name;
   private final long segmentBytes;
   private final NavigableMap<Long, Disk.File> segments = new ConcurrentSkipListMap<>();
-  private boolean wasDamaged;
 
   // Guarded by bufferLock.
   private final Object bufferLock = new Object();
@@ -48,16 +47,17 @@ public final class Log {
     this.segmentBytes = segmentBytes;
   }
 
-  /** Opens or creates a log, shows every whole record to the reader, and cuts off a torn tail. */
-  public static Log open(Disk disk, String name, long segmentBytes, Reader reader) {
+  /**
+   * Opens or creates a log, shows every whole record to the reader, and cuts off a torn tail.
+   *
+   * @param onDamage runs if records that had been synced are corrupt or missing. It runs before
+   *     they are cut off, since from then on nothing shows that they were ever there.
+   */
+  public static Log open(
+      Disk disk, String name, long segmentBytes, Reader reader, Runnable onDamage) {
     Log log = new Log(disk, name, segmentBytes);
-    log.recover(reader);
+    log.recover(reader, onDamage);
     return log;
-  }
-
-  /** Whether records that had been synced were found corrupt or missing, and cut off. */
-  public boolean wasDamaged() {
-    return wasDamaged;
   }
 
   /** Adds a record and returns its position. */
@@ -147,7 +147,7 @@ public final class Log {
     }
   }
 
-  private synchronized void recover(Reader reader) {
+  private synchronized void recover(Reader reader, Runnable onDamage) {
     for (String file : disk.names()) {
       if (file.startsWith(name + VERSION)) {
         segments.put(Long.parseLong(file.substring((name + VERSION).length())), disk.open(file));
@@ -162,7 +162,7 @@ public final class Log {
       }
       position = RecordHeader.scan(segment.getValue(), position, reader);
     }
-    cutAt(position);
+    cutAt(position, onDamage);
     // What a killed process wrote may still be only in the page cache.
     segments.values().forEach(Disk.File::sync);
     disk.syncNames();
@@ -173,12 +173,14 @@ public final class Log {
     }
   }
 
-  private void cutAt(long position) {
+  private void cutAt(long position, Runnable onDamage) {
     for (Map.Entry<Long, Disk.File> segment : segments.descendingMap().entrySet()) {
       long start = segment.getKey();
       Disk.File file = segment.getValue();
       if (start + file.size() > position || start > position) {
-        wasDamaged |= RecordHeader.showsSyncPast(position, file, start);
+        if (RecordHeader.showsSyncPast(position, file, start)) {
+          onDamage.run();
+        }
         if (start > position) {
           delete(start);
         } else {

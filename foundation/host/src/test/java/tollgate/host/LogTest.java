@@ -15,10 +15,17 @@ import tollgate.host.fake.MemoryDisk;
 final class LogTest {
   private final MemoryDisk disk = new MemoryDisk();
   private final List<String> read = new ArrayList<>();
+  private boolean isDamaged;
 
   private Log open() {
+    isDamaged = false;
     read.clear();
-    return Log.open(disk, "log", 100, (_, record) -> read.add(new String(record, UTF_8)));
+    return Log.open(
+        disk,
+        "log",
+        100,
+        (_, record) -> read.add(new String(record, UTF_8)),
+        () -> isDamaged = true);
   }
 
   private List<Long> fill(Log log) {
@@ -47,7 +54,7 @@ final class LogTest {
         case 1 -> {
           disk.losePower(random);
           log = open();
-          assertThat(log.wasDamaged()).isFalse();
+          assertThat(isDamaged).isFalse();
           assertThat(read)
               .hasSizeGreaterThanOrEqualTo(synced)
               .isEqualTo(written.subList(0, read.size()));
@@ -65,7 +72,8 @@ final class LogTest {
       disk.names().forEach(disk::delete);
       fill(open());
       disk.corrupt(disk.names().getFirst(), offset);
-      assertThat(open().wasDamaged()).as("offset " + offset).isTrue();
+      open();
+      assertThat(isDamaged).as("offset " + offset).isTrue();
     }
   }
 

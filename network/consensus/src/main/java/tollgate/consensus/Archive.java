@@ -26,7 +26,7 @@ final class Archive {
   private final Log log;
   private final List<Place> places = new ArrayList<>();
 
-  Archive(Disk disk) {
+  Archive(Disk disk, Runnable onDamage) {
     List<Place> headless = new ArrayList<>(1);
     log =
         Log.open(
@@ -42,11 +42,8 @@ final class Archive {
                 Place cut = headless.removeFirst();
                 index(new Place(cut.height, cut.view, cut.cutPosition, position));
               }
-            });
-  }
-
-  boolean wasDamaged() {
-    return log.wasDamaged();
+            },
+            onDamage);
   }
 
   /** The lowest height held, or {@link Long#MAX_VALUE} if there is none. */

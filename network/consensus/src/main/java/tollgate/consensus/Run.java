@@ -39,7 +39,7 @@ final class Run implements Recovery.Progress {
     this.application = application;
     List<Entry> entries = new ArrayList<>();
     VoteLog voteLog = new VoteLog(context, host.disk(), entries);
-    archive = new Archive(host.disk());
+    archive = new Archive(host.disk(), voteLog::markLost);
     certificates = new Certificates(context.terms());
     chain = new Chain(certificates, anchor);
     order =
@@ -49,10 +49,7 @@ final class Run implements Recovery.Progress {
     delivery.replayArchive();
     List<Ballot> votes = restore(entries);
     // If the archive no longer joins the snapshot, cuts that the vote log let go of are lost.
-    boolean isIntact =
-        voteLog.wasIntact()
-            && !archive.wasDamaged()
-            && chain.tip().cut().view() >= archive.newestView();
+    boolean isIntact = voteLog.wasIntact() && chain.tip().cut().view() >= archive.newestView();
     Recovery.Memory memory =
         new Recovery.Memory(isIntact, chain.tip().cut().view(), Set.copyOf(votes));
     recovery =

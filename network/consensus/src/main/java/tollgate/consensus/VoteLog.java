@@ -43,7 +43,7 @@ final class VoteLog {
   private final Disk disk;
   private final Log log;
   private final Deque<Mark> marks = new ArrayDeque<>();
-  private final boolean wasIntact;
+  private final boolean wasEmpty;
   private List<Runnable> waiting = new ArrayList<>();
   private boolean isSyncing;
   private long highestView;
@@ -60,12 +60,13 @@ final class VoteLog {
             (position, record) -> {
               entries.add(Decoder.whole(record, VoteLog::decode));
               mark(entries.getLast(), position);
-            });
-    wasIntact = disk.names().contains(INTACT_MARK) && !entries.isEmpty() && !log.wasDamaged();
+            },
+            this::markLost);
+    wasEmpty = entries.isEmpty();
   }
 
   static void format(Disk disk) {
-    Log log = Log.open(disk, NAME, SEGMENT_BYTES, (_, _) -> {});
+    Log log = Log.open(disk, NAME, SEGMENT_BYTES, (_, _) -> {}, () -> {});
     if (log.end() > 0) {
       throw new IllegalStateException("this disk already holds votes, and must not be formatted");
     }
@@ -74,8 +75,9 @@ final class VoteLog {
     writeMark(disk);
   }
 
+  /** Whether it was found intact, and has not been marked as lost since. */
   boolean wasIntact() {
-    return wasIntact;
+    return !wasEmpty && disk.names().contains(INTACT_MARK);
   }
 
   void markLost() {

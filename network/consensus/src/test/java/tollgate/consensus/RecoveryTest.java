@@ -90,6 +90,19 @@ final class RecoveryTest {
   }
 
   @Test
+  void damageIsNotForgottenByAStartThatEndsRightAfterCuttingItOff() {
+    Member member = busy(4).get(1);
+    member.loop.kill();
+    member.disk.corrupt("votes-v1-0000000000000000000", 300);
+    member.disk.open("cuts-v2-0");
+    assertThatThrownBy(member::start).hasMessageContaining("later release");
+    member.loop.kill();
+    member.disk.delete("cuts-v2-0");
+    member.start();
+    assertThat(member.consensus.status().standing()).isEqualTo(Standing.LOST);
+  }
+
+  @Test
   void aValidatorBehindThePrunedHistoryAsksForASnapshot() {
     Cluster cluster = busy(7);
     Member member = cluster.get(3);
