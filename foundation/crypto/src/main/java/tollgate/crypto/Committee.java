@@ -28,7 +28,7 @@ public final class Committee {
     }
   }
 
-  /** A committee whose members passed {@link #checkKeys} when its genesis was made. */
+  /** A committee whose members passed {@link #checkKeys} when it was founded. */
   public static Committee of(Domain domain, List<Member> members) {
     List<Member> copy = List.copyOf(members);
     return new Committee(domain, copy, new BlsScheme(copy));

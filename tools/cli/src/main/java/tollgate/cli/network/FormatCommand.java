@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.crypto.Committee;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 
@@ -22,6 +23,8 @@ final class FormatCommand implements Action {
   @Override
   public int run(Console console) throws IOException {
     NodeFiles files = NodeFiles.read(NodeConfig.read(config));
+    // Whoever made the genesis could list a key that cancels the others, and then certify alone.
+    Committee.checkKeys(files.network().members());
     files.format();
     return report(console, List.of(files.config().data()));
   }

@@ -53,6 +53,18 @@ class FoundingCommandsTest {
   }
 
   @Test
+  void anOperatorDoesNotTakeTheFoundersWordForTheVoteKeys() throws IOException {
+    Path own = dir.resolve("a");
+    genesis(own, card("a"), card("b"));
+    Path file = own.resolve(NetworkFile.NAME);
+    String listed = NetworkFile.read(file).members().getLast().voteKey().toString();
+    String unproved = Files.readString(card("c")).replaceFirst("(?s).*?([0-9a-f]{192}).*", "$1");
+    Files.writeString(file, Files.readString(file).replace(listed, unproved));
+    assertThat(Call.of("format", "--config", own.resolve("config.json"), "--json").out())
+        .contains("no valid proof");
+  }
+
+  @Test
   void genesisRefusesARepeatedCardAndABorrowedProof() throws IOException {
     Path a = card("a");
     Path b = card("b");
