@@ -19,8 +19,10 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
+import tollgate.validator.Phase;
 import tollgate.validator.Trail;
 import tollgate.validator.Validator;
+import tollgate.validator.ValidatorStatus;
 import tollgate.validator.history.CutRecord;
 
 /** Reads what has been certified: receipts by id, checkpoints, and whole cuts. */
@@ -104,13 +106,17 @@ final class ReceiptRoutes {
   }
 
   private void checkpoint(Request request, Exchange exchange) {
+    ValidatorStatus status = validator.status();
+    boolean isLatest = request.get("height", "latest"::equals);
+    if (isLatest && status.phase() != Phase.READY) {
+      // Any checkpoint stays true, but to call it the latest is to speak for the present.
+      exchange.fail(Replies.notReady(status));
+      return;
+    }
     long height =
-        request.get(
-            "height",
-            text ->
-                text.equals("latest")
-                    ? validator.status().height()
-                    : Request.parseNumber(text, Long.MAX_VALUE));
+        isLatest
+            ? status.height()
+            : request.get("height", text -> Request.parseNumber(text, Long.MAX_VALUE));
     Consumer<CertifiedCheckpoint> reply =
         proof -> Replies.reply(request, exchange, proof::encode, () -> Shapes.of(proof));
     onceReached(height, exchange, LOOKUP_MICROS, () -> certify(height, exchange, reply));

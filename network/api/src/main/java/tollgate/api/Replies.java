@@ -11,6 +11,7 @@ import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
+import tollgate.validator.ValidatorStatus;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
 
@@ -63,6 +64,10 @@ final class Replies {
           default -> otherwise;
         };
     return new Problem(code, why.code(), why.message());
+  }
+
+  static Problem notReady(ValidatorStatus status) {
+    return new Problem(ErrorCode.NOT_READY, Json.word(status.phase()), status.phase().meaning());
   }
 
   static Problem pruned(long retainedFromHeight) {

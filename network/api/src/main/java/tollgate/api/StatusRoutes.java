@@ -10,7 +10,6 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.MediaType;
 import tollgate.schema.NetworkFile;
-import tollgate.schema.Problem;
 import tollgate.schema.Status;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
@@ -45,7 +44,7 @@ final class StatusRoutes {
     if (status.phase() == Phase.READY) {
       exchange.replyJson(Json.object("ok", true));
     } else {
-      exchange.fail(notReady(status));
+      exchange.fail(Replies.notReady(status));
     }
   }
 
@@ -74,12 +73,7 @@ final class StatusRoutes {
         status.executedHeight(),
         Math.max(0, status.history().low()),
         status.mempool(),
-        status.phase() == Phase.READY ? Optional.empty() : Optional.of(notReady(status)));
-  }
-
-  private static Problem notReady(ValidatorStatus status) {
-    String phase = Json.word(status.phase());
-    return new Problem(ErrorCode.NOT_READY, phase, status.phase().meaning());
+        status.phase() == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(status)));
   }
 
   /** Cuts as they are certified. A client that is slower than they come misses some. */

@@ -272,6 +272,17 @@ class ApiTest {
   }
 
   @Test
+  void anOldCheckpointIsNotShownAsTheLatest() throws Exception {
+    try (LoneValidator frozen = new LoneValidator(Optional.empty());
+        Contract old = new Contract(frozen.port())) {
+      frozen.start();
+      frozen.freezeFor(60_000_000);
+      assertThat(old.get("/v1/ready").error()).isEqualTo("503 stale");
+      assertThat(old.get("/v1/checkpoints/latest").error()).isEqualTo("503 stale");
+    }
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void theDescriptionListsExactlyTheRoutesAndAllHaveBeenCalled() throws Exception {
     for (String path : List.of("/v1/ready", "/v1/status", "/v1/network", "/v1/openapi.json")) {

@@ -34,6 +34,7 @@ final class LoneValidator implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Validator validator;
   private final ApiServer server;
+  private volatile long frozenForMicros;
 
   /** It listens, but is not ready until it is started. */
   LoneValidator(Optional<ApiServer.Tls> tls) throws IOException {
@@ -63,6 +64,11 @@ final class LoneValidator implements AutoCloseable {
     }
   }
 
+  /** Stops its timers for good and moves its clock on, so that it has certified nothing lately. */
+  void freezeFor(long micros) {
+    frozenForMicros = micros;
+  }
+
   int port() {
     return server.address().getPort();
   }
@@ -86,7 +92,7 @@ final class LoneValidator implements AutoCloseable {
   private final class OneThread implements Loop {
     @Override
     public long wallMicros() {
-      return System.currentTimeMillis() * 1000;
+      return System.currentTimeMillis() * 1000 + frozenForMicros;
     }
 
     @Override
@@ -96,7 +102,14 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public void after(long delayMicros, Runnable task) {
-      group.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+      group.schedule(
+          () -> {
+            if (frozenForMicros == 0) {
+              task.run();
+            }
+          },
+          delayMicros,
+          TimeUnit.MICROSECONDS);
     }
 
     @Override

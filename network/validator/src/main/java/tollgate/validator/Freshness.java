@@ -62,7 +62,8 @@ final class Freshness {
 
   /**
    * A process that wakes from a pause hears old news as if it were new, and only the clock can
-   * tell. This stops balances alone: a wrong clock, ours or a leader's, must not close the door.
+   * tell. This stops claims about the present alone: a wrong clock, ours or a leader's, must not
+   * close the door.
    */
   boolean isOldByClock() {
     return ageMs() > Window.CLOCK_SLACK_MS;

@@ -158,7 +158,7 @@ public final class Validator implements Network.Receiver {
   public ValidatorStatus status() {
     return new ValidatorStatus(
         self,
-        phase(),
+        isReady() && freshness.isOldByClock() ? Phase.STALE : phase(),
         freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
         executor.executedHeight(),
         freshness.ageMs(),

@@ -9,6 +9,7 @@ import tollgate.validator.history.Span;
 /**
  * Where a validator stands.
  *
+ * @param phase stale also while the checkpoint is old by the clock, though the door is open then
  * @param checkpoint the last that it has both computed and seen certified, if any since it started
  * @param ageMs how old that checkpoint's cut is, by this machine's clock
  * @param consensus absent while the validator loads its snapshot

@@ -18,6 +18,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.validator.Phase;
+import tollgate.validator.ValidatorStatus;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Unavailable;
@@ -174,6 +175,8 @@ class ServiceTest {
     for (int i = 0; i < 300; i++) {
       rig.at(2).read(0, ledger -> ledger.balance(SHOP), answers::add);
       rig.world.runFor(SECOND / 100);
+      ValidatorStatus status = rig.at(2).status();
+      assertThat(status.phase() == Phase.READY ? status.ageMs() : 0).isLessThanOrEqualTo(10_000);
     }
 
     long wokeMs = rig.world.nowMicros() / 1000 - 3_000;
