@@ -22,7 +22,7 @@ from witness.probes import Probes
 from witness.record import Header, Recorder
 from witness.report import Report
 
-_WARM_UP_S = 20
+_AFTERMATH_S = 5
 _LOAD_S_MAX = 3_600
 
 
@@ -38,10 +38,10 @@ def run_faults(options: argparse.Namespace) -> bool:
             closer = Closer(api, await_ready(api, range(api.size)))
             nemesis = Nemesis(devnet, api, options.seed)
             with probes.running(), _load(devnet, options.rate, options.seed):
-                time.sleep(_WARM_UP_S)
+                time.sleep(options.warm_up)
                 for name in options.rounds or ROUNDS:
                     nemesis.do(name)
-                time.sleep(_WARM_UP_S / 4)
+                time.sleep(_AFTERMATH_S)
             closer.close(probes)
             if not options.rounds:
                 with probes.running():
@@ -116,6 +116,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--validators", type=int, default=8, choices=range(4, 65), metavar="N")
     faults.add_argument("--purses", type=int, default=2_000_000)
     faults.add_argument("--rate", type=int, default=833, help="of the freight workload")
+    faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
     faults.add_argument("--rounds", nargs="+", choices=ROUNDS, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")
     recording.set_defaults(run=run_record)
