@@ -132,7 +132,7 @@ final class Throttle {
    */
   private <K extends Comparable<K>> void chargeIfLongRun(Claim claim, Standings<K> among, K who) {
     if (Cost.ofSteps(claim.steps()) > Cost.LIGHT_MAX) {
-      among.charge(who, Cost.MIDDLING_MAX, now());
+      among.charge(who, Standings.CREDIT / 2, now());
     }
   }
 

@@ -1,0 +1,50 @@
+# Snapshots and history
+
+## Coming back with an empty disk
+
+The goal is to vote again within 20 s, at 833 deployments a second with 2 million purses. A snapshot is 82 MB.
+
+| Design | From the kill to voting | Of which replay | Measured on |
+|---|---|---|---|
+| The newest snapshot on peers' disks, taken each minute | 49 s | 26 s, for 1,030 cuts | 16 validators, load average 130 |
+| **Peers pin their present state when asked, and serve it from memory** | **6 s** | 0.5 s | 8 validators, load average 45 |
+
+Both ran on a shared 32-core machine with no pinning, so the totals do not compare, and one slow core will take several times longer.
+The replay does: a snapshot from disk is up to 75 s old, and a cold JVM replayed only about 2,000 deployments a second while 833 more
+arrived. The second run used 17 s of CPU until it served clients, after 11 s; the rest was fetching old receipts.
+
+More frequent snapshots would have halved the replay and doubled every validator's writes, for an event that is rare. A pinned view costs
+nothing until someone asks. The price is that a liar can keep asking, so a view lives a minute at most. The first design stays as the
+fallback, and for restarts.
+
+Every chunk is checked against the certified state root, so one honest server would do. We still fetch only a height that more peers
+offer than can lie, or a liar could offer a true snapshot that it alone has, and serve it slowly.
+
+## Reads wait for their certificate
+
+A certified balance needs the state at a certified height, which is a few cuts behind the ledger. Pinning a view at every cut would answer
+at once, but every cut would copy what it changes, about 100 KB at the peak. Reads run on the live ledger instead, and wait one round of
+votes. Receipts are the main job, and pay nothing for it.
+
+## History's index is on disk
+
+An hour at the peak is 3 million receipts, each with an id and about three topics. At eight bytes a key that is about 100 MB in memory, a
+quarter of the goal, and a restart would have to scan 1 GB to rebuild it. So each 16 MiB volume ends with its own index, and only a 4 KB
+directory stays in memory. A receipt takes about 330 bytes, and 40 more in the index.
+
+That is also why history does not use the consensus log's format, which is scanned on opening and grows at one end only. History grows
+downward too, while it is fetched from peers.
+
+Only certified heights are written, so nothing is ever taken back, even after a drift.
+
+## Not every height has a certificate
+
+A receipt's proof is the chain of checkpoints up to the next certificate. A validator that replays a minute of cuts would hear only the
+newest certificate, hold a minute of results in memory, and give proofs of 1,200 checkpoints. It asks its own disk or a peer for one
+every 32 heights. Fetched history keeps one in 32 as well: checking all of an hour's would take over a minute of CPU, and an unchecked one
+would let a liar spoil our proofs.
+
+## Found under overload
+
+At 12,500 a second, waits passed the clients' patience, and each resend looked its id up in history. The cache held 2,000 receipts, which
+was less than one cut, so each look-up decoded a whole cut and took a third of a core in all. The cache now keeps at least eight cuts.
