@@ -1,0 +1,89 @@
+// Bids on a lot of examples/auction.rho, and tries its next amount whenever it is outbid.
+// It exits with 0 if it won.
+import { readFileSync } from "node:fs";
+import {
+  ApiError,
+  Client,
+  parseNetwork,
+  Program,
+  Purse,
+  type Receipt,
+  SigningKey,
+} from "@tollgate/client";
+
+const [networkFile, bidFile, keyFile, seller, lot, ...amounts] = process.argv.slice(2);
+if (!networkFile || !bidFile || !keyFile || !seller || !lot || amounts.length === 0) {
+  console.error("usage: bidder NETWORK.json BID.json KEY_FILE SELLER_ADDRESS LOT AMOUNT...");
+  process.exit(2);
+}
+
+const client = new Client(parseNetwork(readFileSync(networkFile, "utf8")));
+const program = Program.parse(readFileSync(bidFile, "utf8"));
+const key = SigningKey.parse(readFileSync(keyFile, "utf8"));
+const me = Purse.of(key.publicKey).address;
+const auction = await client.published({ publisher: seller, label: `bid/${lot}` });
+
+/** Bids once, and returns the bid's receipt. */
+async function bid(lot: string, amount: bigint): Promise<Receipt> {
+  const deployment = program.call(client.network, {
+    signers: [key],
+    arguments: { lot, amount },
+    imports: { bid: auction },
+  });
+  for (;;) {
+    const fate = await client.submit(deployment);
+    if (fate.kind === "final") return fate.receipt;
+    if (fate.kind === "invalid") throw fate.problem;
+    if (fate.kind === "expired") return bid(lot, amount);
+    // It may have run, so only the same deployment is safe to send.
+    console.error(`no receipt yet: ${fate.problem.message}`);
+  }
+}
+
+/**
+ * Waits while a bid is in escrow. Anyone can emit "outbid" or "won" to this purse, so an event
+ * needs support from the ledger: an outbid amount comes back, and a sold lot's name is retired.
+ */
+async function outcome(lot: string, amount: bigint, placed: Receipt): Promise<"outbid" | "won"> {
+  const name = JSON.stringify(lot);
+  let isPlaced = false;
+  // The bid may be beaten in its own cut, so the stream starts just below it.
+  for await (const { receipt } of client.events(me, placed.height - 1)) {
+    isPlaced ||= receipt.id === placed.id;
+    const told = (value: string) =>
+      isPlaced && receipt.events.some((event) => event.topic === me && event.value === value);
+    const isRefunded = receipt.credits.some(
+      ({ purse, tokens }) => purse === me && tokens >= amount,
+    );
+    if (told(`("outbid", ${name})`) && isRefunded) return "outbid";
+    if (told(`("won", ${name}, ${amount})`) && !isRefunded && (await isClosed(receipt.height)))
+      return "won";
+  }
+  throw new Error("the stream ended");
+}
+
+async function isClosed(height: number): Promise<boolean> {
+  try {
+    return (await client.published(auction, height)).pin !== auction.pin;
+  } catch (error) {
+    if (error instanceof ApiError && error.code === "unknown") return true;
+    throw error;
+  }
+}
+
+for (const amount of amounts.map(BigInt)) {
+  const receipt = await bid(lot, amount);
+  if (receipt.status === "refused") {
+    console.log(`refused: ${receipt.refusal.code}`);
+    break;
+  }
+  if (!receipt.output.some((line) => line.startsWith('("leads"'))) {
+    console.log(`${amount} does not lead`);
+    continue;
+  }
+  console.log(`leading with ${amount}`);
+  const news = await outcome(lot, amount, receipt);
+  console.log(`${news} at ${amount}`);
+  if (news === "won") process.exit(0);
+}
+process.exitCode = 1;

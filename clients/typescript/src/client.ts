@@ -1,0 +1,174 @@
+import { checkHash, demand, type Hash } from "./codec.js";
+import { Committee } from "./committee.js";
+import type { Deployment, Import, Name } from "./deployment.js";
+import { Follower, type News, pathOf, type Subject } from "./events.js";
+import { carry, type Job, type Timing } from "./failover.js";
+import type { Network } from "./network.js";
+import { parseJson, Peer } from "./peer.js";
+import { ApiError } from "./problem.js";
+import { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
+import { type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
+
+const RECEIPT_WAIT_MS = 10_000;
+const BALANCE_AGE_MS_MAX = 30_000;
+/** "Not here" proves nothing however many say it, so a few are as good as all. */
+const DENIALS_MAX = 3;
+
+export interface Options extends Timing {
+  /** A stream that is silent for this long moves on. A validator speaks every 15 s. */
+  readonly streamSilenceMs: number;
+  /** The indexes of the validators to try first, such as those in this region. */
+  readonly prefer: readonly number[];
+}
+
+const DEFAULTS: Options = {
+  hedgeMs: 1_200,
+  patienceMs: 30_000,
+  streamSilenceMs: 20_000,
+  prefer: [],
+};
+
+/** What is known of a deployment when the client stops trying. */
+export type Fate =
+  /** It was executed or refused, and the proof has been verified. */
+  | { readonly kind: "final"; readonly receipt: Certified<FinalReceipt> }
+  /** These bytes can never be accepted, anywhere. */
+  | { readonly kind: "invalid"; readonly problem: ApiError }
+  /** It was never judged and never will be, so it is safe to sign another in its place. */
+  | { readonly kind: "expired" }
+  /** It may have run, or may yet. Submit the same one again: a new one could pay twice. */
+  | { readonly kind: "unknown"; readonly problem: ApiError };
+
+/** Talks to a network. It believes proofs, and no single validator. */
+export class Client {
+  readonly #options: Options;
+  readonly #committee: Committee;
+  readonly #peers: readonly Peer[];
+  /** So many validators include an honest one. */
+  readonly #witnessesMin: number;
+
+  constructor(
+    readonly network: Network,
+    options: Partial<Options> = {},
+  ) {
+    this.#options = { ...DEFAULTS, ...options };
+    this.#committee = new Committee(network);
+    this.#witnessesMin = Math.ceil(network.validators.length / 3);
+    const { prefer } = this.#options;
+    // The others come in a random order, so that clients spread over them.
+    const rank = (index: number) =>
+      prefer.includes(index) ? prefer.indexOf(index) : prefer.length + Math.random();
+    this.#peers = network.validators
+      .map((validator, index) => ({ peer: new Peer(validator), rank: rank(index) }))
+      .sort((a, b) => a.rank - b.rank)
+      .map(({ peer }) => peer);
+  }
+
+  /** Sends the same bytes to validators until their fate is known. It never throws. */
+  submit(deployment: Deployment): Promise<Fate> {
+    const request = {
+      path: `/v1/deployments?waitMs=${RECEIPT_WAIT_MS}`,
+      body: deployment.toBytes(),
+    };
+    const witnesses = { invalid: new Set<Peer>(), expired: new Set<Peer>() };
+    const job: Job<Fate> = {
+      ask: async (peer, signal) => {
+        const receipt = this.#receiptOf(deployment.id, await peer.fetch(request, signal));
+        demand(isFinal(receipt), "the receipt is not the final one");
+        return { kind: "final", receipt };
+      },
+      onProblem: (problem, peer) => {
+        const { code } = problem;
+        if ((code !== "invalid" && code !== "expired") || witnesses[code].has(peer)) return "retry";
+        const isProved = witnesses[code].add(peer).size >= this.#witnessesMin;
+        if (code === "expired") return isProved ? { result: { kind: code } } : "widen";
+        const isInvalid = isProved || !deployment.isAuthorized(this.network);
+        return isInvalid ? { result: { kind: code, problem } } : "widen";
+      },
+      onTimeout: (problem) => ({ kind: "unknown", problem }),
+    };
+    return carry(job, this.#peers, this.#options);
+  }
+
+  /** A deployment's receipt, which may not be final. The error `unknown` proves nothing. */
+  async receipt(id: Hash): Promise<Certified<Receipt>> {
+    const path = `/v1/deployments/${checkHash(id)}`;
+    return this.#read(async (peer, signal) =>
+      this.#receiptOf(id, await peer.fetch({ path }, signal)),
+    );
+  }
+
+  /** A recent balance. Pass a receipt's height as `minHeight` to see its effects. */
+  async balance(address: Hash, minHeight = 0): Promise<Certified<Balance>> {
+    const path = `${pathOf(address)}?minHeight=${minHeight}`;
+    return this.#read(async (peer, signal) => {
+      const balance = verifyBalance(await peer.fetch({ path }, signal), this.#committee);
+      demand(
+        balance.address === address && balance.height >= minHeight,
+        "the balance is not the one that was asked for",
+      );
+      if (Date.now() - balance.timeMs > BALANCE_AGE_MS_MAX) {
+        throw new ApiError(
+          "not-ready",
+          "the balance is old, or this machine's clock is ahead",
+          "stale",
+        );
+      }
+      return balance;
+    });
+  }
+
+  /** A name, pinned to the deployment that publishes it now, by one validator's word. */
+  async published(name: Name, minHeight = 0): Promise<Import> {
+    const request = { path: `${pathOf(name)}?minHeight=${minHeight}`, accept: "application/json" };
+    return this.#read(async (peer, signal) => {
+      const pin = parseJson(await peer.fetch(request, signal))
+        .get("deployment")
+        .hash();
+      return { publisher: name.publisher, label: name.label, pin };
+    });
+  }
+
+  /**
+   * The receipts about a purse or a name as they come. Each is verified, but that none is left out
+   * is the validator's word.
+   *
+   * @param after a cursor, or a height to start above
+   */
+  events(
+    subject: Subject,
+    after: string | number,
+    signal: AbortSignal = new AbortController().signal,
+  ): AsyncGenerator<News> {
+    const follower = new Follower(
+      subject,
+      String(after),
+      this.#committee,
+      this.#options.streamSilenceMs,
+    );
+    return follower.follow(this.#peers, signal);
+  }
+
+  #receiptOf(id: Hash, proof: Uint8Array): Certified<Receipt> {
+    const receipt = verifyReceipt(proof, this.#committee);
+    demand(receipt.id === id, "the receipt is another deployment's");
+    return receipt;
+  }
+
+  async #read<T>(ask: Job<T>["ask"]): Promise<T> {
+    const deniers = new Set<Peer>();
+    const job: Job<T | ApiError> = {
+      ask,
+      onProblem: (problem, peer) => {
+        if (!problem.isValidatorsFault && problem.code !== "busy") deniers.add(peer);
+        return deniers.size >= Math.min(DENIALS_MAX, this.#witnessesMin)
+          ? { result: problem }
+          : "retry";
+      },
+      onTimeout: (problem) => problem,
+    };
+    const result = await carry(job, this.#peers, this.#options);
+    if (result instanceof ApiError) throw result;
+    return result;
+  }
+}

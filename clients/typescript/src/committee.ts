@@ -1,0 +1,112 @@
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { type Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
+import { type Network, statement } from "./network.js";
+
+const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const VOTE_BYTES = 96;
+const CHECKPOINT_BALLOT = 3;
+const REMEMBERED_MAX = 1024;
+
+const { G1, G2, shortSignatures } = bls12_381;
+
+/** The result of all cuts up to a height. Validators sign its hash. */
+export interface Checkpoint {
+  readonly hash: Hash;
+  readonly height: number;
+  readonly parent: Hash;
+  readonly cutHash: Hash;
+  readonly timeMs: number;
+  readonly stateRoot: Hash;
+  readonly receiptsRoot: Hash;
+  readonly receiptCount: number;
+  readonly pairingHash: Hash;
+  readonly supply: Readonly<Record<"genesis" | "purses" | "held" | "spent", bigint>>;
+}
+
+export function decodeCheckpoint(from: Decoder): Checkpoint {
+  const [fields, bytes] = from.withBytes(() => {
+    from.version(1, "the checkpoint");
+    return {
+      height: from.nat(),
+      parent: from.hash(),
+      cutHash: from.hash(),
+      timeMs: from.nat(),
+      stateRoot: from.hash(),
+      receiptsRoot: from.hash(),
+      receiptCount: from.nat(),
+      pairingHash: from.hash(),
+      supply: {
+        genesis: from.tokens(),
+        purses: from.tokens(),
+        held: from.tokens(),
+        spent: from.tokens(),
+      },
+    };
+  });
+  return { hash: Encoder.tagged("C").raw(bytes).digest(), ...fields };
+}
+
+/** Checks certificates against a network's validators, and each certificate only once. */
+export class Committee {
+  readonly #voteKeys: InstanceType<typeof G2.Point>[] = [];
+  readonly #verified = new Set<Hash>();
+
+  constructor(private readonly network: Network) {}
+
+  /** Reads a checkpoint, its descendants and the votes for the last. Throws unless they hold. */
+  readCertified(from: Decoder): Checkpoint {
+    const [first, ...descendants] = from.list(decodeCheckpoint);
+    demand(first !== undefined, "the proof has no checkpoint");
+    const last = descendants.reduce((parent, child) => {
+      demand(child.parent === parent.hash, "the proof's checkpoints are not a chain");
+      return child;
+    }, first);
+    const [isForLast, ballot] = from.withBytes(
+      () =>
+        from.u8() === CHECKPOINT_BALLOT && from.nat() === last.height && from.hash() === last.hash,
+    );
+    demand(isForLast, "the votes are for something else");
+    this.#checkVotes(ballot, from.bytes(), from.bytes());
+    return first;
+  }
+
+  #checkVotes(ballot: Uint8Array, voterBits: Uint8Array, signature: Uint8Array): void {
+    const memo = new Encoder().bytes(ballot).bytes(voterBits).bytes(signature).digest();
+    if (this.#verified.has(memo)) return;
+    const size = this.network.validators.length;
+    demand(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
+    const voters = [...voterBits].flatMap((byte, at) =>
+      [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * at + bit),
+    );
+    demand(3 * voters.length > 2 * size, "the voters are not a quorum");
+    const key = voters.reduce((sum, voter) => sum.add(this.#voteKey(voter)), G2.Point.ZERO);
+    const message = statement(this.network, "vote", hashOf(ballot));
+    demand(isSignedBy(key, message, signature), "the committee did not sign the checkpoint");
+    if (this.#verified.size === REMEMBERED_MAX) this.#verified.clear();
+    this.#verified.add(memo);
+  }
+
+  /** Decompressing a key takes milliseconds, so it is done once, and only for those who vote. */
+  #voteKey(voter: number) {
+    const validator = this.network.validators[voter];
+    demand(validator !== undefined, "a voter is not in the committee");
+    return (this.#voteKeys[voter] ??= G2.Point.fromBytes(validator.voteKey));
+  }
+}
+
+function isSignedBy(
+  key: InstanceType<typeof G2.Point>,
+  message: Uint8Array,
+  signature: Uint8Array,
+): boolean {
+  const hashed = shortSignatures.hash(message, VOTE_SUITE);
+  try {
+    return (
+      signature.length === VOTE_BYTES &&
+      shortSignatures.verify(G1.Point.fromBytes(signature), hashed, key)
+    );
+  } catch {
+    // The library throws on a point that is not in the group.
+    return false;
+  }
+}

@@ -1,0 +1,190 @@
+import { equalBytes } from "@noble/curves/utils.js";
+import { base64, utf8 } from "@scure/base";
+import { Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { type Data, decodeArguments } from "./data.js";
+import { Json } from "./json.js";
+import { type PublicKey, SIGNATURE_BYTES, type SigningKey, verifies } from "./key.js";
+import { type Domain, statement } from "./network.js";
+import { Purse } from "./purse.js";
+
+const VERSION = 1;
+const FORMAT = "tollgate-deployment";
+const BYTES_MAX = 64 * 1024;
+const SIGNERS_MAX = 16;
+const PURSES_MAX = 32;
+const IMPORTS_MAX = 32;
+const LABEL_BYTES_MAX = 128;
+const WINDOW_MS_MAX = 10 * 60_000;
+
+/** A published name: a label under the address of its deployment's first signer. */
+export interface Name {
+  readonly publisher: Hash;
+  readonly label: string;
+}
+
+/** A name, pinned to the deployment that published it so that no other code can take its place. */
+export interface Import extends Name {
+  readonly pin: Hash;
+}
+
+/** The cut times, both included, at which a deployment may be accepted. */
+export interface Window {
+  readonly fromMs: number;
+  readonly untilMs: number;
+}
+
+/** All that the signers agree to. Its hash is the deployment's id. */
+export interface Intent extends Domain, Window {
+  readonly nonce: bigint;
+  readonly program: Hash;
+  readonly arguments: Uint8Array;
+  /** All must sign. The first is the caller. */
+  readonly signers: readonly PublicKey[];
+  /** The payer of the fuel, then the program's purses. */
+  readonly purses: readonly Purse[];
+  readonly imports: readonly Import[];
+}
+
+/** An intent, the signatures gathered so far, and the program's bytes. It is immutable. */
+export class Deployment {
+  readonly id: Hash;
+
+  private constructor(
+    readonly intent: Intent,
+    private readonly signatures: readonly (Uint8Array | undefined)[],
+    private readonly program: Uint8Array,
+  ) {
+    checkLimits(intent);
+    this.id = encodeIntent(intent, Encoder.tagged("D")).digest();
+    const bytes = this.toBytes().length + this.awaitedSigners.length * SIGNATURE_BYTES;
+    demand(bytes <= BYTES_MAX, `a deployment has at most ${BYTES_MAX} bytes, not ${bytes}`);
+  }
+
+  static unsigned(intent: Intent, program: Uint8Array): Deployment {
+    return new Deployment(
+      intent,
+      intent.signers.map(() => undefined),
+      program,
+    );
+  }
+
+  static fromBytes(bytes: Uint8Array): Deployment {
+    const deployment = Decoder.whole(bytes, (from) => {
+      const intent = decodeIntent(from);
+      const signatures = intent.signers.map(() =>
+        from.bool() ? from.raw(SIGNATURE_BYTES) : undefined,
+      );
+      return new Deployment(intent, signatures, from.bytes());
+    });
+    demand(equalBytes(deployment.toBytes(), bytes), "the deployment is not in its one encoding");
+    return deployment;
+  }
+
+  /** Reads the text of a file from `tollgate deploy --out` or {@link toText}. */
+  static parse(text: string): Deployment {
+    return Deployment.fromBytes(Json.parseFile(text, FORMAT).get("deployment").base64());
+  }
+
+  /** The text of a file for `tollgate sign` and `tollgate submit`. */
+  toText(): string {
+    const json = { format: FORMAT, version: VERSION, deployment: base64.encode(this.toBytes()) };
+    return `${JSON.stringify(json, null, 2)}\n`;
+  }
+
+  toBytes(): Uint8Array {
+    const out = encodeIntent(this.intent, new Encoder());
+    for (const signature of this.signatures) {
+      out.bool(signature !== undefined).raw(signature ?? new Uint8Array());
+    }
+    return out.bytes(this.program).toBytes();
+  }
+
+  /** What a co-signer should look at, with the program's hash and the purses. */
+  get arguments(): Data[] {
+    return decodeArguments(this.intent.arguments);
+  }
+
+  get awaitedSigners(): PublicKey[] {
+    return this.intent.signers.filter((_, index) => this.signatures[index] === undefined);
+  }
+
+  /** The 32 bytes that each signer signs. */
+  get statement(): Uint8Array {
+    return statement(this.intent, "deployment", this.id);
+  }
+
+  signedBy(key: SigningKey): Deployment {
+    return this.withSignature(key.publicKey, key.sign(this.statement));
+  }
+
+  /** Adds a signature that was made elsewhere, such as in a hardware key. */
+  withSignature(signer: PublicKey, signature: Uint8Array): Deployment {
+    const index = this.intent.signers.indexOf(signer);
+    demand(index >= 0, `key ${signer} is not a signer of this deployment`);
+    demand(verifies(signer, this.statement, signature), `that is no signature by key ${signer}`);
+    return new Deployment(this.intent, this.signatures.with(index, signature), this.program);
+  }
+
+  /** The validators' checks of the network, the purses and the signatures, but not of the proof. */
+  isAuthorized(network: Domain): boolean {
+    const { networkId, epoch, signers, purses, program } = this.intent;
+    return (
+      networkId === network.networkId &&
+      epoch === network.epoch &&
+      purses.every((purse) => purse.allows(signers, program)) &&
+      signers.every((key, i) =>
+        verifies(key, this.statement, this.signatures[i] ?? new Uint8Array()),
+      )
+    );
+  }
+}
+
+export function decodeName(from: Decoder): Name {
+  return { publisher: from.hash(), label: from.text() };
+}
+
+export function decodeImport(from: Decoder): Import {
+  return { ...decodeName(from), pin: from.hash() };
+}
+
+function checkLimits({ signers, purses, imports, fromMs, untilMs }: Intent): void {
+  checkCount(signers, 1, SIGNERS_MAX, "signers");
+  checkCount(purses, 1, PURSES_MAX, "purses");
+  checkCount(imports, 0, IMPORTS_MAX, "imports");
+  demand(new Set(signers).size === signers.length, "a signer is listed twice");
+  demand(
+    fromMs <= untilMs && untilMs - fromMs <= WINDOW_MS_MAX,
+    "a validity window runs forward, for at most 10 minutes",
+  );
+  for (const { label } of imports) {
+    demand(utf8.decode(label).length <= LABEL_BYTES_MAX, "a name's label has at most 128 bytes");
+  }
+}
+
+function checkCount({ length }: readonly unknown[], min: number, max: number, what: string): void {
+  demand(length >= min && length <= max, `there must be from ${min} to ${max} ${what}`);
+}
+
+function encodeIntent(intent: Intent, out: Encoder): Encoder {
+  out.u8(VERSION).hash(intent.networkId).nat(intent.epoch);
+  out.nat(intent.fromMs).nat(intent.untilMs - intent.fromMs);
+  out.fixed64(intent.nonce).hash(intent.program).bytes(intent.arguments);
+  return out
+    .list(intent.signers, (key) => out.hash(key))
+    .list(intent.purses, (purse) => purse.encode(out, intent.signers))
+    .list(intent.imports, (name) => out.hash(name.publisher).text(name.label).hash(name.pin));
+}
+
+function decodeIntent(from: Decoder): Intent {
+  from.version(VERSION, "the deployment");
+  const start = { networkId: from.hash(), epoch: from.nat(), fromMs: from.nat() };
+  const call = {
+    untilMs: start.fromMs + from.nat(),
+    nonce: from.fixed64(),
+    program: from.hash(),
+    arguments: from.bytes(),
+    signers: from.list(() => from.hash()),
+  };
+  const purses = from.list(() => Purse.decode(from, call.signers));
+  return { ...start, ...call, purses, imports: from.list(decodeImport) };
+}

@@ -1,0 +1,24 @@
+/**
+ * A client of a Tollgate network. Tokens are always `bigint`. No receipt or balance leaves this
+ * package before it has been verified against the committee in the network file.
+ */
+export { Client, type Fate, type Options } from "./client.js";
+export { type Hash, MalformedError } from "./codec.js";
+export { Committee } from "./committee.js";
+export { address, type Data } from "./data.js";
+export { Deployment, type Import, type Intent, type Name, type Window } from "./deployment.js";
+export type { News, Subject } from "./events.js";
+export { type PublicKey, SigningKey } from "./key.js";
+export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
+export { ApiError, type ErrorCode } from "./problem.js";
+export { type Call, Program, type Sort } from "./program.js";
+export { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
+export { Purse } from "./purse.js";
+export {
+  type Amount,
+  type Fault,
+  type FinalReceipt,
+  isFinal,
+  type Receipt,
+  type Refusal,
+} from "./receipt.js";

@@ -1,0 +1,75 @@
+import { base64, hex } from "@scure/base";
+import { checkHash, demand, type Hash, MalformedError } from "./codec.js";
+
+/** JSON from a file or a validator. Each accessor checks a type, and its error names the field. */
+export class Json {
+  private constructor(
+    private readonly value: unknown,
+    private readonly path: string,
+  ) {}
+
+  static parse(text: string): Json {
+    try {
+      return new Json(JSON.parse(text.replace(/^\uFEFF/, "")), "$");
+    } catch {
+      // The parser's own message would quote the text, which may hold a private key.
+      throw new MalformedError("the text is not JSON");
+    }
+  }
+
+  /** Reads one of the command line's files. */
+  static parseFile(text: string, format: string): Json {
+    const json = Json.parse(text);
+    const found = json.get("format").text();
+    demand(found === format, `expected a ${format} file, but this is a ${found} file`);
+    demand(json.get("version").nat() === 1, `this release reads version 1 of a ${format} file`);
+    return json;
+  }
+
+  get(key: string): Json {
+    demand(typeof this.value === "object" && this.value !== null, `${this.path} is not an object`);
+    return new Json((this.value as Record<string, unknown>)[key], `${this.path}.${key}`);
+  }
+
+  find(key: string): Json | undefined {
+    const field = this.get(key);
+    return field.value === undefined || field.value === null ? undefined : field;
+  }
+
+  list(): Json[] {
+    demand(Array.isArray(this.value), `${this.path} is not a list`);
+    return this.value.map((item, index) => new Json(item, `${this.path}[${index}]`));
+  }
+
+  text(): string {
+    demand(typeof this.value === "string", `${this.path} is not text`);
+    return this.value;
+  }
+
+  nat(): number {
+    const number = this.value;
+    const isNat = typeof number === "number" && Number.isSafeInteger(number) && number >= 0;
+    demand(isNat, `${this.path} is not a natural number`);
+    return number;
+  }
+
+  hash(): Hash {
+    return this.#textAs("a hash", checkHash);
+  }
+
+  hex(): Uint8Array {
+    return this.#textAs("hexadecimal", hex.decode);
+  }
+
+  base64(): Uint8Array {
+    return this.#textAs("base64", base64.decode);
+  }
+
+  #textAs<T>(what: string, parse: (text: string) => T): T {
+    try {
+      return parse(this.text());
+    } catch {
+      throw new MalformedError(`${this.path} is not ${what}`);
+    }
+  }
+}

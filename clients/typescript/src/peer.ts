@@ -1,0 +1,88 @@
+import { Buffer } from "node:buffer";
+import { demand } from "./codec.js";
+import { Json } from "./json.js";
+import type { Validator } from "./network.js";
+import { ApiError, ERROR_CODES } from "./problem.js";
+
+const BINARY = "application/octet-stream";
+const ANSWER_BYTES_MAX = 16 * 1024 * 1024;
+const SUSPECT_MS = 5_000;
+const LIAR_MS = 60_000;
+
+export interface Request {
+  readonly path: string;
+  readonly accept?: string;
+  readonly body?: Uint8Array;
+}
+
+/** One validator: its HTTP API, and whether it has lately let the client down. */
+export class Peer {
+  #avoidedUntilMs = 0;
+
+  constructor(readonly validator: Validator) {}
+
+  get isAvoided(): boolean {
+    return performance.now() < this.#avoidedUntilMs;
+  }
+
+  avoid(forMs = SUSPECT_MS): void {
+    this.#avoidedUntilMs = Math.max(this.#avoidedUntilMs, performance.now() + forMs);
+  }
+
+  /** Names what went wrong, and avoids the validator if it is to blame. */
+  judge(thrown: unknown): ApiError {
+    const problem = ApiError.of(thrown, this.validator.api);
+    if (problem.isValidatorsFault)
+      this.avoid(problem.code === "false-answer" ? LIAR_MS : SUSPECT_MS);
+    return problem;
+  }
+
+  async fetch(request: Request, signal: AbortSignal): Promise<Uint8Array> {
+    return collect(await this.open(request, signal));
+  }
+
+  /** The body of a successful answer as it comes. Any other answer throws {@link ApiError}. */
+  async open(
+    { path, accept = BINARY, body }: Request,
+    signal: AbortSignal,
+  ): Promise<AsyncIterable<Uint8Array>> {
+    const response = await fetch(this.validator.api + path, {
+      headers: { accept, "content-type": BINARY },
+      // The network file says where validators are, and a validator does not.
+      redirect: "error",
+      signal,
+      ...(body && { method: "POST", body: Uint8Array.from(body) }),
+    });
+    demand(response.body !== null, "the answer has no body");
+    if (response.status === 200) return response.body;
+    throw problemIn(response.status, await collect(response.body));
+  }
+}
+
+export function parseJson(bytes: Uint8Array): Json {
+  return Json.parse(new TextDecoder().decode(bytes));
+}
+
+async function collect(body: AsyncIterable<Uint8Array>): Promise<Uint8Array> {
+  const chunks = [];
+  let bytes = 0;
+  for await (const chunk of body) {
+    bytes += chunk.length;
+    demand(bytes <= ANSWER_BYTES_MAX, "the answer is too long");
+    chunks.push(chunk);
+  }
+  return new Uint8Array(Buffer.concat(chunks));
+}
+
+function problemIn(status: number, body: Uint8Array): ApiError {
+  if (status === 202)
+    return new ApiError("unknown", "it was admitted, but has no receipt yet", "pending");
+  try {
+    const error = parseJson(body).get("error");
+    const code = ERROR_CODES.find((known) => known === error.get("code").text()) ?? "internal";
+    return new ApiError(code, error.get("message").text(), error.find("reason")?.text());
+  } catch {
+    // A proxy's error page is no lie of the validator's.
+    return new ApiError("unreachable", `HTTP status ${status}`);
+  }
+}

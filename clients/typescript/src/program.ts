@@ -1,0 +1,143 @@
+import { randomBytes } from "@noble/hashes/utils.js";
+import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
+import { type Data, encodeArguments, kindOf } from "./data.js";
+import { Deployment, type Import, type Window } from "./deployment.js";
+import { Json } from "./json.js";
+import { type PublicKey, SigningKey } from "./key.js";
+import type { Domain } from "./network.js";
+import { Purse } from "./purse.js";
+
+const LIFETIME_MS = 60_000;
+/** How far a cut's time may be behind this machine's clock without it noticing. */
+const CLOCK_SLACK_MS = 10_000;
+const JOINT = " (*) ";
+
+/** What each sort admits, in the order of their tags. */
+const SORTS = {
+  Any: () => true,
+  Stack: () => false,
+  Nat: (data) => typeof data === "bigint" && data >= 0n,
+  Int: (data) => typeof data === "bigint",
+  Bool: (data) => typeof data === "boolean",
+  String: (data) => typeof data === "string",
+  ByteArray: (data) => data instanceof Uint8Array,
+  Address: (data) => data instanceof Uint8Array && data.length === HASH_BYTES,
+  List: (data) => kindOf(data) === "list",
+  Set: (data) => kindOf(data) === "set",
+  Map: (data) => kindOf(data) === "map",
+} satisfies Record<string, (data: Data) => boolean>;
+
+export type Sort = keyof typeof SORTS;
+
+/** One call of a program, by the names that its source declares. */
+export interface Call {
+  /** The first is the caller. A private key signs now, and a public key is awaited. */
+  readonly signers: readonly [SigningKey | PublicKey, ...(SigningKey | PublicKey)[]];
+  readonly arguments?: Readonly<Record<string, Data>>;
+  /** A purse that is left out, `payer` included, is the caller's main purse. */
+  readonly purses?: Readonly<Record<string, Purse>>;
+  readonly imports?: Readonly<Record<string, Import>>;
+  /** Left out, it opens now and lasts a minute. */
+  readonly window?: Window;
+}
+
+/** A program that `tollgate build` has proved. This reads its interface, and not its proof. */
+export class Program {
+  readonly hash: Hash;
+  readonly parameters: readonly { readonly name: string; readonly sort: Sort }[];
+  readonly purses: readonly string[];
+
+  private constructor(
+    private readonly bytes: Uint8Array,
+    readonly imports: readonly string[],
+  ) {
+    const from = new Decoder(bytes);
+    const sorts = Object.keys(SORTS) as Sort[];
+    from.version(1, "the program");
+    this.parameters = from.list(() => ({ name: from.text(), sort: from.tag(sorts) }));
+    this.purses = from.list(() => from.text());
+    demand(from.nat() === imports.length, "the file lists other imports than its program has");
+    this.hash = hashOf(bytes);
+  }
+
+  /** Reads the text of a file from `tollgate build`. */
+  static parse(text: string): Program {
+    const json = Json.parseFile(text, "tollgate-program");
+    const imports = json
+      .get("imports")
+      .list()
+      .map((each) => each.get("name").text());
+    return new Program(json.get("program").base64(), imports);
+  }
+
+  /** A deployment with a new id, signed with the keys at hand. */
+  call(network: Domain, call: Call): Deployment {
+    const caller = publicKeyOf(call.signers[0]);
+    const given = declared("purse", this.purses, call.purses);
+    const purses = this.purses.map((name) => this.#purse(name, given, caller));
+    const owners = purses.flatMap(({ keys, threshold }) => (threshold === keys.length ? keys : []));
+    const imports = declared("import", this.imports, call.imports);
+    const nowMs = Date.now();
+    const intent = {
+      networkId: network.networkId,
+      epoch: network.epoch,
+      ...(call.window ?? { fromMs: nowMs - CLOCK_SLACK_MS, untilMs: nowMs + LIFETIME_MS }),
+      nonce: new Decoder(randomBytes(8)).fixed64(),
+      program: this.hash,
+      arguments: encodeArguments(this.#arguments(call)),
+      signers: [...new Set([...call.signers.map(publicKeyOf), ...owners])],
+      purses,
+      imports: this.imports.map((name) => required("import", name, imports)),
+    };
+    return call.signers
+      .filter((signer) => signer instanceof SigningKey)
+      .reduce((draft, key) => draft.signedBy(key), Deployment.unsigned(intent, this.bytes));
+  }
+
+  #arguments(call: Call): Data[] {
+    const names = this.parameters.map(({ name }) => name);
+    const given = declared("parameter", names, call.arguments);
+    return this.parameters.map(({ name, sort }) => {
+      const value = required("parameter", name, given);
+      demand(SORTS[sort](value), `parameter ${name} must be of sort ${sort}`);
+      return value;
+    });
+  }
+
+  /** `a (*) b` needs the keys of both, and `a (*) #P` is for this program alone. */
+  #purse(name: string, given: Map<string, Purse>, caller: PublicKey): Purse {
+    const purse = given.get(name);
+    if (purse !== undefined || !name.includes(JOINT)) return purse ?? Purse.of(caller);
+    const owners = new Set(
+      name
+        .split(JOINT)
+        .filter((part) => !part.startsWith("#"))
+        .flatMap((part) => this.#purse(part, given, caller).keys),
+    );
+    return new Purse(owners.size, [...owners], "", name.includes("#") ? this.hash : undefined);
+  }
+}
+
+function publicKeyOf(signer: SigningKey | PublicKey): PublicKey {
+  return signer instanceof SigningKey ? signer.publicKey : signer;
+}
+
+function declared<T>(
+  kind: string,
+  names: readonly string[],
+  given: Readonly<Record<string, T>> = {},
+): Map<string, T> {
+  for (const name of Object.keys(given)) {
+    demand(
+      names.includes(name),
+      `the program has no ${kind} ${name}. It has ${names.join(", ") || "none"}`,
+    );
+  }
+  return new Map(Object.entries(given));
+}
+
+function required<T>(kind: string, name: string, given: Map<string, T>): T {
+  const value = given.get(name);
+  demand(value !== undefined, `no value is given for ${kind} ${name}`);
+  return value;
+}

@@ -1,0 +1,86 @@
+import { Decoder, demand, Encoder, type Hash, HASH_BYTES } from "./codec.js";
+import type { Committee } from "./committee.js";
+import { decodeReceipt, type Receipt } from "./receipt.js";
+
+const VERSION = 1;
+const LEAF_TAG = 0;
+const BRANCH_TAG = 0x10;
+const FAN_OUT = 4;
+const PURSES_CHILD = 0;
+
+/** A value that has been verified, and the bytes with which anyone can verify it again. */
+export type Certified<T> = T & { readonly proof: Uint8Array };
+
+export interface Balance {
+  readonly address: Hash;
+  readonly tokens: bigint;
+  readonly height: number;
+  readonly timeMs: number;
+}
+
+/** The receipt in a proof. Throws unless the committee issued it. The caller checks its id. */
+export function verifyReceipt(proof: Uint8Array, committee: Committee): Certified<Receipt> {
+  return Decoder.whole(proof, (from) => {
+    from.version(VERSION, "the certified receipt");
+    const [receipt, bytes] = from.withBytes(decodeReceipt);
+    const root = from
+      .list(() => ({ isLeft: from.bool(), sibling: from.hash() }))
+      .reduce(
+        (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
+        Encoder.tagged("R").raw(bytes).digest(),
+      );
+    demand(
+      committee.readCertified(from).receiptsRoot === root,
+      "the receipt is not in its checkpoint",
+    );
+    return { ...receipt, proof };
+  });
+}
+
+/** The balance in a proof. Throws unless it was true. The caller checks its address and age. */
+export function verifyBalance(proof: Uint8Array, committee: Committee): Certified<Balance> {
+  return Decoder.whole(proof, (from) => {
+    from.version(VERSION, "the certified balance");
+    const address = from.hash();
+    const key = new Encoder().hash(address).digest();
+    const branches = from.list(decodeBranch);
+    demand(
+      branches.length >= 1 && branches.length <= HASH_BYTES * FAN_OUT,
+      "the proof has too few or too many branches",
+    );
+    const leaf = from.list(() => ({ key: from.hash(), tokens: from.tokens() }));
+    const root = branches.reduceRight((node, { largeChildren, siblings }, level) => {
+      const out = new Encoder().u8(BRANCH_TAG + largeChildren);
+      const place = level === 0 ? PURSES_CHILD : digit(key, level - 1);
+      for (const child of siblings.toSpliced(place, 0, node)) out.hash(child);
+      return out.digest();
+    }, leafHash(leaf));
+    const { stateRoot, height, timeMs } = committee.readCertified(from);
+    demand(stateRoot === root, "the balance is not in its checkpoint");
+    const tokens = leaf.find((entry) => entry.key === key)?.tokens ?? 0n;
+    return { address, tokens, height, timeMs, proof };
+  });
+}
+
+function join(left: Hash, right: Hash): Hash {
+  return Encoder.tagged("J").hash(left).hash(right).digest();
+}
+
+function decodeBranch(from: Decoder) {
+  const largeChildren = from.u8();
+  // A larger number would wrap the tag round to that of a leaf.
+  demand(largeChildren < 1 << FAN_OUT, "a branch has four children");
+  return { largeChildren, siblings: [from.hash(), from.hash(), from.hash()] };
+}
+
+function leafHash(entries: readonly { key: Hash; tokens: bigint }[]): Hash {
+  const out = new Encoder().u8(LEAF_TAG);
+  for (const { key, tokens } of entries) out.hash(key).fixed64(tokens);
+  return entries.length === 0 ? "00".repeat(HASH_BYTES) : out.digest();
+}
+
+/** Keys are read two bits at a time from the top. */
+function digit(key: Hash, depth: number): number {
+  const nibble = parseInt(key.charAt(depth >> 1), 16);
+  return depth % 2 === 0 ? nibble >> 2 : nibble & 3;
+}

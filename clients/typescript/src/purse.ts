@@ -1,0 +1,76 @@
+import { utf8 } from "@scure/base";
+import { checkHash, type Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { Json } from "./json.js";
+import type { PublicKey } from "./key.js";
+
+const KEYS_MAX = 32;
+const LABEL_BYTES_MAX = 64;
+
+/** Who may spend at an address: any `threshold` of the keys. The address is the hash of this. */
+export class Purse {
+  readonly keys: readonly PublicKey[];
+  readonly address: Hash;
+
+  /** @param program if given, the only program that may spend the purse */
+  constructor(
+    readonly threshold: number,
+    keys: readonly PublicKey[],
+    readonly label = "",
+    readonly program?: Hash,
+  ) {
+    this.keys = keys.map(checkHash).sort();
+    demand(keys.length <= KEYS_MAX, `a purse has at most ${KEYS_MAX} keys`);
+    demand(new Set(keys).size === keys.length, "a purse lists each key once");
+    demand(threshold >= 1 && threshold <= keys.length, "a purse needs from one to all of its keys");
+    demand(utf8.decode(label).length <= LABEL_BYTES_MAX, "a purse's label has at most 64 bytes");
+    const policy = this.#encodePolicy(Encoder.tagged("P"), []).digest();
+    this.address = Encoder.tagged("A").hash(policy).text(label).digest();
+  }
+
+  /** A key's main purse. Its address also names the key as a caller and as a publisher. */
+  static of(owner: PublicKey): Purse {
+    return new Purse(1, [owner]);
+  }
+
+  /** Reads the text of a file from `tollgate purse new`. */
+  static parse(text: string): Purse {
+    const json = Json.parseFile(text, "tollgate-purse");
+    const purse = new Purse(
+      json.get("threshold").nat(),
+      json
+        .get("keys")
+        .list()
+        .map((key) => key.hash()),
+      json.get("label").text(),
+      json.find("program")?.hash(),
+    );
+    demand(purse.address === json.get("address").hash(), "the purse file was changed");
+    return purse;
+  }
+
+  static decode(from: Decoder, signers: readonly PublicKey[]): Purse {
+    const threshold = from.nat();
+    const keys = from.list(() => from.tag([null, ...signers]) ?? from.hash());
+    const program = from.bool() ? from.hash() : undefined;
+    return new Purse(threshold, keys, from.text(), program);
+  }
+
+  encode(out: Encoder, signers: readonly PublicKey[]): Encoder {
+    return this.#encodePolicy(out, signers).text(this.label);
+  }
+
+  allows(signers: readonly PublicKey[], program: Hash): boolean {
+    const signing = this.keys.filter((key) => signers.includes(key));
+    return signing.length >= this.threshold && (this.program ?? program) === program;
+  }
+
+  /** A key that is among the signers takes one byte, its position there counted from 1. */
+  #encodePolicy(out: Encoder, signers: readonly PublicKey[]): Encoder {
+    out.nat(this.threshold).list(this.keys, (key) => {
+      const position = signers.indexOf(key) + 1;
+      out.nat(position);
+      if (position === 0) out.hash(key);
+    });
+    return this.program === undefined ? out.bool(false) : out.bool(true).hash(this.program);
+  }
+}

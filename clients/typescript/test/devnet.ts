@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { promisify } from "node:util";
+import { type Call, Client, type Network, parseNetwork, Program } from "../src/index.js";
+
+/** Four real validators in a temporary folder, and the command line to go with them. */
+export class Devnet {
+  readonly network: Network;
+  readonly client: Client;
+
+  private constructor(readonly folder: string) {
+    this.network = parseNetwork(this.read("net/network.json"));
+    this.client = new Client(this.network, { patienceMs: 60_000 });
+  }
+
+  static async start(): Promise<Devnet> {
+    const folder = mkdtempSync(join(tmpdir(), "tollgate-"));
+    try {
+      await tollgate(folder, "devnet", "up", "--dir", "net", "--regions", "four");
+    } catch (error) {
+      await tollgate(folder, "devnet", "down", "--dir", "net");
+      throw error;
+    }
+    return new Devnet(folder);
+  }
+
+  async stop(): Promise<void> {
+    await this.run("devnet", "down", "--dir", "net");
+    rmSync(this.folder, { recursive: true });
+  }
+
+  /** Runs the command line in the folder, and returns what it printed. */
+  run(...words: string[]): Promise<string> {
+    return tollgate(this.folder, ...words);
+  }
+
+  read(file: string): string {
+    return readFileSync(join(this.folder, file), "utf8");
+  }
+
+  write(file: string, text: string): string {
+    writeFileSync(join(this.folder, file), text);
+    return join(this.folder, file);
+  }
+
+  /** Builds a source file into `NAME.json`. */
+  async build(name: string, source = resolve(`examples/${name}.rho`)): Promise<Program> {
+    await this.run("build", source, "--out", `${name}.json`);
+    return Program.parse(this.read(`${name}.json`));
+  }
+
+  async deploy(program: Program, call: Call) {
+    const fate = await this.client.submit(program.call(this.network, call));
+    assert.ok(fate.kind === "final", "problem" in fate ? fate.problem : fate.kind);
+    return fate.receipt;
+  }
+}
+
+async function tollgate(cwd: string, ...words: string[]): Promise<string> {
+  const env = { ...process.env, TOLLGATE_NETWORK: "net" };
+  return (await promisify(execFile)(resolve("tollgate"), words, { cwd, env })).stdout;
+}

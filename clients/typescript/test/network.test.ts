@@ -1,0 +1,298 @@
+// The package against real validators, some of them behind stand-ins that fail or lie.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { after, test, type TestContext } from "node:test";
+import { base64 } from "@scure/base";
+import {
+  address,
+  Client,
+  type Data,
+  Deployment,
+  type Options,
+  Purse,
+  SigningKey,
+} from "../src/index.js";
+import { Devnet } from "./devnet.js";
+import { at } from "./vectors.js";
+
+const net = await Devnet.start();
+after(() => net.stop());
+const transfer = await net.build("transfer");
+const [alice, bob] = [SigningKey.development(0), SigningKey.development(1)];
+const addressOf = (key: SigningKey) => Purse.of(key.publicKey).address;
+let payees = 0;
+const newPayee = () => new Purse(1, [bob.publicKey], `payee ${payees++}`).address;
+const paying = (to: string, amount = 5n) => ({
+  signers: [alice] as const,
+  arguments: { to: address(to), amount },
+});
+
+type StandIn = (response: ServerResponse) => unknown;
+
+const saying =
+  (status: number, code: string): StandIn =>
+  (response) =>
+    response.writeHead(status).end(JSON.stringify({ error: { code, message: code } }));
+const sending =
+  (body: Uint8Array | string): StandIn =>
+  (response) =>
+    response.end(body);
+const silent: StandIn = () => undefined;
+const hangingUp: StandIn = (response) => response.destroy();
+
+/** A client that tries the stand-ins first, in place of the first validators. */
+async function clientWith(t: TestContext, standIns: StandIn[], options: Partial<Options> = {}) {
+  const validators = [...net.network.validators];
+  const asked = standIns.map(() => 0);
+  for (const [index, standIn] of standIns.entries()) {
+    const server = createServer((_, response) => {
+      asked[index] = at(asked, index) + 1;
+      standIn(response);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => server.close().closeAllConnections());
+    const { port } = server.address() as AddressInfo;
+    validators[index] = { ...at(validators, index), api: `http://127.0.0.1:${port}` };
+  }
+  const settings = { prefer: [0, 1, 2, 3], hedgeMs: 200, patienceMs: 60_000, ...options };
+  return { client: new Client({ ...net.network, validators }, settings), asked };
+}
+
+test("a payment runs once however often it is sent, and the command line accepts it", async () => {
+  const payee = newPayee();
+  const payment = transfer.call(net.network, paying(payee, 500n));
+  const fates = await Promise.all(
+    [0, 1, 2].map((i) => new Client(net.network, { prefer: [i] }).submit(payment)),
+  );
+  await net.run("submit", net.write("once.json", payment.toText()));
+  const receipt = await net.client.receipt(payment.id);
+  assert.equal(receipt.status, "executed");
+  assert.deepEqual(
+    fates.map((fate) => fate.kind === "final" && fate.receipt.height),
+    Array(3).fill(receipt.height),
+  );
+  assert.equal((await net.client.balance(payee, receipt.height)).tokens, 500n);
+  await assert.rejects(net.client.receipt("0".repeat(64)), { code: "unknown" });
+});
+
+test("a joint purse is co-signed here and by the command line", async () => {
+  await net.run(
+    "purse",
+    "new",
+    "joint.purse",
+    "--owner",
+    "dev:0",
+    "--owner",
+    "dev:1",
+    "--threshold",
+    "2",
+  );
+  const wallet = Purse.parse(`\uFEFF${net.read("joint.purse").replaceAll("\n", "\r\n")}`);
+  await net.deploy(transfer, paying(wallet.address, 1000n));
+  const call = { ...paying(newPayee()), purses: { wallet } };
+
+  const half = transfer.call(net.network, call);
+  assert.deepEqual(half.awaitedSigners, [bob.publicKey]);
+  const early = await net.client.submit(half);
+  assert.equal(early.kind === "invalid" && early.problem.reason, "missing-signature");
+  assert.throws(
+    () => half.withSignature(bob.publicKey, alice.sign(half.statement)),
+    /no signature/,
+  );
+  await net.run("sign", net.write("half.json", half.toText()), "--key", "dev:1");
+  const whole = Deployment.parse(net.read("half.json"));
+  assert.deepEqual(whole.toBytes(), half.signedBy(bob).toBytes());
+  const fate = await net.client.submit(whole);
+  assert.equal(fate.kind === "final" && fate.receipt.status, "executed");
+});
+
+test("a refusal is final, and its amounts are exact past 2^53", async () => {
+  const amount = 2n ** 60n + 1n;
+  const wallet = new Purse(1, [alice.publicKey], "empty");
+  const receipt = await net.deploy(transfer, { ...paying(newPayee(), amount), purses: { wallet } });
+  assert.ok(receipt.status === "refused" && receipt.refusal.code === "short-of-funds");
+  assert.equal(receipt.refusal.demand, amount);
+});
+
+test("every kind of argument arrives as it was meant", async () => {
+  const echo = await net.build(
+    "echo",
+    net.write("echo.rho", "param x: Any\nnew out(`rho:io:stdout`) in { out!(x) }"),
+  );
+  const x: Data = [
+    { set: ["\uFFFD", "😀", 10n, -9n, 10n, true, null, [1n, 2n], [1n]] },
+    {
+      map: [
+        ["b", 1n],
+        ["a", 2n],
+        ["b", 3n],
+      ],
+    },
+    { tuple: [{ uri: "rho:x" }, false] },
+  ];
+  const { output } = await net.deploy(echo, { signers: [alice], arguments: { x } });
+  assert.deepEqual(output, [
+    '[Set(Nil, true, -9, 10, "😀", "\uFFFD", [1], [1, 2]), {"a" : 2, "b" : 3}, (`rho:x`, false)]',
+  ]);
+});
+
+test("a call that does not fit its program is refused before it is signed", () => {
+  const to = address(newPayee());
+  const call = (values: Record<string, Data>) => () =>
+    transfer.call(net.network, { signers: [alice], arguments: values });
+  assert.throws(call({ to }), /no value is given for parameter amount/);
+  assert.throws(call({ to, amount: -1n }), /amount must be of sort Nat/);
+  assert.throws(call({ to, amount: 1n, memo: "" }), /no parameter memo. It has to, amount/);
+  assert.throws(() => SigningKey.parse(net.read("transfer.json")), /expected a tollgate-key file/);
+});
+
+test("a deployment gets past validators that fail or lie", async (t) => {
+  const other = await net.deploy(transfer, paying(newPayee()));
+  const rounds = [
+    [hangingUp, silent, saying(503, "not-ready")],
+    [saying(410, "expired"), saying(400, "invalid"), saying(429, "not-admitted")],
+    [sending(other.proof), sending("junk"), saying(202, "pending")],
+  ];
+  for (const standIns of rounds) {
+    const { client, asked } = await clientWith(t, standIns);
+    const payment = transfer.call(net.network, paying(newPayee()));
+    const fate = await client.submit(payment);
+    assert.equal(fate.kind === "final" && fate.receipt.id, payment.id);
+    assert.ok(asked.every((count) => count > 0));
+  }
+});
+
+test("one validator's word that it expired is not believed, however often it is given", async (t) => {
+  const standIns = [saying(410, "expired"), hangingUp, hangingUp, hangingUp];
+  const { client } = await clientWith(t, standIns, { patienceMs: 1_500 });
+  assert.equal(
+    (await client.submit(transfer.call(net.network, paying(newPayee())))).kind,
+    "unknown",
+  );
+});
+
+test("a deployment whose window has closed is reported as expired", async () => {
+  const window = { fromMs: Date.now() - 90_000, untilMs: Date.now() - 60_000 };
+  const late = transfer.call(net.network, { ...paying(newPayee()), window });
+  assert.deepEqual(await net.client.submit(late), { kind: "expired" });
+});
+
+test("a balance that is another purse's, too low a height or too old is not believed", async (t) => {
+  const payee = newPayee();
+  const [before, others] = await Promise.all([
+    net.client.balance(payee),
+    net.client.balance(addressOf(bob)),
+  ]);
+  const { height } = await net.deploy(transfer, paying(payee, 7n));
+  const { client, asked } = await clientWith(t, [sending(others.proof), sending(before.proof)], {
+    hedgeMs: 30_000,
+  });
+  assert.equal((await client.balance(payee, height)).tokens, 7n);
+  await client.balance(payee, height);
+  assert.deepEqual(asked, [1, 1], "a liar is avoided");
+
+  const stale = await clientWith(t, Array<StandIn>(4).fill(sending(before.proof)), {
+    patienceMs: 3_000,
+  });
+  t.mock.method(Date, "now", () => before.timeMs + 30_001);
+  await assert.rejects(stale.client.balance(payee), { reason: "stale" });
+});
+
+test("a stream resumes on another validator with no gap, repeat or stranger", async (t) => {
+  const payee = newPayee();
+  const stranger = await net.deploy(transfer, paying(newPayee()));
+  const [first, second] = [
+    await net.deploy(transfer, paying(payee)),
+    await net.deploy(transfer, paying(payee)),
+  ];
+  const event = ({ proof, height }: typeof first) =>
+    `event: receipt\ndata: {"proof":"${base64.encode(proof)}"}\nid: ${height}.0\n\n`;
+  const standIns = [sending(event(stranger)), sending(event(first) + event(first)), silent];
+  const { client } = await clientWith(t, standIns, { streamSilenceMs: 2_000 });
+  const seen = [];
+  for await (const { receipt } of client.events(payee, 0)) {
+    if (seen.push(receipt.id) === 2) break;
+  }
+  assert.deepEqual(seen, [first.id, second.id]);
+
+  const stop = new AbortController();
+  const quiet = net.client.events(payee, second.height, stop.signal).next();
+  stop.abort();
+  assert.equal((await quiet).done, true);
+  const pruned = await clientWith(t, [saying(410, "pruned"), saying(410, "pruned")]);
+  await assert.rejects(pruned.client.events(payee, 1).next(), { code: "pruned" });
+});
+
+test("the example bidder learns that it was outbid, and then that it won", async (t) => {
+  const [auction, bid, close] = await Promise.all([
+    net.build("auction"),
+    net.build("bid"),
+    net.build("close"),
+  ]);
+  const taunt = await net.build(
+    "taunt",
+    net.write(
+      "taunt.rho",
+      'param to: Address\nemit(to, ("won", "7", 200)) | emit(to, ("outbid", "7"))',
+    ),
+  );
+  await net.run("key", "new", "carol.key");
+  const carol = addressOf(SigningKey.parse(net.read("carol.key")));
+  await net.deploy(transfer, paying(carol, 10_000n));
+  const [lot, seller] = ["7", addressOf(alice)];
+  const opened = await net.deploy(auction, {
+    signers: [alice],
+    arguments: { lot, proceeds: address(seller), reserve: 100n, closeAt: 2n ** 50n },
+  });
+  const name = (label: string) => ({ publisher: seller, label, pin: opened.id });
+
+  const script = resolve("clients/typescript/dist/examples/bidder.js");
+  const words = [
+    script,
+    "net/network.json",
+    "bid.json",
+    "carol.key",
+    seller,
+    lot,
+    "200",
+    "250",
+    "400",
+  ];
+  const bidder = spawn(process.execPath, words, {
+    cwd: net.folder,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  t.after(() => bidder.kill());
+  const exit = once(bidder, "exit");
+  const said = [];
+  for await (const line of createInterface(bidder.stdout)) {
+    said.push(line);
+    if (line === "leading with 200") {
+      await net.deploy(taunt, { signers: [bob], arguments: { to: address(carol) } });
+      await net.deploy(bid, {
+        signers: [bob],
+        arguments: { lot, amount: 300n },
+        imports: { bid: name("bid/7") },
+      });
+    } else if (line === "leading with 400") {
+      await net.deploy(close, {
+        signers: [alice],
+        arguments: { lot },
+        imports: { close: name("close/7") },
+      });
+    }
+  }
+  assert.deepEqual(said, [
+    "leading with 200",
+    "outbid at 200",
+    "250 does not lead",
+    "leading with 400",
+    "won at 400",
+  ]);
+  assert.deepEqual(await exit, [0, null]);
+});

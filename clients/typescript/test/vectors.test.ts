@@ -1,0 +1,183 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hex, utf8 } from "@scure/base";
+import { Decoder, demand, Encoder, hashOf } from "../src/codec.js";
+import { decodeCheckpoint } from "../src/committee.js";
+import { type Data, decodeArguments, encodeArguments } from "../src/data.js";
+import {
+  Committee,
+  Deployment,
+  MalformedError,
+  Purse,
+  SigningKey,
+  verifyBalance,
+  verifyReceipt,
+} from "../src/index.js";
+import { verifies } from "../src/key.js";
+import { ERROR_CODES } from "../src/problem.js";
+import { at, ledger, network } from "./vectors.js";
+
+const committee = new Committee(network);
+const keys = ledger.keys.map(({ seed }) => new SigningKey(hex.decode(seed)));
+const purses = ledger.purses.map(
+  (each) =>
+    new Purse(each.threshold, each.keys.toReversed(), each.label, each.program ?? undefined),
+);
+
+test("keys, addresses, the genesis and the error codes are Java's", () => {
+  assert.deepEqual(
+    keys.map((key) => key.publicKey),
+    ledger.keys.map((key) => key.publicKey),
+  );
+  assert.deepEqual(
+    purses.map((purse) => purse.address),
+    ledger.purses.map((purse) => purse.address),
+  );
+  const genesis = Decoder.whole(hex.decode(ledger.genesis.checkpoint), decodeCheckpoint);
+  assert.equal(genesis.hash, ledger.genesis.checkpointHash);
+  assert.equal(genesis.stateRoot, ledger.genesis.stateRoot);
+  const api = JSON.parse(readFileSync("vectors/api.json", "utf8")) as { errorCodes: string[] };
+  assert.deepEqual(ERROR_CODES, api.errorCodes);
+});
+
+test("signatures are judged by the validators' rule", () => {
+  const lines = readFileSync("vectors/ed25519.txt", "utf8")
+    .split("\n")
+    .filter((line) => /^(in)?valid /.test(line));
+  assert.ok(lines.length > 10);
+  for (const line of lines) {
+    const [verdict, key = "", message = "", signature = ""] = line.split(" ");
+    assert.equal(
+      verifies(key, hex.decode(message), hex.decode(signature)),
+      verdict === "valid",
+      line,
+    );
+  }
+});
+
+test("deployments built here have Java's bytes", () => {
+  const [first, second] = [at(keys, 0), at(keys, 1)];
+  const start = (index: number) => {
+    const { fromMs, untilMs, nonce, program } = at(ledger.deployments, index);
+    return { ...network, fromMs, untilMs, nonce: BigInt(nonce), program };
+  };
+  const simple = {
+    ...start(0),
+    arguments: encodeArguments([]),
+    signers: [first.publicKey],
+    purses: purses.slice(0, 1),
+    imports: [],
+  };
+  const joint = {
+    ...start(1),
+    arguments: encodeArguments(["lot", -300n, [null]]),
+    signers: [second.publicKey, first.publicKey],
+    purses,
+    imports: [
+      {
+        publisher: Purse.of(second.publicKey).address,
+        label: "bid/积载",
+        pin: hashOf(utf8.decode("pin")),
+      },
+    ],
+  };
+  const built = [
+    Deployment.unsigned(simple, new Uint8Array()).signedBy(first),
+    Deployment.unsigned(joint, new Uint8Array()).signedBy(first),
+    Deployment.unsigned(joint, utf8.decode("a program")).signedBy(first).signedBy(second),
+  ];
+  for (const [index, vector] of ledger.deployments.entries()) {
+    for (const each of [at(built, index), Deployment.fromBytes(hex.decode(vector.bytes))]) {
+      assert.equal(hex.encode(each.toBytes()), vector.bytes);
+      assert.equal(each.id, vector.id);
+      assert.equal(hex.encode(each.statement), vector.statement);
+    }
+  }
+  assert.deepEqual(
+    built.map((each) => each.isAuthorized(network)),
+    [true, false, true],
+  );
+  assert.deepEqual(at(built, 1).awaitedSigners, [second.publicKey]);
+  assert.equal(at(built, 0).isAuthorized({ ...network, epoch: 1 }), false);
+});
+
+test("receipts and balances get Java's verdicts", () => {
+  for (const vector of ledger.certifiedReceipts) {
+    const verify = () => verifyReceipt(hex.decode(vector.bytes), committee);
+    if (!vector.valid) {
+      assert.throws(verify, MalformedError);
+      continue;
+    }
+    const receipt = verify();
+    assert.equal(receipt.id, vector.id);
+    assert.equal(receipt.status, vector.status.toLowerCase());
+    assert.equal(receipt.status === "refused" ? receipt.refusal.code : null, vector.refusal);
+  }
+  for (const vector of ledger.certifiedBalances) {
+    const { address, tokens } = verifyBalance(hex.decode(vector.bytes), committee);
+    assert.deepEqual([address, tokens], [vector.address, BigInt(vector.balance)]);
+  }
+});
+
+test("a proof with any byte changed or missing is refused", () => {
+  // A balance's proof starts with its address, and holds for any address that shares its leaf.
+  const verifyOwnBalance = (proof: Uint8Array) =>
+    demand(
+      verifyBalance(proof, committee).address === at(ledger.certifiedBalances, 0).address,
+      "another purse's",
+    );
+  for (const [verify, vector] of [
+    [(proof: Uint8Array) => verifyReceipt(proof, committee), at(ledger.certifiedReceipts, 0)],
+    [verifyOwnBalance, at(ledger.certifiedBalances, 0)],
+  ] as const) {
+    const proof = hex.decode(vector.bytes);
+    verify(proof);
+    for (const [index, byte] of proof.entries()) {
+      assert.throws(() => verify(proof.with(index, byte ^ 1)), MalformedError, `byte ${index}`);
+      assert.throws(() => verify(proof.subarray(0, index)), MalformedError);
+    }
+  }
+});
+
+test("a certificate holds for no other network, committee or quorum", () => {
+  const proof = hex.decode(at(ledger.certifiedReceipts, 0).bytes);
+  const { validators } = network;
+  const under = (change: object) => () =>
+    verifyReceipt(proof, new Committee({ ...network, ...change }));
+  assert.throws(under({ epoch: 1 }), /did not sign/);
+  assert.throws(
+    under({ validators: validators.with(0, at(validators, 1)).with(3, at(validators, 1)) }),
+    /did not sign/,
+  );
+  assert.throws(under({ validators: [...validators, ...validators.slice(2)] }), /not a quorum/);
+});
+
+test("64-bit numbers stay exact, and larger ones are refused", () => {
+  const edges = [2n ** 63n - 1n, -(2n ** 63n), 2n ** 53n + 1n];
+  assert.deepEqual(decodeArguments(encodeArguments(edges)), edges);
+  assert.equal(new Decoder(hex.decode("ffffffffffffffff7f")).tokens(), 2n ** 63n - 1n);
+  assert.throws(() => encodeArguments([2n ** 63n]), /64 bits/);
+  assert.throws(() => encodeArguments([5 as unknown as Data]), /bigint/);
+  assert.throws(() => new Decoder(hex.decode("8000")).nat(), /shortest/);
+  assert.throws(() => new Encoder().text("\ud800"), /surrogate/);
+});
+
+test("limits hold at their edges", () => {
+  const { intent } = Deployment.fromBytes(hex.decode(at(ledger.deployments, 0).bytes));
+  const nested = (depth: number): Data => (depth === 1 ? null : [nested(depth - 1)]);
+  const spare = 65_536 - at(ledger.deployments, 0).bytes.length / 2 - 2;
+  const edges: [number, (size: number) => unknown][] = [
+    [64, (depth) => encodeArguments([nested(depth)])],
+    [64, (bytes) => new Purse(1, intent.signers, "x".repeat(bytes))],
+    [
+      600_000,
+      (ms) => Deployment.unsigned({ ...intent, untilMs: intent.fromMs + ms }, new Uint8Array()),
+    ],
+    [spare, (bytes) => Deployment.unsigned(intent, new Uint8Array(bytes))],
+  ];
+  for (const [max, build] of edges) {
+    build(max);
+    assert.throws(() => build(max + 1), MalformedError);
+  }
+});
