@@ -26,10 +26,12 @@ final class FileRoutes {
           "svg", "image/svg+xml",
           "json", MediaType.JSON);
 
-  /** The explorer shows what strangers wrote, so no script may run but its own. */
+  /** The explorer shows what strangers wrote, so only its own scripts run, and parse no markup. */
   private static final Map<String, String> HEADERS =
       Map.of(
-          "content-security-policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
+          "content-security-policy",
+              "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; form-action 'none';"
+                  + " require-trusted-types-for 'script'; trusted-types 'none'",
           "x-content-type-options", "nosniff",
           "cache-control", "no-cache");
 

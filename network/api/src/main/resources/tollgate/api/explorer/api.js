@@ -1,0 +1,128 @@
+// The parts of /v1/openapi.json that the explorer reads.
+
+/**
+ * @typedef {number | bigint} Tokens
+ * @typedef {{purse: string, tokens: Tokens}} Amount
+ * @typedef {{publisher: string, label: string}} Name
+ * @typedef {{kind: string, code: string, message: string, program: string, line: number, column: number}} Fault
+ * @typedef {{code: string, message: string, purse?: string, demand?: Tokens, shortfall?: Tokens}} Refusal
+ * @typedef {Record<"spent" | "held" | "returned" | "paid", Tokens>} Charge
+ * @typedef {Record<"genesis" | "purses" | "held" | "spent", Tokens>} Supply
+ *
+ * @typedef {object} Receipt
+ * @property {string} id
+ * @property {"executed" | "running" | "refused" | "faulted" | "follow-up"} status
+ * @property {number} height
+ * @property {number} timeMs
+ * @property {string} program
+ * @property {Tokens} bound
+ * @property {Tokens} reductions
+ * @property {Charge} charge
+ * @property {string[]} output
+ * @property {string[]} errorOutput
+ * @property {{topic: string, value: string}[]} events
+ * @property {Fault[]} faults
+ * @property {Name[]} names
+ * @property {Amount[]} debits
+ * @property {Amount[]} credits
+ * @property {Refusal} [refusal]
+ * @property {Receipt[]} [followUps]
+ *
+ * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], fuel: string, source: string}} Program
+ * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
+ * @typedef {{balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
+ * @typedef {{deployment: string, messages: {fields: string[], toll: string}[], program: Program}} Published
+ * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
+ * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
+ * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
+ * @typedef {{networkId: string, validators: {region: string, api: string}[]}} Network
+ * @typedef {{validator: number, region: string, phase: string, ready: boolean}} Status
+ *
+ * @typedef {object} LiveCut
+ * @property {number} height
+ * @property {number} timeMs
+ * @property {number} ageMs
+ * @property {Supply} supply
+ * @property {Partial<Record<Receipt["status"], number>>} receipts
+ * @property {{lane: number, entries: number}[]} lanes
+ */
+
+export const TIMEOUT_MS = 10_000;
+
+export class ApiError extends Error {
+  /** @param {{code: string, reason?: string, message: string}} error */
+  constructor({ code, reason, message }) {
+    super(message);
+    this.code = code;
+    this.reason = reason;
+  }
+}
+
+/**
+ * Parses JSON, and keeps an amount that is past 2^53 exact.
+ * @param {string} text
+ * @returns {unknown}
+ */
+export function parse(text) {
+  /** @type {(key: string, value: unknown, context?: {source: string}) => unknown} */
+  const exact = (_, value, context) =>
+    typeof value === "number" && value > Number.MAX_SAFE_INTEGER
+      ? BigInt(context?.source ?? NaN)
+      : value;
+  return JSON.parse(text, exact);
+}
+
+/**
+ * @param {string} path
+ * @returns {Promise<unknown>}
+ */
+async function get(path) {
+  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const body = parse(await response.text());
+  // A validator that is not ready still describes itself.
+  if (response.ok || path === "status") return body;
+  throw new ApiError(/** @type {{error: ApiError}} */ (body).error);
+}
+
+/** @param {string[]} parts */
+const pathOf = (...parts) => parts.map(encodeURIComponent).join("/");
+
+export const api = {
+  network: () => /** @type {Promise<Network>} */ (get("network")),
+  status: () => /** @type {Promise<Status>} */ (get("status")),
+  /** @param {string} id */
+  receipt: (id) => /** @type {Promise<Receipt>} */ (get(pathOf("deployments", id))),
+  /** @param {string} hash */
+  program: (hash) => /** @type {Promise<Program>} */ (get(pathOf("programs", hash))),
+  /** @param {string} address */
+  purse: (address) => /** @type {Promise<Purse>} */ (get(pathOf("purses", address))),
+  /** @param {Name} name */
+  published: ({ publisher, label }) =>
+    /** @type {Promise<Published>} */ (get(pathOf("names", publisher, label))),
+  /** @param {number | string} height */
+  cut: (height) =>
+    /** @type {Promise<Cuts>} */ (get(`cuts?limit=1&from=${encodeURIComponent(height)}`)),
+  /**
+   * @param {string[]} subject the path of a purse or a name
+   * @param {string} [cursor]
+   */
+  history: (subject, cursor) =>
+    /** @type {Promise<History>} */ (
+      get(`${pathOf(...subject)}/history?limit=25${cursor ? `&cursor=${cursor}` : ""}`)
+    ),
+};
+
+/**
+ * The answer, or nothing if the validator does not know of the thing.
+ * @template T
+ * @param {Promise<T>} question
+ */
+export async function ifKnown(question) {
+  try {
+    return await question;
+  } catch (error) {
+    if (error instanceof ApiError && error.code === "unknown" && error.reason !== "pending")
+      return undefined;
+    throw error;
+  }
+}

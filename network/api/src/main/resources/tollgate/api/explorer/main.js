@@ -1,0 +1,95 @@
+// Routes by the address's fragment, and keeps the overview and the health badge current.
+import { api } from "./api.js";
+import { card, el, fill } from "./dom.js";
+import { Feed } from "./feed.js";
+import { Overview } from "./overview.js";
+import { cutPage, deploymentPage, namePage, programPage, pursePage, searchPage } from "./pages.js";
+
+/** @import { Child } from "./dom.js" */
+
+const POLL_MS = 1_000;
+const FRAME_MS = 100;
+
+/** @type {Map<string, (...parts: string[]) => Promise<Child[]>>} */
+const PAGES = new Map(
+  Object.entries({
+    cut: cutPage,
+    deployment: deploymentPage,
+    name: namePage,
+    program: programPage,
+    purse: pursePage,
+    search: searchPage,
+  }),
+);
+
+const page = /** @type {HTMLElement} */ (document.getElementById("page"));
+const health = /** @type {HTMLElement} */ (document.getElementById("health"));
+const search = /** @type {HTMLFormElement} */ (document.getElementById("search"));
+const feed = new Feed();
+/** @type {Overview | undefined} */
+let overview;
+
+const isOnOverview = () => !document.hidden && overview?.parts[0]?.isConnected === true;
+
+async function route() {
+  const fragment = location.hash;
+  const parts = await render(fragment).catch((/** @type {unknown} */ error) => [
+    card("Nothing to show", el("p", error instanceof Error ? error.message : String(error))),
+  ]);
+  if (fragment !== location.hash) return;
+  fill(page, ...parts);
+  scrollTo(0, 0);
+}
+
+/** @param {string} fragment */
+async function render(fragment) {
+  const [, kind = "", ...parts] = fragment.split("/").map(decodeURIComponent);
+  const lookUp = PAGES.get(kind);
+  if (lookUp) return lookUp(...parts);
+  overview ??= new Overview(feed, await api.network(), (await api.status()).validator);
+  overview.draw();
+  return overview.parts;
+}
+
+async function poll() {
+  try {
+    const { validator, region, phase, ready } = await api.status();
+    showHealth(`Validator ${validator} · ${region} · ${phase}`, ready);
+  } catch {
+    showHealth("Validator unreachable", false);
+    return;
+  }
+  feed.listen();
+  // A validator that is busy may turn a read away. That costs one sample, and the next poll retries.
+  await feed.poll().catch(console.warn);
+}
+
+/**
+ * @param {string} text
+ * @param {boolean} isWell
+ */
+function showHealth(text, isWell) {
+  // A screen reader announces each change.
+  if (health.textContent !== text)
+    fill(health, text).className = `badge ${isWell ? "executed" : "refused"}`;
+}
+
+search.addEventListener("submit", (event) => {
+  event.preventDefault();
+  const input = /** @type {HTMLInputElement} */ (search.elements.namedItem("query"));
+  const fragment = `#/search/${encodeURIComponent(input.value.trim())}`;
+  if (fragment === location.hash) void route();
+  else location.hash = fragment;
+});
+addEventListener("hashchange", () => void route());
+setInterval(() => {
+  if (isOnOverview()) overview?.drawTimeline();
+}, FRAME_MS);
+
+await route();
+for (;;) {
+  if (document.hidden) feed.pause();
+  else await poll();
+  if (isOnOverview()) overview?.draw();
+  await new Promise((resume) => setTimeout(resume, POLL_MS));
+}

@@ -1,0 +1,189 @@
+// A page for each thing that can be looked up.
+import { api, ifKnown } from "./api.js";
+import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
+import {
+  badge,
+  chargeCard,
+  effectCards,
+  figure,
+  receiptTable,
+  refusalCard,
+  sourceCard,
+} from "./receipts.js";
+
+/** @import { Child } from "./dom.js" */
+
+/**
+ * @param {string} kind
+ * @param {string} name
+ * @param {Child[]} more
+ */
+function heading(kind, name, ...more) {
+  return el("div.heading", el("h1", kind, ...more), el("code", name));
+}
+
+/**
+ * @param {Child[]} left
+ * @param {Child[]} right
+ */
+function columns(left, right) {
+  return el("div.columns", el("div.stack", ...left), el("div.stack", ...right));
+}
+
+/** @param {string} id */
+export async function deploymentPage(id) {
+  const receipt = await api.receipt(id);
+  const program = await ifKnown(api.program(receipt.program));
+  const isRunning = receipt.status === "running";
+  return [
+    heading("Deployment", id, badge(receipt)),
+    el(
+      "p.note",
+      isRunning ? "Not final: still running at cut " : "Certified in cut ",
+      cutLink(receipt.height),
+      `, ${utc(receipt.timeMs)}`,
+    ),
+    receipt.refusal && refusalCard(receipt.refusal),
+    columns([sourceCard(program, receipt.faults)], [chargeCard(receipt), ...effectCards(receipt)]),
+    ...(receipt.followUps ?? []).flatMap((later) => [
+      el("h3", "Follow-up in cut ", cutLink(later.height)),
+      ...effectCards(later),
+    ]),
+  ];
+}
+
+/** @param {string} hash */
+export async function programPage(hash) {
+  return [heading("Program", hash), sourceCard(await api.program(hash))];
+}
+
+/** @param {string} address */
+export async function pursePage(address) {
+  const [purse, history] = await Promise.all([
+    api.purse(address),
+    historyCard(["purses", address], address),
+  ]);
+  const holdings = purse.holdings.map(({ amount, kind, deployment, program, line }) => [
+    hashLink("deployment", deployment),
+    kind,
+    el("span", `line ${line} of `, hashLink("program", program)),
+    count(amount),
+  ]);
+  return [
+    heading("Purse", address),
+    el(
+      "div.figures.card",
+      figure("Balance", count(purse.balance)),
+      figure("Held in terms", count(purse.held)),
+      figure("As of cut", count(purse.height)),
+    ),
+    holdings.length > 0 &&
+      card("Where it is held", table(["Put there by", "In a", "At", "#Tokens"], holdings)),
+    history,
+  ];
+}
+
+/**
+ * @param {string} publisher
+ * @param {string} label
+ */
+export async function namePage(publisher, label) {
+  const [published, history] = await Promise.all([
+    ifKnown(api.published({ publisher, label })),
+    historyCard(["names", publisher, label]),
+  ]);
+  const messages = published?.messages.map(({ fields, toll }) =>
+    el("div", el("code", `(${fields.join(", ")})`), `, toll ${toll}`),
+  );
+  const about = facts({
+    Publisher: hashLink("purse", publisher),
+    "Published by": published
+      ? hashLink("deployment", published.deployment)
+      : "No one now. It was retired, or never published.",
+    Takes: messages && el("div", ...messages),
+  });
+  return [
+    heading("Name", label),
+    card("Interface", about),
+    history,
+    published && sourceCard(published.program),
+  ];
+}
+
+/** @param {string} height */
+export async function cutPage(height) {
+  const { cuts } = await api.cut(height);
+  return cuts.flatMap(({ checkpoint, receipts }) => [
+    heading(`Cut ${count(checkpoint.height)}`, checkpoint.hash),
+    el(
+      "nav",
+      checkpoint.height > 1 && link(["cut", checkpoint.height - 1], "← Earlier"),
+      link(["cut", checkpoint.height + 1], "Later →"),
+    ),
+    card(
+      "Checkpoint",
+      facts({
+        Time: utc(checkpoint.timeMs),
+        "State hash": el("code", checkpoint.stateHash),
+        "In purses": count(checkpoint.supply.purses),
+        "Held in terms": count(checkpoint.supply.held),
+        "Burnt as fuel": count(checkpoint.supply.spent),
+        "At genesis": count(checkpoint.supply.genesis),
+      }),
+    ),
+    card("Receipts", receipts.length > 0 ? receiptTable(receipts) : el("p.note", "None.")),
+  ]);
+}
+
+/**
+ * A height, `publisher/label`, or a hash, which may be of three things.
+ * @param {string} query
+ */
+export async function searchPage(query) {
+  if (/^\d[\d,]{0,18}$/.test(query)) return cutPage(query.replaceAll(",", ""));
+  const [, digits, label] = /^([0-9a-f]{64})(?:\/(.*))?$/is.exec(query) ?? [];
+  if (!digits)
+    throw new Error(`“${query}” is not a height, 64 hexadecimal digits, or publisher/label`);
+  const hash = digits.toLowerCase();
+  if (label !== undefined) return namePage(hash, label);
+  const known = (await ifKnown(deploymentPage(hash))) ?? (await ifKnown(programPage(hash)));
+  // Every address has a balance, so an id that is not known here looks like an empty purse.
+  return (
+    known ?? [
+      el(
+        "p.note",
+        "This validator knows no deployment or program by that hash. As an address, it is:",
+      ),
+      ...(await pursePage(hash)),
+    ]
+  );
+}
+
+/**
+ * @param {string[]} subject
+ * @param {string} [purse]
+ */
+async function historyCard(subject, purse) {
+  const holder = el("div");
+  /** @type {import("./api.js").Receipt[]} */
+  const receipts = [];
+  /** @param {string} [cursor] */
+  async function extend(cursor) {
+    const page = await api.history(subject, cursor);
+    receipts.push(...page.receipts);
+    const older = el("button", "Older");
+    older.addEventListener("click", () => {
+      older.toggleAttribute("disabled", true);
+      extend(page.cursor).catch(() =>
+        fill(older, "That failed. Try again").removeAttribute("disabled"),
+      );
+    });
+    const end = el(
+      "p.note",
+      `Nothing more since cut ${count(page.retainedFromHeight)}, the oldest kept here.`,
+    );
+    fill(holder, receipts.length > 0 && receiptTable(receipts, purse), page.more ? older : end);
+  }
+  await extend();
+  return card("History", holder);
+}

@@ -1,0 +1,221 @@
+// The explorer in a real browser, served by a real validator. With SCREENSHOTS set to a folder,
+// each test leaves its last page there.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import type { Page } from "playwright-core";
+import { address, Purse, SigningKey } from "../../../../../clients/typescript/src/index.js";
+import { Devnet } from "../../../../../clients/typescript/test/devnet.js";
+import { launchChromium } from "./chromium.js";
+
+const MARKUP = "<img src=x onerror=alert(1)></pre><script>alert(2)</script>&amp;";
+
+const browser = await launchChromium();
+const net = await Devnet.start();
+after(() => Promise.all([browser.close(), net.stop()]));
+const origin = net.network.validators[0]?.api ?? "";
+const transfer = await net.build("transfer");
+const alice = SigningKey.development(0);
+const publisher = Purse.of(alice.publicKey).address;
+
+/** Runs a visit, which fails on any script error, dialog, breach of the policy or other host. */
+function visit(name: string, steps: (page: Page) => Promise<void>): void {
+  test(name, async (t) => {
+    const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
+    const mishaps: string[] = [];
+    t.after(() => page.close());
+    page.setDefaultTimeout(60_000);
+    page.on("pageerror", (error) => mishaps.push(error.message));
+    page.on("dialog", (dialog) => mishaps.push(dialog.message()));
+    page.on(
+      "request",
+      (request) => request.url().startsWith(`${origin}/`) || mishaps.push(request.url()),
+    );
+    page.on(
+      "console",
+      (line) => /Content Security|Trusted/.test(line.text()) && mishaps.push(line.text()),
+    );
+    await steps(page);
+    const folder = process.env.SCREENSHOTS;
+    if (folder)
+      await page.screenshot({ path: `${folder}/${name.replace(/\W+/g, "-")}.png`, fullPage: true });
+    assert.deepEqual(mishaps, []);
+  });
+}
+
+/** Searches once the page's validator has the height, which another may have reached first. */
+async function search(page: Page, query: string, height = 1): Promise<void> {
+  await fetch(`${origin}/v1/purses/${publisher}?minHeight=${height}`);
+  if (!page.url().startsWith(origin)) await page.goto(origin);
+  await page.getByRole("searchbox").fill(query);
+  await page.keyboard.press("Enter");
+}
+
+const cardOf = (page: Page, title: string) =>
+  page.locator(".card", { has: page.getByRole("heading", { name: title, exact: true }) });
+
+/** How many of the timeline's pixels have a region's colour, rather than a grey. */
+const markedPixels = () => {
+  const canvas = document.querySelector("canvas");
+  const data = canvas?.getContext("2d")?.getImageData(0, 0, canvas.width, canvas.height).data ?? [];
+  let marked = 0;
+  for (let i = 0; i < data.length; i += 4) {
+    if (data[i + 3] === 255 && Math.abs((data[i] ?? 0) - (data[i + 2] ?? 0)) > 60) marked++;
+  }
+  return marked;
+};
+
+visit("the overview follows live traffic", async (page) => {
+  await page.goto(origin);
+  await page.getByText("Validator 0 · us-east · ready").waitFor();
+  await page.getByText("Certified height").waitFor();
+  assert.equal(await page.evaluate(markedPixels), 0);
+  const load = "load --dir net --history load.jsonl --rate 40 --seconds 8 --seed 1";
+  await Promise.all([
+    net.run(...load.split(" ")),
+    page.waitForFunction(markedPixels),
+    page.locator(".figure", { hasText: /Median wait here[\d,]+ ms/ }).waitFor(),
+    page.locator(".figure", { hasText: /Deployments a second[1-9]/ }).waitFor(),
+    page.locator(".cell.active").nth(3).waitFor(),
+  ]);
+  assert.deepEqual(await page.locator(".region strong").allTextContents(), [
+    "us-east",
+    "us-west",
+    "europe",
+    "asia",
+  ]);
+  assert.match((await page.locator("path.executed").getAttribute("d")) ?? "", /L/);
+  await cardOf(page, "Recent deployments, sampled").getByRole("link").first().click();
+  await cardOf(page, "Bound and charge").waitFor();
+  await page.goBack();
+  await cardOf(page, "Lanes and cuts").waitFor();
+});
+
+visit("a payment is found by its id, purse and height", async (page) => {
+  const payee = new Purse(1, [alice.publicKey], "payee").address;
+  const paid = await net.deploy(transfer, {
+    signers: [alice],
+    arguments: { to: address(payee), amount: 12_345n },
+  });
+  await search(page, payee.toUpperCase(), paid.height);
+  await page.locator(".figure", { hasText: "Balance12,345" }).waitFor();
+  await cardOf(page, "History").getByRole("cell", { name: "+12,345" }).waitFor();
+  await search(page, String(paid.height));
+  await cardOf(page, "Receipts").getByTitle(paid.id).waitFor();
+  await search(page, ` ${paid.id} `);
+  await cardOf(page, "Source").getByText("deposit(draw(wallet, amount), to)").waitFor();
+  const charge = (await cardOf(page, "Bound and charge").textContent()) ?? "";
+  assert.ok(charge.includes(`bound on fuel${paid.bound}Steps`), charge);
+  assert.ok(charge.includes(`burnt as fuel${paid.charge.spent}held`), charge);
+  assert.ok(charge.includes("to other purses12,345"), charge);
+});
+
+visit("a long history comes in pages", async (page) => {
+  const payee = new Purse(1, [alice.publicKey], "busy").address;
+  const call = { signers: [alice] as const, arguments: { to: address(payee), amount: 1n } };
+  const receipts = await Promise.all(Array.from({ length: 30 }, () => net.deploy(transfer, call)));
+  await search(page, payee, Math.max(...receipts.map(({ height }) => height)));
+  await page.getByRole("button", { name: "Older" }).click();
+  await page.getByText("Nothing more since").waitFor();
+  const ids = await page
+    .locator("td:first-child a")
+    .evaluateAll((links) => links.map((a) => a.getAttribute("title")));
+  assert.deepEqual(ids.sort(), receipts.map(({ id }) => id).sort());
+});
+
+visit("a refusal says why, to the last digit", async (page) => {
+  const refused = await net.deploy(transfer, {
+    signers: [alice],
+    arguments: { to: address(publisher), amount: 2n ** 60n + 1n },
+    purses: { wallet: new Purse(1, [alice.publicKey], "empty") },
+  });
+  await search(page, refused.id, refused.height);
+  const why = await cardOf(page, "Why it was refused").textContent();
+  assert.match(why ?? "", /short-of-funds.*Short by1,152,921,504,606,846,977/);
+});
+
+visit("users' text stays text", async (page) => {
+  const source = `// ${MARKUP} \u202E
+param text: String, zero: Int
+new name, out(\`rho:io:stdout\`), err(\`rho:io:stderr\`), later in {
+  publish name as "x/" ++ text | contract name() = { Nil } |
+  out!(text) | err!(text) | emit(deployer(), text) |
+  later!(zero) | for (@n <- later) { out!(1 / n) }
+}`;
+  const program = await net.build("markup", net.write("markup.rho", source));
+  const receipt = await net.deploy(program, {
+    signers: [alice],
+    arguments: { text: MARKUP, zero: 0n },
+  });
+  async function showsAsText(...titles: string[]) {
+    for (const title of titles) await cardOf(page, title).getByText(MARKUP).first().waitFor();
+    assert.equal(await page.locator("main img, main script").count(), 0);
+  }
+
+  await search(page, MARKUP, receipt.height);
+  await showsAsText("Nothing to show");
+  await search(page, publisher);
+  await showsAsText("History");
+  await search(page, receipt.id);
+  await cardOf(page, "Names")
+    .getByRole("link", { name: `x/${MARKUP}` })
+    .click();
+  await page.locator(".heading").getByText(`x/${MARKUP}`).waitFor();
+  await showsAsText("Source");
+  await page.goBack();
+  await showsAsText("Output", "Error output", "Events", "Names", "Source");
+  assert.equal(await page.locator(".source li").first().textContent(), `// ${MARKUP} ‹U+202E›`);
+  assert.match((await page.locator(".source .marked").textContent()) ?? "", /1 \/ n/);
+});
+
+test("the policy would stop markup even if a script tried to insert it", async (t) => {
+  const page = await browser.newPage();
+  t.after(() => page.close());
+  const policy = (await page.goto(origin))?.headers()["content-security-policy"] ?? "";
+  assert.match(policy, /^default-src 'self';/);
+  assert.doesNotMatch(policy, /unsafe/);
+  await assert.rejects(page.evaluate("document.body.innerHTML = '<b>x</b>'"), /TrustedHTML/);
+});
+
+visit("a validator that goes away is not shown as ready", async (page) => {
+  await page.goto(origin);
+  await page.getByText("· ready").waitFor();
+  await page.route("**/v1/status", (route) => route.abort());
+  await page.getByText("Validator unreachable").waitFor();
+  await page.unrouteAll();
+  await page.getByText("· ready").waitFor();
+});
+
+visit("300 made-up validators fit a laptop and a phone", async (page) => {
+  const regions = ["us-east", "us-west", "europe", MARKUP];
+  const validators = Array.from({ length: 300 }, (_, i) => ({ region: regions[i % 4] }));
+  const events = Array.from({ length: 1200 }, (_, i) => {
+    // The last region is down.
+    const lanes = validators
+      .map((_, lane) => ({ lane, entries: 1 }))
+      .filter(({ lane }) => lane % 4 !== 3 && ((lane + 7) * (i + 11) * 7919) % 1009 < 180);
+    const receipts = { executed: lanes.length };
+    const cut = {
+      height: i + 1,
+      timeMs: 50 * i,
+      ageMs: 300,
+      supply: { held: 0, spent: 0 },
+      receipts,
+      lanes,
+    };
+    return `event: cut\ndata: ${JSON.stringify(cut)}\n\n`;
+  });
+  await page.route("**/v1/network", (route) => route.fulfill({ json: { validators } }));
+  await page.route("**/v1/live", (route) =>
+    route.fulfill({ contentType: "text/event-stream", body: events.join("") }),
+  );
+  await page.goto(origin);
+  await page.getByText("201 make a quorum").waitFor();
+  await page.locator(".region", { hasText: `${MARKUP}0 of 75 carrying` }).waitFor();
+  assert.equal(await page.locator(".cell").count(), 300);
+  assert.equal(await page.locator(".cell.active").count(), 225);
+  await page.waitForFunction(markedPixels);
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 900 });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+  }
+});
