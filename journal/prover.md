@@ -86,6 +86,13 @@ a hundred, it had not finished after 60 s, because finding the conflict solves i
 (db49289) takes 0.8 s and 1.7 s. The same commit caps each set of values at 16, which took 1,200 receives on one name from over 60 s to 1.7 s. A chain of 1,000
 contracts written last to first still takes 13 s, since flow makes one pass over the program for each link. All these were measured on a shared machine at load averages of 50 or more.
 
+## Start to finish
+
+`./tollgate prove` on a generated program of 201 lines and 40 loops, JVM start included, on two cores of a shared machine at a load average
+of 44: a median of 0.92 s (0.86 to 1.10), against 0.61 s for `transfer.rho`. With `-XX:TieredStopAtLevel=1` it was 0.64 s against 0.52 s. At load
+averages over 100 the medians were 1.1 to 1.5 s, with or without that option. No quiet machine was measured. Most of the time is the start:
+picocli's classes are loaded from their jar, not from the start cache.
+
 ## Bugs that tests found
 
 - `tut-rcon.rho` ran and printed nothing. It matches on `@"age"!(age + 1)`, and the machine sees into a quoted send only if its operands are
