@@ -36,7 +36,7 @@ def run_faults(options: argparse.Namespace) -> bool:
         with _recording(devnet.folder, folder / "record.jsonl", options.seed) as (api, probes):
             devnet.start(range(api.size))
             closer = Closer(api, await_ready(api, range(api.size)))
-            nemesis = Nemesis(devnet, api, options.seed)
+            nemesis = Nemesis(devnet, api, probes, options.seed)
             with probes.running(), _load(devnet, options.rate, options.seed):
                 time.sleep(options.warm_up)
                 for name in options.rounds or ROUNDS:

@@ -33,6 +33,14 @@ def await_ready(api: Api, validators: Iterable[int]) -> int:
     return max(heights)
 
 
+def await_receipt(probes: Probes, since_ms: int) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not any(signed.signed_ms >= since_ms for signed in probes.confirmed):
+        if time.monotonic() > deadline:
+            raise StalledError("no new deployment is confirmed")
+        time.sleep(0.1)
+
+
 class Closer:
     """Turns to another validator for each read, so that all have to serve their part."""
 
@@ -49,9 +57,9 @@ class Closer:
         purses = probes.purses + [purse for purse, _ in self._uses.most_common(_PURSES_MAX)]
         for start in range(0, len(purses), _PURSES_A_READ):
             self._read_balances(purses[start : start + _PURSES_A_READ])
-        ids = probes.confirmed[:: 1 + len(probes.confirmed) // _LOOKUPS]
-        for turn, id_ in enumerate(ids):
-            api.lookup(turn % api.size, id_)
+        sample = probes.confirmed[:: 1 + len(probes.confirmed) // _LOOKUPS]
+        for turn, signed in enumerate(sample):
+            api.lookup(turn % api.size, signed.id)
         for validator in everyone:
             api.latest(validator)
         self._read_history(await_ready(api, everyone))

@@ -8,9 +8,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
-from witness.closing import StalledError, await_ready
+from witness.closing import StalledError, await_ready, await_receipt
 from witness.devnet import Devnet
 from witness.network import Api
+from witness.probes import Probes
 from witness.record import Fault, now_ms
 
 # Longer than a validator may take to see that it is stale, and than it may show an old balance.
@@ -37,15 +38,16 @@ ROUNDS = [
 
 
 class Nemesis:
-    def __init__(self, devnet: Devnet, api: Api, seed: int) -> None:
+    def __init__(self, devnet: Devnet, api: Api, probes: Probes, seed: int) -> None:
         self._devnet = devnet
         self._api = api
+        self._probes = probes
         self._random = random.Random(seed)
         self._everyone = list(range(api.size))
         self._limit = (api.size - 1) // 3
 
     def do(self, name: str) -> None:
-        """Does one round, and waits until every validator is ready again."""
+        """Does one round, and waits until every validator is ready and receipts come again."""
         net, few, too_many = self._devnet, self._some(self._limit), self._some(self._limit + 1)
         rounds: dict[str, Callable[[str], Fault]] = {
             "kill": partial(self._crash, few),
@@ -72,9 +74,10 @@ class Nemesis:
         self._api.recorder.write(fault)
         try:
             await_ready(self._api, self._everyone)
+            await_receipt(self._probes, fault.until_ms)
         except StalledError as stalled:
             raise StalledError(f"after {name}, {stalled}; exited: {net.exited()}") from stalled
-        print(f"{name}: all ready after {now_ms() - fault.until_ms} ms", file=sys.stderr)
+        print(f"{name}: recovered after {now_ms() - fault.until_ms} ms", file=sys.stderr)
 
     def do_the_worst(self) -> None:
         """Gives too many an old disk, and then none. The network need not survive either."""

@@ -21,7 +21,7 @@ _RACERS_MAX = 8
 
 
 @dataclass(frozen=True)
-class _Signed:
+class Signed:
     id: str
     deployment: bytes
     signed_ms: int
@@ -37,12 +37,12 @@ class Probes:
         self._contested_label = "witness " + secrets.token_hex(8)
         self._contested = address_of(self._racer.key, self._contested_label)
         self._payee = secrets.token_bytes(32)
-        self._signed: list[_Signed] = []
+        self._signed: list[Signed] = []
         self._senders = ThreadPoolExecutor(_SENDERS)
         self._room = threading.Semaphore(_SENDERS)
         self._sent: list[Future[None]] = []
         self.purses = [self._contested, self._payee, address_of(self._payer.key)]
-        self.confirmed: list[str] = []
+        self.confirmed: list[Signed] = []
         self.height = 0
         """About the highest that any validator has reported."""
 
@@ -107,18 +107,18 @@ class Probes:
     def _some(self, count: int) -> list[int]:
         return self._random.sample(range(self._api.size), min(count, self._api.size))
 
-    def _sign(self, cashier: Cashier, label: str, to: bytes, tokens: int) -> _Signed:
+    def _sign(self, cashier: Cashier, label: str, to: bytes, tokens: int) -> Signed:
         payment, deployment = cashier.sign(label, to, tokens, _LIFETIME_MS)
         self._api.recorder.write(payment)
-        signed = _Signed(payment.id, deployment, payment.signed_ms)
+        signed = Signed(payment.id, deployment, payment.signed_ms)
         self._signed.append(signed)
         return signed
 
-    def _send(self, validator: int, signed: _Signed) -> None:
+    def _send(self, validator: int, signed: Signed) -> None:
         def send() -> None:
             try:
                 if self._api.submit(validator, signed.id, signed.deployment).code == 200:
-                    self.confirmed.append(signed.id)
+                    self.confirmed.append(signed)
             finally:
                 self._room.release()
 
