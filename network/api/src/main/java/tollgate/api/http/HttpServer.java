@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 public final class HttpServer {
   private static final int HEAD_BYTES_MAX = 8 << 10;
   private static final long SWEEP_MS = 2_000;
-  private static final long CONNECTION_MICROS = 50;
+  private static final long CONNECTION_MICROS = 30;
   private static final long TLS_CONNECTION_MICROS = 2_000;
 
   private final Router router;

@@ -52,7 +52,7 @@ class FloodTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 8800", "true, 220"})
+  @CsvSource({"false, 14667", "true, 220"})
   void aListenerAcceptsNoMoreThanItsShare(boolean isTls, int expected) {
     EmbeddedChannel listener = new EmbeddedChannel(bench.server.entrance(isTls));
     for (int ms = 0; ms < 1_000; ms++) {
