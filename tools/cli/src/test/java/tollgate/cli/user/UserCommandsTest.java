@@ -3,13 +3,10 @@ package tollgate.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,18 +20,14 @@ import tollgate.schema.JsonValue;
 /** Against four real validators. */
 @Timeout(300)
 class UserCommandsTest {
-  private static final Path ROOT = Path.of(System.getProperty("tollgate.root"));
-  private static final Pattern OWN_FILE = Pattern.compile("\\w+\\.(key|purse|json)$");
-  private static final Set<String> OFFLINE = Set.of("key", "purse", "sign");
-
   @TempDir static Path folder;
-  private static Path net;
+  private static Desk desk;
   private static Lease lease;
 
   @BeforeAll
   static void start() throws IOException, InterruptedException {
-    net = folder.resolve("net");
-    Devnet devnet = Devnet.openOrCreate(net, Devnet.Shape.SMALL);
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
     lease = devnet.lease();
     devnet.up(_ -> {});
   }
@@ -47,16 +40,8 @@ class UserCommandsTest {
   @Test
   void theManualsCommandsWorkInOrder() throws IOException {
     StringBuilder said = new StringBuilder();
-    for (String line : Files.readAllLines(ROOT.resolve("docs/cli.md"))) {
-      if (line.startsWith("tollgate ")) {
-        String[] parts = line.substring("tollgate ".length()).split(" > ", 2);
-        Call call = run(parts[0]);
-        assertThat(call.exitCode()).as(line + "\n" + call.out() + call.err()).isZero();
-        said.append(call.out());
-        if (parts.length == 2) {
-          Files.writeString(folder.resolve(parts[1]), call.out());
-        }
-      }
+    for (String line : String.join("", Desk.blocks("cli.md", "sh")).lines().toList()) {
+      said.append(desk.type(line, false));
     }
     assertThat(said)
         .containsSubsequence(
@@ -73,41 +58,58 @@ class UserCommandsTest {
   }
 
   @Test
+  void theManualsJavaProgramCompilesAndPays() throws IOException, InterruptedException {
+    Files.writeString(folder.resolve("Pay.java"), Desk.blocks("api.md", "java").getFirst());
+    Files.createSymbolicLink(folder.resolve("examples"), Desk.ROOT.resolve("examples"));
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process process =
+        new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), "Pay.java")
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String printed = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(printed).isZero();
+    assertThat(printed.lines()).contains("EXECUTED");
+  }
+
+  @Test
   void aFileRunsOnceHoweverOftenItIsSubmitted() {
-    run("transfer 77 --from dev:20 --to dev:21 --out once.json");
-    JsonValue first = run("submit once.json --validator 0 --json").json();
-    JsonValue second = run("submit once.json --validator 3 --json").json();
-    JsonValue found = run("receipt " + first.get("id").text() + " --wait --json").json();
+    desk.run("transfer 77 --from dev:20 --to dev:21 --out once.json");
+    JsonValue first = desk.run("submit once.json --validator 0 --json").json();
+    JsonValue second = desk.run("submit once.json --validator 3 --json").json();
+    JsonValue found = desk.run("receipt " + first.get("id").text() + " --wait --json").json();
     long height = first.get("height").nat();
     assertThat(List.of(second, found)).allMatch(each -> each.get("height").nat() == height);
-    assertThat(run("balance dev:21 --json --min-height " + height).json().get("balance").nat())
+    assertThat(desk.run("balance dev:21 --json --min-height " + height).json().get("balance").nat())
         .isEqualTo(1_000_000_077);
   }
 
   @Test
   void aRefusalIsAReceiptAndABadResult() {
-    Call call = run("transfer 2000000000 --from dev:22 --payer dev:23 --to dev:24 --json");
+    Call call = desk.run("transfer 2000000000 --from dev:22 --payer dev:23 --to dev:24 --json");
     assertThat(call.exitCode()).isEqualTo(1);
     assertThat(call.json().get("refusal").get("shortfall").nat()).isEqualTo(1_000_000_000);
   }
 
   @Test
   void anEmptyPurseIsNamedWithoutWaitingOutTheTimeout() {
-    run("key new empty.key");
-    Call call = run("transfer 1 --from empty.key --to dev:0 --timeout 86400 --json");
+    desk.run("key new empty.key");
+    Call call = desk.run("transfer 1 --from empty.key --to dev:0 --timeout 86400 --json");
     assertThat(call.json().get("error").get("reason").text()).isEqualTo("short-of-funds");
   }
 
   @Test
   void aSavedAnswerDoesNotVerifyOnceEditedOrOnAnotherNetwork() throws IOException {
-    String saved = run("balance dev:25 --json").out();
+    String saved = desk.run("balance dev:25 --json").out();
     Path file = Files.writeString(folder.resolve("saved.json"), saved);
-    assertThat(run("verify saved.json").exitCode()).isZero();
+    assertThat(desk.run("verify saved.json").exitCode()).isZero();
     Path other = Devnet.openOrCreate(folder.resolve("other"), Devnet.Shape.SMALL).folder();
     assertThat(Call.of("verify", file, "--dir", other, "--json").errorCode())
         .isEqualTo("not-certified");
     Files.writeString(file, saved.replace("\"balance\":1", "\"balance\":9"));
-    assertThat(run("verify saved.json --json").errorCode()).isEqualTo("altered");
+    assertThat(desk.run("verify saved.json --json").errorCode()).isEqualTo("altered");
+    Files.writeString(file, saved.replace("\"proof\":\"", "\"proof\":\"AAAA"));
+    assertThat(desk.run("verify saved.json").err()).contains("saved.json: proof is damaged");
   }
 
   @Test
@@ -134,24 +136,9 @@ class UserCommandsTest {
   }
 
   private static JsonValue deploy(String source, String options) throws IOException {
-    Path file = Files.writeString(Files.createTempFile(folder, "program", ".rho"), source);
-    Call call = run("deploy " + file + " --json " + options);
+    Files.writeString(folder.resolve("program.rho"), source);
+    Call call = desk.run("deploy program.rho --json " + options);
     assertThat(call.exitCode()).as(call.out()).isZero();
     return call.json();
-  }
-
-  /** Runs a line as if in the test's folder, with TOLLGATE_NETWORK set. */
-  private static Call run(String line) {
-    List<Object> args = new ArrayList<>();
-    for (String word : line.split(" ", -1)) {
-      args.add(
-          word.startsWith("examples/")
-              ? ROOT.resolve(word)
-              : OWN_FILE.matcher(word).replaceAll(Matcher.quoteReplacement(folder + "/") + "$0"));
-    }
-    if (!OFFLINE.contains(args.getFirst())) {
-      args.addAll(List.of("--dir", net));
-    }
-    return Call.of(args.toArray());
   }
 }
