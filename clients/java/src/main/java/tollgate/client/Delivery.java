@@ -78,7 +78,7 @@ final class Delivery implements Dispatch.Job {
   }
 
   void onAdmitted(Peer peer) {
-    lastProblem = new Problem(ErrorCode.UNKNOWN, "it was admitted, but has no receipt yet");
+    lastProblem = Problem.PENDING;
     lastValidator = peer.index();
     if (peer.equals(current)) {
       after(hedgeMs, () -> hedge(peer, 1));

@@ -23,8 +23,6 @@ final class Shipment implements Listener {
   private static final long WAIT_MS = 15_000;
   private static final long TIMEOUT_MS = WAIT_MS + 5_000;
   private static final String TARGET = "/v1/batches?waitMs=" + WAIT_MS;
-  private static final Problem NO_RECEIPT =
-      new Problem(ErrorCode.UNKNOWN, "it was admitted, but has no receipt yet");
   private static final Problem FALSE_RECEIPT =
       new Problem(ErrorCode.FALSE_ANSWER, "the validator sent a receipt that does not hold");
 
@@ -63,7 +61,7 @@ final class Shipment implements Listener {
 
   @Override
   public void onEnd(Response response) {
-    endAllWith(response.isOk() ? NO_RECEIPT : ApiException.problemOf(response));
+    endAllWith(response.isOk() ? Problem.PENDING : ApiException.problemOf(response));
   }
 
   @Override

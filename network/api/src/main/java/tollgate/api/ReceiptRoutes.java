@@ -83,8 +83,7 @@ final class ReceiptRoutes {
     if (!receipts.isEmpty()) {
       replyWith(receipts.getFirst(), receipts.subList(1, receipts.size()), request, exchange);
     } else if (trail.isPending()) {
-      exchange.fail(
-          new Problem(ErrorCode.UNKNOWN, "pending", "it was admitted, but has no receipt yet"));
+      exchange.fail(Problem.PENDING);
     } else {
       exchange.fail(
           ErrorCode.UNKNOWN,

@@ -51,10 +51,18 @@ public final class JsonValue {
       JsonLocation at = e.getLocation();
       String where =
           at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-      throw new MalformedException("bad JSON" + where + ": " + e.getOriginalMessage());
+      throw new MalformedException("bad JSON" + where + ": " + withoutParserAdvice(e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Jackson goes on to name its own settings, which no reader of ours can change. */
+  private static String withoutParserAdvice(JsonProcessingException e) {
+    return e.getOriginalMessage()
+        .replaceFirst(
+            "(?s)( \\(start marker at| \\(for \\w+ starting at|: enable `|: maybe a).*", "")
+        .replaceFirst(", from `[^`]*`", "");
   }
 
   /** Reads a JSON file into a value, and names the file in any complaint. */

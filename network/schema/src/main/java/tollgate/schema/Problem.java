@@ -12,6 +12,9 @@ import tollgate.protocol.Invalid;
  * @param reason a finer stable name, such as {@code bad-signature}; the code's own if there is none
  */
 public record Problem(ErrorCode code, String reason, String message) {
+  public static final Problem PENDING =
+      new Problem(ErrorCode.UNKNOWN, "pending", "it was admitted, but has no receipt yet");
+
   private static final int TEXT_BYTES_MAX = 1 << 16;
 
   public Problem(ErrorCode code, String message) {

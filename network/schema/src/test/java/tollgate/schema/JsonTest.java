@@ -50,6 +50,14 @@ class JsonTest {
     assertThatThrownBy(() -> JsonValue.parse(text)).isInstanceOf(MalformedException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{", "[1}", "NaN", "// note"})
+  void aComplaintDoesNotNameTheParsersSettings(String text) {
+    assertThatThrownBy(() -> JsonValue.parse(text))
+        .hasMessageStartingWith("bad JSON at line 1")
+        .hasMessageNotContaining("Feature");
+  }
+
   @Test
   void nestingHasACeiling() {
     String deepest = "[".repeat(Json.DEPTH_MAX) + "]".repeat(Json.DEPTH_MAX);

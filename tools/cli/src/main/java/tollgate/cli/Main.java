@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,10 +52,16 @@ public final class Main {
       console.result(Map.of("help", help), help);
       return Action.OK;
     }
+    if (parsed.isVersionHelpRequested()) {
+      String version =
+          Objects.toString(Main.class.getPackage().getImplementationVersion(), "unpackaged");
+      console.result(Map.of("version", version), "tollgate " + version);
+      return Action.OK;
+    }
     if (called.getCommand() instanceof Action action) {
       return action.run(console);
     }
-    throw Failure.usage("name a command: " + String.join(", ", called.getSubcommands().keySet()))
+    throw Failure.usage("name a command")
         .explained(called.getUsageMessage(Ansi.OFF).stripTrailing());
   }
 
@@ -71,6 +78,9 @@ public final class Main {
     root.usageMessage().description("A validator network for programs that are proven payable.");
     root.addOption(shared("Print one JSON object, and progress on standard error.", JSON).build());
     root.addOption(shared("Show this help.", "-h", "--help").usageHelp(true).build());
+    root.addOption(
+        OptionSpec.builder("--version").description("Show the version.").versionHelp(true).build());
+    root.usageMessage().footer("New here? Try: tollgate demo. Then read docs/tutorial.md.");
     CommandLine line = new CommandLine(root);
     for (Entry entry : called.isEmpty() ? all : called) {
       line.addSubcommand(entry.name(), new CommandLine(entry.type()));
@@ -99,7 +109,17 @@ public final class Main {
     if (e instanceof UnmatchedArgumentException unknown && !unknown.getSuggestions().isEmpty()) {
       advice = "Did you mean " + unknown.getSuggestions().getFirst() + "? " + advice;
     }
-    return Failure.usage(String.valueOf(e.getMessage())).explained(advice);
+    return Failure.usage(messageOf(e)).explained(advice);
+  }
+
+  private static String messageOf(ParameterException e) {
+    if (e instanceof UnmatchedArgumentException unknown
+        && !unknown.isUnknownOption()
+        && !e.getCommandLine().getSubcommands().isEmpty()) {
+      return "there is no command " + unknown.getUnmatched().getFirst();
+    }
+    return String.valueOf(e.getMessage())
+        .replaceFirst("is not (a long|an int)$", "is not a whole number in range");
   }
 
   private static PrintStream utf8(FileDescriptor descriptor) {

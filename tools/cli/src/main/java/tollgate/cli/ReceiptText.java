@@ -65,7 +65,7 @@ public final class ReceiptText {
   }
 
   private static String describe(Effects.Fault fault) {
-    String place = " (" + fault.code() + ", line " + fault.line() + ", column " + fault.column();
-    return row(Json.word(fault.kind()), fault.message() + place + ")");
+    String place = fault.line() == 0 ? "" : ", line " + fault.line() + ", column " + fault.column();
+    return row(Json.word(fault.kind()), fault.message() + " (" + fault.code() + place + ")");
   }
 }

@@ -28,7 +28,8 @@ class MainTest {
   void aReadableErrorGoesToStandardErrorWithAdvice() {
     Call call = Call.of("balanse");
     assertThat(call.out()).isEmpty();
-    assertThat(call.err()).contains("Did you mean balance?");
+    assertThat(call.err()).contains("there is no command balanse", "Did you mean balance?");
+    assertThat(Call.of("transfer", "1,000").err()).contains("'1,000' is not a whole number");
   }
 
   @Test

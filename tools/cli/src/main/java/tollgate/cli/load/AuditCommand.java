@@ -45,7 +45,7 @@ final class AuditCommand implements Action {
     NetworkFile network = networkOption.read();
     Run run = Run.read(histories);
     if (!run.header().networkId().equals(network.networkId())) {
-      throw Failure.of("wrong_network", "the record is of a run on another network");
+      throw Failure.of("wrong-network", "the record is of a run on another network");
     }
     AuditResult result;
     try (Client client = Client.open(network)) {

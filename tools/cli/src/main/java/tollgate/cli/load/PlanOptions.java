@@ -63,7 +63,7 @@ final class PlanOptions {
   Plan plan(NetworkFile network) {
     int purses = network.funding().developmentPurses();
     if (purses == 0) {
-      throw Failure.of("no_development_purses", "the workload needs a network that has some");
+      throw Failure.of("no-development-purses", "the workload needs a network that has some");
     }
     return new Plan(seed, schedule(), new Population(purses, Regions.of(network).names().size()));
   }

@@ -38,6 +38,14 @@ final class ArgumentOptions {
         throw Failure.usage("there is no parameter " + name + ". " + list(header));
       }
     }
+    List<String> missing =
+        declared.stream()
+            .filter(name -> !given.containsKey(name))
+            .map(name -> "--arg " + name + "=VALUE")
+            .toList();
+    if (!missing.isEmpty()) {
+      throw Failure.usage("give " + String.join(" ", missing) + ". " + list(header));
+    }
     List<Data> values = Arguments.parse(header, given, References::address);
     for (int i = 0; i < values.size(); i++) {
       draft.argument(declared.get(i), values.get(i));

@@ -3,7 +3,6 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
@@ -31,17 +30,9 @@ final class DemoCommand implements Action {
           demo.toJson(), "\nA promise was broken. The validators' logs are in " + folder);
       return BAD_RESULT;
     }
-    delete(folder);
+    devnet.delete();
     console.result(
         demo.toJson(), "\nThe validators have stopped. To keep some: tollgate devnet up --dir net");
     return OK;
-  }
-
-  private static void delete(Path folder) throws IOException {
-    try (Stream<Path> tree = Files.walk(folder)) {
-      for (Path path : tree.toList().reversed()) {
-        Files.delete(path);
-      }
-    }
   }
 }

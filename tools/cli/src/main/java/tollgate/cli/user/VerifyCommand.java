@@ -14,6 +14,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
 import tollgate.codec.Decoder;
+import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -53,16 +54,25 @@ final class VerifyCommand implements Action {
     return OK;
   }
 
-  private static Claim claimOf(JsonValue saved, Committee committee) {
-    byte[] bytes =
+  private Claim claimOf(JsonValue saved, Committee committee) {
+    JsonValue field =
         saved
             .find("proof")
             .orElseThrow(
                 () ->
                     Failure.of(
                         "not-certified",
-                        "the file has no proof. Save a receipt or a balance with --json"))
-            .base64();
+                        "the file has no proof. Save a receipt or a balance with --json"));
+    byte[] bytes = field.base64();
+    try {
+      return claimOf(saved, bytes, committee);
+    } catch (MalformedException e) {
+      throw new MalformedException(
+          file + ": proof is damaged, or the file lacks a field: " + e.getMessage());
+    }
+  }
+
+  private static Claim claimOf(JsonValue saved, byte[] bytes, Committee committee) {
     if (saved.find("status").isPresent()) {
       CertifiedReceipt proof = Decoder.whole(bytes, CertifiedReceipt::decode);
       return new Claim(proof.isValid(committee), Shapes.of(proof), ReceiptText.of(proof.receipt()));
