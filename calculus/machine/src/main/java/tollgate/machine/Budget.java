@@ -10,6 +10,7 @@ package tollgate.machine;
  * @param carryWork what a cut spends on the carry queue
  * @param timersMax how many timers fire in one cut; the rest fire in the next
  * @param carriedMax the length of the carry queue above which acceptance is delayed
+ * @param roomBytes the most memory that programs may keep, in all
  */
 public record Budget(
     int sliceWorkMin,
@@ -17,7 +18,10 @@ public record Budget(
     int sharedWork,
     int carryWork,
     int timersMax,
-    int carriedMax) {
+    int carriedMax,
+    long roomBytes) {
+  private static final long ROOM_BYTES = 256 << 20;
+
   public static final Budget DEFAULT = new Budget(500, 10_000, 100_000, 50_000, 1_000, 100_000);
 
   private static final int LEAST_SLICES_IN_A_TURN = 4;
@@ -26,6 +30,36 @@ public record Budget(
     if (sliceWorkMin < 1 || sliceWorkMax < sliceWorkMin || carryWork < 1 || timersMax < 1) {
       throw new IllegalArgumentException("a budget must let every kind of work go on");
     }
+  }
+
+  /** A budget with the usual room. */
+  public Budget(
+      int sliceWorkMin,
+      int sliceWorkMax,
+      int sharedWork,
+      int carryWork,
+      int timersMax,
+      int carriedMax) {
+    this(sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, ROOM_BYTES);
+  }
+
+  public Budget withRoom(long bytes) {
+    return new Budget(
+        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, bytes);
+  }
+
+  /**
+   * What one signer's programs may grow to, if all would then keep so much. It shrinks as the room
+   * fills, so that the last quarter is left to those who keep little.
+   */
+  long shareBytes(long totalBytes) {
+    if (totalBytes <= roomBytes / 2) {
+      return roomBytes / 8;
+    }
+    if (totalBytes <= roomBytes / 4 * 3) {
+      return roomBytes / 64;
+    }
+    return totalBytes <= roomBytes ? roomBytes / 1024 : 0;
   }
 
   /**

@@ -30,7 +30,7 @@ final class Launcher {
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(instance.demand()));
-    Code code = codeOf(instance.program());
+    Code code = codeOf(instance.program(), cut);
     Author author = new Author(serial, id, code, deployment.signers(), instance.labels());
     run.addNames(instance.labels().size());
     cut.state().add(run);
@@ -44,7 +44,12 @@ final class Launcher {
         .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
   }
 
-  private Code codeOf(VerifiedProgram program) {
+  /** A program counts once, so its residents must share one copy. */
+  private Code codeOf(VerifiedProgram program, Cut cut) {
+    Code resident = cut.state().occupancy().code(program.hash());
+    if (resident != null) {
+      return resident;
+    }
     Code code = codes.computeIfAbsent(program.hash(), _ -> new Code(program));
     if (codes.size() > CODES_MAX) {
       codes.pollFirstEntry();

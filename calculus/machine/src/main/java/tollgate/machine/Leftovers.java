@@ -2,7 +2,9 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import tollgate.machine.state.Directory;
+import tollgate.machine.state.Keeper;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
@@ -14,6 +16,9 @@ import tollgate.machine.value.Value;
 final class Leftovers {
   /** As long as a deployment that was signed before a retirement can stay valid. */
   static final long RETIRED_MEMORY_MS = 10 * 60 * 1000;
+
+  /** Past this many, the oldest are forgotten sooner. */
+  static final int RETIREMENTS_MAX = 1 << 15;
 
   private final Cut cut;
   private final State state;
@@ -38,7 +43,8 @@ final class Leftovers {
         withNames.add(value);
       }
     }
-    state.add(new Term.Exposed(state.takeSerial(), term.run(), Rope.of(withNames)));
+    Keeper keeper = Objects.requireNonNull(term.keeper());
+    state.add(new Term.Exposed(state.takeSerial(), term.run(), keeper, Rope.of(withNames)));
   }
 
   /**
@@ -69,7 +75,8 @@ final class Leftovers {
 
   void forgetOldRetirements() {
     for (Term.Retired oldest = directory.oldestRetired();
-        oldest != null && oldest.untilMs() <= cut.timeMs();
+        oldest != null
+            && (oldest.untilMs() <= cut.timeMs() || directory.retirements() > RETIREMENTS_MAX);
         oldest = directory.oldestRetired()) {
       state.remove(oldest);
     }

@@ -87,7 +87,7 @@ public final class Machine {
         .map(found -> new Publication(found.name()));
   }
 
-  /** Whether a deployment retired within the last ten minutes, a deployment's longest life. */
+  /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */
   public boolean hasRetired(Hash deployment) {
     return state.directory().retired(deployment) != null;
   }
@@ -160,6 +160,16 @@ public final class Machine {
    */
   public List<Holding> holdings(Hash purse, int countMax) {
     return Holding.find(purse, held(purse), countMax, state);
+  }
+
+  /** The memory that all programs keep, as it is counted against {@link Budget#roomBytes}. */
+  public long keptBytes() {
+    return state.occupancy().totalBytes();
+  }
+
+  /** The part of that which counts against a signer. */
+  public long keptBytes(Hash signer) {
+    return state.occupancy().bytesOf(signer);
   }
 
   public Outcome.Totals totals() {

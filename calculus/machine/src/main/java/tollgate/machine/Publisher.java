@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.List;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Keeper;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
@@ -24,6 +25,7 @@ final class Publisher {
   private final Rendezvous rendezvous;
   private final Leftovers leftovers;
   private long deferAfterTicks;
+  private boolean mustPass;
 
   Publisher(Cut cut, Rendezvous rendezvous, Leftovers leftovers) {
     this.cut = cut;
@@ -39,7 +41,8 @@ final class Publisher {
    * dearest last. So a bidder's own tokens pay for its bid and come back to it, and the tolls that
    * earlier bidders left with the auction's state stay there.
    */
-  void publish(Activation activation) {
+  void publish(Activation activation, Room.Grant grant) {
+    mustPass = grant == Room.Grant.PASS;
     activation.run().addNames(activation.namesMade());
     Stack hand = books.burn(activation.hand(), activation.steps());
     Stack.Halves spare = hand.split(hand.tokens() - activation.promised());
@@ -108,7 +111,8 @@ final class Publisher {
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->
           rendezvous.keep(
-              new Term.Registered(state.takeSerial(), run.serial(), entry.uri(), entry.value()));
+              new Term.Registered(
+                  state.takeSerial(), run.serial(), Keeper.of(author), entry.uri(), entry.value()));
       case Effect.Retire _ -> leftovers.retire(author, run);
     }
   }
@@ -153,7 +157,9 @@ final class Publisher {
   }
 
   private void deliver(Term term, Activation activation) {
-    if (meter.ticks() < deferAfterTicks) {
+    if (mustPass) {
+      rendezvous.pass(term, activation.run());
+    } else if (meter.ticks() < deferAfterTicks) {
       rendezvous.arrive(term, activation.run());
     } else {
       cut.queues().add(activation.run(), activation.author().serial(), new Task.Arrival(term));

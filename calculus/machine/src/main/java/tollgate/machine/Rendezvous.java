@@ -29,6 +29,9 @@ final class Rendezvous {
   /** The work that an arrival may spend before its next match. Past that it is turned away. */
   static final long SEARCH_TICKS_MAX = 1 << 15;
 
+  /** How many messages a new contract takes at once. It comes back for the rest as a task. */
+  static final int BACKLOG_BATCH = 256;
+
   private static final int ARRIVAL_TICKS = 24;
   private static final int CANDIDATE_TICKS = 6;
 
@@ -40,7 +43,8 @@ final class Rendezvous {
     CROWDED(Fault.Reason.CROWDED, "too much that does not match waits on this name"),
     RESHAPED(Fault.Reason.WRONG_TYPE, "the open name took another type in the meantime"),
     NO_CONTRACT(Fault.Reason.NO_CONTRACT, "no contract on this published name matches"),
-    RETIRED(Fault.Reason.NO_CONTRACT, "the program that published this name has retired");
+    RETIRED(Fault.Reason.NO_CONTRACT, "the program that published this name has retired"),
+    NO_ROOM(Fault.Reason.NO_ROOM, Room.FULL);
 
     private final Fault.Reason reason;
     private final String detail;
@@ -78,12 +82,23 @@ final class Rendezvous {
 
   /** Takes a message or continuation that is not in the state. What it wakes belongs to the run. */
   void arrive(Term term, Run run) {
+    arrive(term, run, true);
+  }
+
+  /** The same for a term that there is no room for. It is turned away if it would have to wait. */
+  void pass(Term term, Run run) {
+    arrive(term, run, false);
+  }
+
+  private void arrive(Term term, Run run, boolean mayWait) {
     meter.count(ARRIVAL_TICKS);
     meter.allow(SEARCH_TICKS_MAX);
     Refusal refusal =
         isReshaped(term)
             ? Refusal.RESHAPED
-            : term instanceof Message message ? send(message, run) : park((Continuation) term, run);
+            : term instanceof Message message
+                ? send(message, run, mayWait)
+                : park((Continuation) term, run, mayWait);
     if (refusal != null) {
       cut.books().turnAway(term, new Fault(refusal.reason, refusal.detail));
     }
@@ -108,9 +123,9 @@ final class Rendezvous {
     return false;
   }
 
-  private @Nullable Refusal send(Message message, Run run) {
+  private @Nullable Refusal send(Message message, Run run, boolean mayWait) {
     Port port = message.port();
-    if (port.isOf(SystemName.STDOUT) || port.isOf(SystemName.STDERR)) {
+    if (port.isConsole()) {
       cut.books().print(message.values(), port.isOf(SystemName.STDERR));
       return null;
     }
@@ -119,21 +134,26 @@ final class Rendezvous {
     if (published != null && isCall && state.directory().retired(published.owner().id()) != null) {
       return Refusal.RETIRED;
     }
-    Offer offer = new Offer(message, run);
+    Offer offer = new Offer(message, run, mayWait);
     Refusal refusal;
     try {
       offer.toWaiting();
-      refusal = isCall && !offer.isWanted ? Refusal.NO_CONTRACT : null;
+      Refusal ifWanted = mayWait ? null : Refusal.NO_ROOM;
+      refusal = isCall && !offer.isWanted ? Refusal.NO_CONTRACT : ifWanted;
     } catch (Fault overrun) {
       refusal = Refusal.CROWDED;
     }
     return offer.settle(refusal);
   }
 
-  private @Nullable Refusal park(Continuation continuation, Run run) {
+  private @Nullable Refusal park(Continuation continuation, Run run, boolean mayWait) {
     try {
-      boolean fired = fireWhileMatched(continuation, false, run);
-      if (!fired || continuation.receive().persistent()) {
+      int firings = fireWhileMatched(continuation, false, run);
+      if (firings == BACKLOG_BATCH) {
+        cut.queues().add(run, continuation.author().serial(), new Task.Arrival(continuation));
+      } else if (firings == 0 && !mayWait) {
+        return Refusal.NO_ROOM;
+      } else if (firings == 0 || continuation.receive().persistent()) {
         keep(continuation);
       }
       return null;
@@ -143,15 +163,15 @@ final class Rendezvous {
   }
 
   /** Fires a continuation on parked messages: once, or for a contract as often as it can. */
-  private boolean fireWhileMatched(Continuation continuation, boolean isParked, Run run) {
+  private int fireWhileMatched(Continuation continuation, boolean isParked, Run run) {
     long[] fromSerials = new long[continuation.ports().size()];
-    boolean fired = false;
+    int firings = 0;
     do {
       List<Message> messages = new ArrayList<>(fromSerials.length);
       for (int bind = 0; bind < fromSerials.length; bind++) {
         Message found = oldestMatch(continuation, bind, fromSerials[bind], messages);
         if (found == null) {
-          return fired;
+          return firings;
         }
         fromSerials[bind] = found.serial();
         messages.add(found);
@@ -159,9 +179,9 @@ final class Rendezvous {
       Task.Firing firing = new Task.Firing(continuation, messages);
       firing.taken().forEach(state::remove);
       fire(firing, isParked, run);
-      fired = true;
-    } while (continuation.receive().persistent());
-    return true;
+      firings++;
+    } while (continuation.receive().persistent() && (isParked || firings < BACKLOG_BATCH));
+    return firings;
   }
 
   private @Nullable Message oldestMatch(
@@ -220,13 +240,15 @@ final class Rendezvous {
   private final class Offer {
     private final Message message;
     private final Run run;
+    private final boolean mayWait;
     private boolean isParked;
     private boolean isTaken;
 
     /** Whether a join would take it once its other messages come. */
     private boolean isWanted;
 
-    Offer(Message message, Run run) {
+    Offer(Message message, Run run, boolean mayWait) {
+      this.mayWait = mayWait;
       this.message = message;
       this.run = run;
     }
@@ -239,9 +261,19 @@ final class Rendezvous {
         if (next == null) {
           return;
         }
+        if (!mayWait && isBusy(next)) {
+          isWanted = true;
+          return;
+        }
         to(next);
         fromSerial = next.serial() + 1;
       }
+    }
+
+    /** Whether the message would wait in another's queue. */
+    private boolean isBusy(Continuation continuation) {
+      long author = continuation.author().serial();
+      return author != message.sender().author() && state.agenda().nextTask(author) != null;
     }
 
     private void to(Continuation continuation) {

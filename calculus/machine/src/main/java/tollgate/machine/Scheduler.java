@@ -23,6 +23,7 @@ final class Scheduler {
   private final Rendezvous rendezvous;
   private final Publisher publisher;
   private final Leftovers leftovers;
+  private final Room room;
   private long sharedTicksLeft;
   private int newcomersLeft;
 
@@ -31,6 +32,7 @@ final class Scheduler {
     this.state = cut.state();
     this.meter = cut.meter();
     this.budget = budget;
+    this.room = new Room(state, budget);
     this.leftovers = new Leftovers(cut);
     this.rendezvous = new Rendezvous(cut, leftovers);
     this.publisher = new Publisher(cut, rendezvous, leftovers);
@@ -123,24 +125,34 @@ final class Scheduler {
       state.remove(task);
       rendezvous.arrive(term, run);
     } else {
-      meter.allow(ticksAllowed);
-      Activation activation = Activation.of(task.work(), run, cut);
-      Fault fault = new Interpreter(activation).run(task.work());
-      boolean overran = fault != null && fault.reason() == Fault.Reason.WORK_LIMIT;
-      if (overran && ticksAllowed < ACTIVATION_TICKS_MAX) {
-        return;
-      }
-      state.remove(task);
-      if (fault == null) {
-        publisher.publish(activation);
-      } else {
-        publisher.unwind(activation, task.work(), fault);
-      }
-      leftovers.noteRan(activation.author(), run);
+      activate(task, run, ticksAllowed);
     }
     if (!run.hasTasks()) {
       leftovers.end(run);
     }
+  }
+
+  private void activate(Task task, Run run, long ticksAllowed) {
+    meter.allow(ticksAllowed);
+    Activation activation = Activation.of(task.work(), run, cut);
+    Fault fault = new Interpreter(activation).run(task.work());
+    boolean overran = fault != null && fault.reason() == Fault.Reason.WORK_LIMIT;
+    if (overran && ticksAllowed < ACTIVATION_TICKS_MAX) {
+      // A root that is carried keeps its program and its arguments, which nothing has counted yet.
+      if (state.occupancy().isResident(activation.author())
+          || room.admits(activation.author(), 0)) {
+        return;
+      }
+      fault = Room.fault();
+    }
+    state.remove(task);
+    Room.Grant grant = fault == null ? room.grant(activation, task.work()) : Room.Grant.NONE;
+    if (grant == Room.Grant.NONE) {
+      publisher.unwind(activation, task.work(), fault == null ? Room.fault() : fault);
+    } else {
+      publisher.publish(activation, grant);
+    }
+    leftovers.noteRan(activation.author(), run);
   }
 
   private static long ticks(int work) {

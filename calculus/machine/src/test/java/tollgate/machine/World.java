@@ -142,7 +142,9 @@ final class World {
   void restart() {
     List<byte[]> shuffled = new ArrayList<>(records.values());
     Collections.shuffle(shuffled, new Random(height));
+    long keptBytes = machine.keptBytes();
     machine = Machine.restore(budget, shuffled);
+    assertThat(machine.keptBytes()).as("the memory counted after a restart").isEqualTo(keptBytes);
   }
 
   Hash stateHash() {

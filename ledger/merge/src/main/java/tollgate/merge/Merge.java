@@ -7,6 +7,7 @@ import static tollgate.merge.Ruling.Plain.DUPLICATE;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import tollgate.protocol.Refusal;
 
 /** One application of the rule that this package describes. */
@@ -39,7 +40,7 @@ public final class Merge<C extends Claim> {
   private final BitSet held = new BitSet();
   private final short[] delayedCounts;
   private final Room waitingForFunds = new Room();
-  private final Room waitingForLedger = new Room();
+  private final FairWaiting waitingForLedger = new FairWaiting();
 
   private Merge(List<C> order, long timeMs, Standing<C> standing) {
     this.order = order;
@@ -91,12 +92,13 @@ public final class Merge<C extends Claim> {
       }
       if (rulings[position] == null) {
         C claim = order.get(position);
-        rulings[position] = rule(claim, tensor.firstPart(position), tensor.firstPart(position + 1));
+        rulings[position] = rule(claim, position);
         if (rulings[position] == ACCEPT) {
           standing.onAccepted(claim);
         }
       }
     }
+    waitingForLedger.turnAway((refusal, position) -> rulings[position] = refusal);
     return Arrays.asList(rulings);
   }
 
@@ -104,7 +106,9 @@ public final class Merge<C extends Claim> {
     return Math.min(start + Lookahead.BATCH, rulings.length);
   }
 
-  private Ruling rule(C claim, int firstPart, int endPart) {
+  private Ruling rule(C claim, int position) {
+    int firstPart = tensor.firstPart(position);
+    int endPart = tensor.firstPart(position + 1);
     Ruling examined = standing.examine(claim);
     if (examined instanceof Ruling.Refuse
         || (examined == ACCEPT && !isContended(firstPart, endPart))) {
@@ -125,13 +129,13 @@ public final class Merge<C extends Claim> {
       }
     }
     if (examined == DELAY) {
-      return delay(claim, tensor.purse(firstPart), waitingForLedger);
+      return delay(tensor.purse(firstPart), () -> waitingForLedger.add(position, claim));
     }
     if (shortPurse != NONE) {
       return delayHoldingPlace(claim, shortPurse);
     }
     return heldPurse != NONE
-        ? delay(claim, heldPurse, waitingForFunds)
+        ? delay(heldPurse, () -> waitingForFunds.take(claim))
         : reserve(firstPart, endPart);
   }
 
@@ -164,7 +168,7 @@ public final class Merge<C extends Claim> {
   }
 
   private Ruling delayHoldingPlace(C claim, int purse) {
-    Ruling ruling = delay(claim, purse, waitingForFunds);
+    Ruling ruling = delay(purse, () -> waitingForFunds.take(claim));
     if (ruling == DELAY && !awaited.get(purse)) {
       awaited.set(purse);
       if (claim.cutsWaited() < HOLD_CUTS) {
@@ -174,8 +178,8 @@ public final class Merge<C extends Claim> {
     return ruling;
   }
 
-  private Ruling delay(C claim, int purse, Room room) {
-    if (delayedCounts[purse] == DELAYED_PER_PURSE_MAX || !room.take(claim)) {
+  private Ruling delay(int purse, BooleanSupplier takesRoom) {
+    if (delayedCounts[purse] == DELAYED_PER_PURSE_MAX || !takesRoom.getAsBoolean()) {
       return new Ruling.Refuse(new Refusal.QueueFull(tensor.purses().get(purse)));
     }
     delayedCounts[purse]++;

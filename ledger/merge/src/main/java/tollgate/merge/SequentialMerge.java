@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Refusal;
@@ -25,7 +26,7 @@ public final class SequentialMerge<C extends Claim> {
   private final Map<Hash, C> oldestShort = new HashMap<>();
   private final Map<Hash, Integer> delayedOn = new HashMap<>();
   private final Room waitingForFunds = new Room();
-  private final Room waitingForLedger = new Room();
+  private final FairWaiting waitingForLedger = new FairWaiting();
 
   private SequentialMerge(Standing<C> standing) {
     this.standing = standing;
@@ -36,12 +37,13 @@ public final class SequentialMerge<C extends Claim> {
     SequentialMerge<C> walk = new SequentialMerge<>(standing);
     List<Ruling> rulings = new ArrayList<>();
     for (C claim : order) {
-      rulings.add(walk.rule(claim, timeMs));
+      rulings.add(walk.rule(claim, rulings.size(), timeMs));
     }
+    walk.waitingForLedger.turnAway((refusal, position) -> rulings.set(position, refusal));
     return rulings;
   }
 
-  private Ruling rule(C claim, long timeMs) {
+  private Ruling rule(C claim, int position, long timeMs) {
     if (!seen.add(claim.id()) || standing.isJudged(claim)) {
       return DUPLICATE;
     }
@@ -62,14 +64,14 @@ public final class SequentialMerge<C extends Claim> {
       }
     }
     return examined == DELAY
-        ? delay(claim, demand.getFirst().purse(), waitingForLedger)
+        ? delay(demand.getFirst().purse(), () -> waitingForLedger.add(position, claim))
         : reserveOrWait(claim, demand);
   }
 
   private Ruling reserveOrWait(C claim, List<Amount> demand) {
     for (Amount part : demand) {
       if (part.tokens() > available(part.purse())) {
-        Ruling ruling = delay(claim, part.purse(), waitingForFunds);
+        Ruling ruling = delay(part.purse(), () -> waitingForFunds.take(claim));
         if (ruling == DELAY) {
           oldestShort.putIfAbsent(part.purse(), claim);
         }
@@ -79,7 +81,7 @@ public final class SequentialMerge<C extends Claim> {
     for (Amount part : demand) {
       C oldest = oldestShort.get(part.purse());
       if (oldest != null && oldest.cutsWaited() < Merge.HOLD_CUTS) {
-        return delay(claim, part.purse(), waitingForFunds);
+        return delay(part.purse(), () -> waitingForFunds.take(claim));
       }
     }
     demand.forEach(part -> reserved.merge(part.purse(), part.tokens(), Long::sum));
@@ -91,8 +93,9 @@ public final class SequentialMerge<C extends Claim> {
     return standing.balances(List.of(purse))[0] - reserved.getOrDefault(purse, 0L);
   }
 
-  private Ruling delay(C claim, Hash purse, Room room) {
-    if (delayedOn.getOrDefault(purse, 0) >= Merge.DELAYED_PER_PURSE_MAX || !room.take(claim)) {
+  private Ruling delay(Hash purse, BooleanSupplier takesRoom) {
+    if (delayedOn.getOrDefault(purse, 0) >= Merge.DELAYED_PER_PURSE_MAX
+        || !takesRoom.getAsBoolean()) {
       return new Ruling.Refuse(new Refusal.QueueFull(purse));
     }
     delayedOn.merge(purse, 1, Integer::sum);

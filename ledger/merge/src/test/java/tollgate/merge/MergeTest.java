@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Refusal;
@@ -187,7 +189,35 @@ class MergeTest {
     }
     order.addAll(List.of(bid(A, 10), bid(A, 10)));
     assertThat(judge(order))
-        .endsWith(DELAY, refused(new Refusal.QueueFull(hash(Merge.DELAYED_MAX))), ACCEPT, DELAY);
+        .startsWith(refused(new Refusal.QueueFull(A)), DELAY)
+        .endsWith(DELAY, ACCEPT, DELAY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, 4096", "17, 65536", "5000, 4096", "5000, 65536"})
+  void aFloodThatWaitsForImportsLeavesRoomForAnotherPayer(int payers, int bytes) {
+    List<Bid> order = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      books.balances.put(hash(2 + i % payers), 10L);
+      order.add(bid(hash(2 + i % payers), 1).examinedAs(DELAY, bytes).waited(20));
+    }
+    books.balances.put(A, 10L);
+    order.add(bid(A, 1).examinedAs(DELAY, 8000));
+    List<Ruling> rulings = judge(order);
+    assertThat(rulings).endsWith(DELAY);
+    assertThat(rulings.stream().filter(DELAY::equals).count() * bytes)
+        .isBetween(Merge.DELAYED_BYTES_MAX - 2L * bytes, (long) Merge.DELAYED_BYTES_MAX + bytes);
+  }
+
+  @Test
+  void aNewerFloodFromAFewPayersDoesNotPushOutAnotherPayer() {
+    books.balances.put(A, 10L);
+    List<Bid> order = new ArrayList<>(List.of(bid(A, 1).examinedAs(DELAY, 8000)));
+    for (int i = 0; i < 10_000; i++) {
+      books.balances.put(hash(2 + i % 400), 10L);
+      order.add(bid(hash(2 + i % 400), 1).examinedAs(DELAY, 4096));
+    }
+    assertThat(judge(order)).startsWith(DELAY).anyMatch(Ruling.Refuse.class::isInstance);
   }
 
   @Test
@@ -198,7 +228,7 @@ class MergeTest {
                 List.of(
                     bid(A, 1).examinedAs(DELAY, Merge.DELAYED_BYTES_MAX),
                     bid(A, 1).examinedAs(DELAY, 1))))
-        .containsExactly(DELAY, refused(new Refusal.QueueFull(A)));
+        .containsExactly(refused(new Refusal.QueueFull(A)), DELAY);
   }
 
   @Test

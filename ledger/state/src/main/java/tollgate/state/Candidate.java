@@ -20,6 +20,9 @@ record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nulla
   private static final int LOOKUP_BYTES = 2048;
   private static final int LOOKUPS_PER_OPEN_NAME = 8;
 
+  // It waits decoded, which takes up to 36 times its bytes.
+  private static final int DECODED_BYTES = 16;
+
   record Origin(int lane, Authorized entry) {}
 
   Candidate(Call call, long sinceMs, @Nullable Origin origin) {
@@ -45,7 +48,6 @@ record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nulla
     int opens = call.program().program().header().opens().size();
     int lookups = demand.size() + call.intent().imports().size() + LOOKUPS_PER_OPEN_NAME * opens;
     return LOOKUP_BYTES * lookups
-        + call.intent().arguments().length()
-        + call.program().bytes().length;
+        + DECODED_BYTES * (call.intent().arguments().length() + call.program().bytes().length);
   }
 }

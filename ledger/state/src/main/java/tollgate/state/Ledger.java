@@ -130,6 +130,11 @@ public final class Ledger {
     return books.machine().census();
   }
 
+  /** The memory that programs keep, as it is counted against their ceiling. */
+  public long keptBytes() {
+    return books.machine().keptBytes();
+  }
+
   public Sizes sizes() {
     return new Sizes(
         books.judged().size(),

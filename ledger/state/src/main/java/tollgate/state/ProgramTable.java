@@ -19,7 +19,7 @@ import tollgate.state.store.Store;
  */
 final class ProgramTable {
   static final int PROGRAMS_MAX = 4096;
-  static final int BYTES_MAX = 4 << 20;
+  static final int BYTES_MAX = 2 << 20;
   static final long IDLE_MINUTES_MAX = 10;
 
   private static final long MINUTE_MS = 60_000;

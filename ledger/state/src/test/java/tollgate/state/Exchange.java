@@ -56,6 +56,7 @@ final class Exchange {
   private final Budget budget;
   private final Map<Hash, Receipt> answers = new HashMap<>();
   private long nonce;
+  private boolean isChecked = true;
 
   Exchange(Budget budget) {
     List<Amount> balances = new ArrayList<>();
@@ -65,6 +66,12 @@ final class Exchange {
     }
     this.budget = budget;
     this.ledger = Ledger.create(Genesis.of(balances), budget);
+  }
+
+  /** For measuring: no copy is restored, and no receipt is kept. */
+  Exchange withoutChecks() {
+    isChecked = false;
+    return this;
   }
 
   static Purse main(int user) {
@@ -152,6 +159,9 @@ final class Exchange {
             Hash.ofText("cut " + height),
             nowMs,
             IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList());
+    if (!isChecked) {
+      return ledger.apply(cut);
+    }
     Applied again = restored().apply(cut);
     Applied applied = ledger.apply(cut);
     assertThat(again.receipts()).isEqualTo(applied.receipts());
@@ -193,7 +203,7 @@ final class Exchange {
     return ledger.balance(wallet(user).address());
   }
 
-  private Ledger restored() {
+  Ledger restored() {
     try (LedgerView view = ledger.view()) {
       Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));

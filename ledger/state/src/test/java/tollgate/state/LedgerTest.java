@@ -20,15 +20,29 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.protocol.Call;
+import tollgate.protocol.Charge;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Import;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
+import tollgate.prover.Prover;
 import tollgate.state.Dropped.Reason;
+import tollgate.state.store.Store;
 
 class LedgerTest {
+  private static final List<String> RACES =
+      List.of(
+          "@\"a\"!(*own) | for (<- own) { retire() }",
+          "@\"a\"!(*own) at now() + 100",
+          "for (x <- @\"a\") { x!() } until now() + 200 else { Nil }",
+          "for (x <<- @\"a\") { insert!(*x, *own) }",
+          "for (_ <- @\"a\" & _ <- @\"a\") { retire() }");
+
   private Exchange exchange = new Exchange(Budget.DEFAULT);
 
   private static List<Reason> drops(Applied applied) {
@@ -93,7 +107,7 @@ class LedgerTest {
   @Test
   void aFullTableKeepsWhatItHasAndNewProgramsStillRun() {
     Cut.Entry transfer = exchange.transfer(1, 1, 1);
-    String filler = "new x in { x!(\"%d" + "x".repeat(30_000) + "\") }";
+    String filler = "match \"%d" + "x".repeat(30_000) + "\" { _ => Nil }";
     List<Cut.Entry> flood = new ArrayList<>(List.of(transfer));
     IntStream.range(0, 150)
         .forEach(i -> flood.add(exchange.deploy(2, filler.replace("%d", "" + i))));
@@ -108,6 +122,58 @@ class LedgerTest {
     assertThat(kept.stream().mapToInt(Integer::intValue).sum())
         .isBetween(ProgramTable.BYTES_MAX - 65_536, ProgramTable.BYTES_MAX);
     assertThat(exchange.ledger.program(transfer.attached().hash())).isPresent();
+  }
+
+  @Test
+  void theTableTakesOnlySoManyPrograms() {
+    ProgramTable table = new ProgramTable(new Store());
+    List<VerifiedProgram> programs =
+        IntStream.rangeClosed(0, ProgramTable.PROGRAMS_MAX)
+            .mapToObj(i -> Prover.prove("@" + i + "!()").orThrow().program())
+            .toList();
+    programs.forEach(program -> table.noteUse(program, 0));
+    assertThat(table.find(programs.get(ProgramTable.PROGRAMS_MAX - 1).hash())).isNotNull();
+    assertThat(table.find(programs.getLast().hash())).isNull();
+
+    table.prune((ProgramTable.IDLE_MINUTES_MAX + 1) * 60_000);
+    table.noteUse(programs.getLast(), 0);
+    assertThat(table.size()).isOne();
+  }
+
+  @Test
+  void aCarriedRunKeepsOnlySoManyFaults() {
+    var fault = new Effects.Fault(Effects.Fault.Kind.FAULT, "overflow", "", Hash.ZERO, 1, 1);
+    List<Effects.Fault> faults = Collections.nCopies(CarriedRuns.FAULTS_MAX / 2, fault);
+    Effects half = new Effects(List.of(), List.of(), List.of(), faults, List.of());
+    Effects full = CarriedRuns.joined(half, half);
+    assertThat(full.faults()).hasSize(CarriedRuns.FAULTS_MAX);
+    assertThat(CarriedRuns.joined(full, half)).isEqualTo(full);
+  }
+
+  @Test
+  void allCarriedRunsTogetherKeepOnlySoMuchOutput() {
+    CarriedRuns carried = new CarriedRuns(new Store());
+    String line = "x".repeat(100_000);
+    int fits = (int) (CarriedRuns.KEPT_BYTES_MAX / (5 * line.length() + 64));
+    for (int i = 0; i < fits + 2; i++) {
+      List<String> output = List.of(i <= fits ? line : "little");
+      Hash id = new Hash(i, 0, 0, 0);
+      carried.carry(
+          new Receipt(
+              id,
+              Receipt.Status.RUNNING,
+              1,
+              1,
+              id,
+              0,
+              0,
+              Charge.NONE,
+              Movements.NONE,
+              new Effects(output, List.of(), List.of(), List.of(), List.of()),
+              null));
+      assertThat(carried.soFar(id).effects().output())
+          .isEqualTo(i == fits ? List.of(CarriedRuns.OUTPUT_CUT_SHORT) : output);
+    }
   }
 
   @Test
@@ -238,6 +304,68 @@ class LedgerTest {
     assertThat(sent)
         .extracting(exchange::fate)
         .contains("EXECUTED", "short-of-funds", "import-retired");
+  }
+
+  /**
+   * The same history twice. One is told of every entry, and of others, before and after it runs.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void dryRunsChangeNoLaterCheckpoint(int seed) {
+    assertThat(checkpointsOfARandomHistory(seed, 3))
+        .isEqualTo(checkpointsOfARandomHistory(seed, 0));
+  }
+
+  private List<Checkpoint> checkpointsOfARandomHistory(int seed, int dryRunsPerCut) {
+    Budget budget = seed % 2 == 0 ? Budget.DEFAULT : MergeCasesTest.SMALL_SLICES;
+    exchange = new Exchange(seed % 3 == 0 ? budget.withRoom(1 << 20) : budget).withoutChecks();
+    Random random = new Random(seed);
+    Random asking = new Random(-seed);
+    List<Cut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));
+    List<Cut.Entry> known = new ArrayList<>(auctions);
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    for (int cut = 0; cut < 200; cut++) {
+      List<Cut.Entry> entries = new ArrayList<>();
+      for (int i = 0; i < 4; i++) {
+        boolean isRace = random.nextInt(3) == 0;
+        known.add(isRace ? race(random, auctions) : randomEntry(random, auctions, known));
+        if (random.nextInt(3) > 0 && known.getLast().attached() != null) {
+          entries.add(known.getLast());
+        }
+      }
+      long keptBytes = exchange.ledger.keptBytes();
+      asking
+          .ints(dryRunsPerCut, Math.max(0, known.size() - 24), known.size())
+          .mapToObj(known::get)
+          .filter(entry -> entry.attached() != null)
+          .forEach(this::dryRun);
+      assertThat(exchange.ledger.keptBytes()).isEqualTo(keptBytes);
+      checkpoints.add(exchange.cutOf(List.of(entries)).checkpoint());
+    }
+    return checkpoints;
+  }
+
+  /** Reaches into what other runs have left, perhaps while they are still carried. */
+  private Cut.Entry race(Random random, List<Cut.Entry> auctions) {
+    if (random.nextInt(5) == 0) {
+      int lot = auctions.size() - 1;
+      Hash pin = auctions.get(lot).authorized().id();
+      Import name = new Import(Exchange.main(0).address(), "close/" + lot, pin);
+      return exchange.deploy(
+          0,
+          Exchange.example("close.rho"),
+          it -> it.importing(name).arguments(List.of(new Data.Text("" + lot))));
+    }
+    String term = RACES.get(random.nextInt(RACES.size()));
+    String source =
+        """
+        param n: Nat
+        new loop, own, insert(`rho:registry:insertArbitrary`) in {
+          %s | contract loop(@i) = { if (i > 0) { loop!(i - 1) } } | loop!(n)
+        }
+        """;
+    return exchange.deploy(
+        random.nextInt(Exchange.USERS), source.formatted(term), new Data.Int(random.nextInt(30)));
   }
 
   private Cut.Entry randomEntry(Random random, List<Cut.Entry> auctions, List<Cut.Entry> sent) {

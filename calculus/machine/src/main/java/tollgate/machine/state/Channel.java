@@ -121,8 +121,16 @@ public final class Channel {
     }
   }
 
+  public boolean hasMessages() {
+    return !messages.isEmpty();
+  }
+
+  public boolean hasWaiting() {
+    return !unkeyedWaiting.isEmpty() || !keyedWaiting.isEmpty();
+  }
+
   boolean isEmpty() {
-    return messages.isEmpty() && unkeyedWaiting.isEmpty() && keyedWaiting.isEmpty();
+    return !hasMessages() && !hasWaiting();
   }
 
   void forEach(Consumer<Term> action) {

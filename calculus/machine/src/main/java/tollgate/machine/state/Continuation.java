@@ -45,4 +45,9 @@ public record Continuation(
       default -> Channel.NO_KEY;
     };
   }
+
+  @Override
+  public Keeper keeper() {
+    return Keeper.of(author);
+  }
 }

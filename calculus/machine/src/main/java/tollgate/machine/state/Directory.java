@@ -40,6 +40,10 @@ public final class Directory {
     return retiredByAge.isEmpty() ? null : retiredByAge.firstEntry().getValue();
   }
 
+  public int retirements() {
+    return retired.size();
+  }
+
   public Term.@Nullable Registered registered(String uri) {
     return registry.get(uri);
   }

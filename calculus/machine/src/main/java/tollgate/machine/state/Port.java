@@ -104,6 +104,10 @@ public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
     return open == null && anchor != null && anchor.published() ? anchor : null;
   }
 
+  public boolean isConsole() {
+    return isOf(SystemName.STDOUT) || isOf(SystemName.STDERR);
+  }
+
   public boolean isOf(SystemName console) {
     return id.name().equals(console.id());
   }

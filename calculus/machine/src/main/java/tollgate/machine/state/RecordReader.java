@@ -75,8 +75,10 @@ final class RecordReader {
       case TURN -> new Term.Turn(in.nat(), in.nat());
       case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
       case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
-      case REGISTERED -> new Term.Registered(in.nat(), in.nat(), in.text(in.remaining()), value());
-      default -> new Term.Exposed(in.nat(), in.nat(), rope());
+      case REGISTERED ->
+          new Term.Registered(
+              in.nat(), in.nat(), Keeper.read(in), in.text(in.remaining()), value());
+      default -> new Term.Exposed(in.nat(), in.nat(), Keeper.read(in), rope());
     };
   }
 

@@ -88,11 +88,11 @@ final class RecordWriter {
         yield draft(RecordType.RETIRED, out.nat(retired.untilMs()));
       }
       case Term.Registered entry -> {
-        out.nat(entry.serial()).nat(entry.run()).text(entry.uri());
+        entry.keeper().write(out.nat(entry.serial()).nat(entry.run())).text(entry.uri());
         yield draft(RecordType.REGISTERED, value(entry.value()));
       }
       case Term.Exposed exposed -> {
-        out.nat(exposed.serial()).nat(exposed.run());
+        exposed.keeper().write(out.nat(exposed.serial()).nat(exposed.run()));
         yield draft(RecordType.EXPOSED, rope(exposed.values()));
       }
     };

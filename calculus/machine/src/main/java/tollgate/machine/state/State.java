@@ -14,7 +14,8 @@ public final class State {
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
   private final Holders holders = new Holders();
-  private final Records records = new Records();
+  private final Occupancy occupancy = new Occupancy();
+  private final Records records = new Records(occupancy);
 
   private Map<Long, Term> added = new LinkedHashMap<>();
   private Map<Long, Term> removed = new LinkedHashMap<>();
@@ -42,6 +43,10 @@ public final class State {
 
   public Directory directory() {
     return directory;
+  }
+
+  public Occupancy occupancy() {
+    return occupancy;
   }
 
   /** The counters as last committed. */
@@ -116,12 +121,14 @@ public final class State {
 
   /** New maps, since clearing one costs as much as the largest cut that it ever held. */
   private void startAfresh() {
+    occupancy.endCut();
     added = new LinkedHashMap<>();
     removed = new LinkedHashMap<>();
   }
 
   private void index(Term term) {
     heldTokens += term.tokens();
+    occupancy.count(term, 1);
     switch (term) {
       case Task task -> agenda.add(task);
       case Message message -> space.add(message);
@@ -142,6 +149,7 @@ public final class State {
 
   private void unindex(Term term) {
     heldTokens -= term.tokens();
+    occupancy.count(term, -1);
     switch (term) {
       case Task task -> agenda.remove(task);
       case Message message -> space.remove(message);

@@ -2,7 +2,9 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.value.Footprint;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -45,6 +47,20 @@ public sealed interface Term
     return List.of();
   }
 
+  /** Whom it counts against. Runs and turns count with their tasks, and retirements are few. */
+  default @Nullable Keeper keeper() {
+    return null;
+  }
+
+  default long footprint() {
+    return footprint(values(), ports().size()) + fuel().footprint();
+  }
+
+  /** The footprint of a term without its fuel. */
+  static long footprint(Rope values, int ports) {
+    return Footprint.TERM + (long) Footprint.PORT * ports + values.footprint();
+  }
+
   default long tokens() {
     return fuel().tokens() + values().tokens();
   }
@@ -58,6 +74,11 @@ public sealed interface Term
 
   /** A message that arrives in the first cut at or after a time. */
   record Timer(long dueMs, Message message) implements Term {
+    @Override
+    public Keeper keeper() {
+      return message.keeper();
+    }
+
     @Override
     public long serial() {
       return message.serial();
@@ -90,6 +111,11 @@ public sealed interface Term
   /** A name published under its owner's deployer's address. */
   record Published(long serial, String label, Name name) implements Term {
     @Override
+    public Keeper keeper() {
+      return Keeper.of(name.owner());
+    }
+
+    @Override
     public long run() {
       return name.run();
     }
@@ -108,7 +134,7 @@ public sealed interface Term
   record Retired(long serial, Hash deployment, long byRun, long untilMs) implements Term {}
 
   /** A value in the registry. */
-  record Registered(long serial, long run, String uri, Value value) implements Term {
+  record Registered(long serial, long run, Keeper keeper, String uri, Value value) implements Term {
     @Override
     public Rope values() {
       return Rope.of(value);
@@ -116,5 +142,5 @@ public sealed interface Term
   }
 
   /** Values that another run took from a run that has not ended. The names in them have escaped. */
-  record Exposed(long serial, long run, Rope values) implements Term {}
+  record Exposed(long serial, long run, Keeper keeper, Rope values) implements Term {}
 }

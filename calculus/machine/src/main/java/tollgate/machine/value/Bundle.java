@@ -32,6 +32,11 @@ public record Bundle(Value inside, boolean maySend, boolean mayReceive) implemen
   }
 
   @Override
+  public long footprint() {
+    return Footprint.NUMBER + inside.footprint();
+  }
+
+  @Override
   public Kind kind() {
     return Kind.BUNDLE;
   }

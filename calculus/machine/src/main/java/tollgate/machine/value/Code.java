@@ -17,6 +17,7 @@ import tollgate.kernel.check.VerifiedProgram;
 /** A program, with what the machine works out about it once and keeps. */
 public final class Code extends Shared {
   private final VerifiedProgram program;
+  private final long footprint;
   private final IdentityHashMap<Data, Value> constants = new IdentityHashMap<>();
   private final TreeMap<Value, ChannelType> declaredOpens = new TreeMap<>(Order::compare);
   private final List<ChannelType> types = new ArrayList<>();
@@ -24,6 +25,7 @@ public final class Code extends Shared {
 
   public Code(VerifiedProgram program) {
     this.program = program;
+    this.footprint = Footprint.of(program);
     Header header = program.program().header();
     header.opens().forEach(open -> declaredOpens.put(constant(open.name()), open.type()));
     header.publications().forEach(publication -> addType(publication.type()));
@@ -32,6 +34,10 @@ public final class Code extends Shared {
 
   public VerifiedProgram program() {
     return program;
+  }
+
+  public long footprint() {
+    return footprint;
   }
 
   /** The process that one of the program's {@link VerifiedProgram#sites} runs. */

@@ -18,7 +18,9 @@ public final class Fault extends RuntimeException {
     /** Too much that did not match stood in the way. */
     CROWDED,
     /** A hand ran out, which a checked proof rules out. {@code try} does not catch it. */
-    RAN_DRY
+    RAN_DRY,
+    /** The state has no room for what it would keep. {@code try} does not catch it. */
+    NO_ROOM
   }
 
   private final Reason reason;

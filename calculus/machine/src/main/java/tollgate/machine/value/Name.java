@@ -27,6 +27,11 @@ public record Name(
   }
 
   @Override
+  public long footprint() {
+    return Footprint.NAME;
+  }
+
+  @Override
   public Kind kind() {
     return Kind.NAME;
   }

@@ -28,6 +28,11 @@ public final class Quoted extends Shared implements Value {
    */
   public record Opaque(Hash program, int quote, int ordinal, Rope captures) implements Value {
     @Override
+    public long footprint() {
+      return Footprint.NAME + captures.footprint();
+    }
+
+    @Override
     public Kind kind() {
       return Kind.OPAQUE;
     }
@@ -83,6 +88,15 @@ public final class Quoted extends Shared implements Value {
       case Nil _ -> Rope.EMPTY;
       default -> Rope.of(value);
     };
+  }
+
+  @Override
+  public long footprint() {
+    return Footprint.OBJECT
+        + Footprint.RECORD
+        + (closure == null
+            ? parts.footprint()
+            : captures().footprint() + Footprint.QUOTED_BYTE * parts.bytes());
   }
 
   @Override

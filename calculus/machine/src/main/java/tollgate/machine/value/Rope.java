@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
  *
  * <p>Every change makes a logarithmic number of new nodes and shares the rest, which keeps both a
  * step's work and the records that it changes small. A rope's shape depends on how it was built, so
- * it is stored as it is, and nothing that a program can see depends on it.
+ * it is stored as it is, and no value depends on it.
  */
 public abstract sealed class Rope extends Shared implements Iterable<Value> {
   public static final int LEAF_ITEMS_MAX = 16;
@@ -22,6 +22,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   private int height;
   private int depth;
   private long bytes;
+  private long footprint;
   private long tokens;
   private long newestRun;
 
@@ -58,6 +59,11 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   /** The sum of its items' {@link Value#bytes}. */
   public final long bytes() {
     return bytes;
+  }
+
+  /** The {@link Footprint} of its nodes and its items. */
+  public final long footprint() {
+    return footprint;
   }
 
   /** The sum of its items' {@link Value#tokens}. */
@@ -217,7 +223,9 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
         super.bytes += item.bytes();
         super.tokens += item.tokens();
         super.newestRun = Math.max(super.newestRun, item.newestRun());
+        super.footprint += item.footprint();
       }
+      super.footprint += Footprint.ofShared(super.bytes);
     }
 
     private Leaf merge(Leaf after) {
@@ -239,6 +247,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       super.height = 1 + Math.max(left.height, right.height);
       super.depth = Math.max(left.depth, right.depth);
       super.bytes = left.bytes + right.bytes;
+      super.footprint = left.footprint + right.footprint + Footprint.ofShared(super.bytes);
       super.tokens = left.tokens + right.tokens;
       super.newestRun = Math.max(left.newestRun, right.newestRun);
     }

@@ -24,6 +24,11 @@ public record Stack(Rope runs) implements Value {
     }
 
     @Override
+    public long footprint() {
+      return Footprint.RUN_OF_TOKENS;
+    }
+
+    @Override
     public Kind kind() {
       return Kind.TOKENS;
     }
@@ -97,6 +102,11 @@ public record Stack(Rope runs) implements Value {
       rest = rest.splice(0, 1, cut.withCount(cut.count - missing));
     }
     return new Halves(new Stack(first), new Stack(rest));
+  }
+
+  @Override
+  public long footprint() {
+    return runs.footprint();
   }
 
   @Override

@@ -14,6 +14,11 @@ public record SystemName(Hash id) implements Value {
   }
 
   @Override
+  public long footprint() {
+    return Footprint.NAME;
+  }
+
+  @Override
   public Kind kind() {
     return Kind.SYSTEM_NAME;
   }

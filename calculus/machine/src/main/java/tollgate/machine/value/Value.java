@@ -30,6 +30,11 @@ public sealed interface Value
     return Limits.NODE_BYTES;
   }
 
+  /** Its {@link Footprint}, with shared parts counted each time. */
+  default long footprint() {
+    return Footprint.NUMBER;
+  }
+
   default int depth() {
     return 1;
   }
@@ -145,6 +150,11 @@ public sealed interface Value
     }
 
     @Override
+    public long footprint() {
+      return Footprint.ofShared(bytes()) + 3 * bytes();
+    }
+
+    @Override
     public Kind kind() {
       return Kind.TEXT;
     }
@@ -161,6 +171,11 @@ public sealed interface Value
   }
 
   record Uri(Text text) implements Value {
+    @Override
+    public long footprint() {
+      return Footprint.NUMBER + text.footprint();
+    }
+
     @Override
     public Kind kind() {
       return Kind.URI;
@@ -185,6 +200,11 @@ public sealed interface Value
     }
 
     @Override
+    public long footprint() {
+      return Footprint.ofShared(bytes()) + 2 * bytes();
+    }
+
+    @Override
     public Kind kind() {
       return Kind.BLOB;
     }
@@ -205,6 +225,11 @@ public sealed interface Value
    * process: its channel, then its arguments.
    */
   record Items(Kind kind, Rope items) implements Value {
+    @Override
+    public long footprint() {
+      return Footprint.NUMBER + items.footprint();
+    }
+
     @Override
     public long bytes() {
       return Limits.NODE_BYTES + items.bytes();
@@ -228,6 +253,11 @@ public sealed interface Value
 
   /** A map: its keys in order, and the value of each at the same index. */
   record MapOf(Rope keys, Rope values) implements Value {
+    @Override
+    public long footprint() {
+      return Footprint.NUMBER + keys.footprint() + values.footprint();
+    }
+
     @Override
     public Kind kind() {
       return Kind.MAP;

@@ -31,11 +31,14 @@ public final class LedgerBench {
   private final Map<String, Integer> outcomes = new TreeMap<>();
   private long deployments;
   private long reductions;
+  private long keptBytesMax;
 
   /**
    * What was measured.
    *
-   * @param outcomes the timed cuts' receipts by status, and their dropped entries by reason
+   * @param outcomes the timed cuts' receipts by status, their faults by code, and their dropped
+   *     entries by reason
+   * @param keptBytesMax the most memory that programs kept, as it counts against their ceiling
    */
   public record Report(
       long deploymentsPerSecond,
@@ -46,6 +49,7 @@ public final class LedgerBench {
       Map<String, Integer> outcomes,
       double genesisMs,
       long treeBytes,
+      long keptBytesMax,
       Snapshot snapshot,
       Hash stateHash) {}
 
@@ -79,9 +83,11 @@ public final class LedgerBench {
 
     if (isTimed) {
       cutMs.add(msSince(start));
+      keptBytesMax = Math.max(keptBytesMax, ledger.keptBytes());
       cut.lanes().forEach(lane -> deployments += lane.entries().size());
       for (Receipt receipt : applied.receipts()) {
         count(receipt.status());
+        receipt.effects().faults().forEach(fault -> outcomes.merge(fault.code(), 1, Integer::sum));
         reductions += receipt.movements().burnt();
       }
       applied.dropped().forEach(dropped -> count(dropped.reason()));
@@ -100,6 +106,7 @@ public final class LedgerBench {
         outcomes,
         genesisMs,
         ledger.sizes().treeBytes(),
+        keptBytesMax,
         snapshot(ledger.view()),
         ledger.checkpoint().stateRoot());
   }

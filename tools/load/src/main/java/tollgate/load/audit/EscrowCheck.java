@@ -42,14 +42,14 @@ final class EscrowCheck implements Check {
     return escrow != null
         ? escrow.isClosed()
         : refused.contains(opening)
-            || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
+            || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && isTurnedDown(r));
   }
 
   @Override
   public void onCut(Witness.Cut cut) {
     timeMs = cut.checkpoint().timeMs();
     for (Receipt receipt : cut.receipts()) {
-      if (receipt.refusal() != null) {
+      if (isTurnedDown(receipt)) {
         refused.add(receipt.id());
         continue;
       }
@@ -70,11 +70,23 @@ final class EscrowCheck implements Check {
         Escrow escrow = byDeployment.get(sent.id());
         if (escrow != null) {
           judge(subject.describe(sent.id()), opening, escrow);
-        } else if (sent.answer() != null && !sent.answer().refused()) {
+        } else if (sent.answer() != null
+            && !sent.answer().refused()
+            && !refused.contains(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
         }
       }
     }
+  }
+
+  /** An opening that finds no room publishes nothing, like one that the merge refused. */
+  private boolean isTurnedDown(Receipt receipt) {
+    Line.Sent sent = subject.sent(receipt.id());
+    boolean isOpening = sent != null && sent.planned().action() instanceof Action.Opening;
+    return receipt.refusal() != null
+        || (isOpening
+            && receipt.status() == Receipt.Status.FAULTED
+            && RefusalCheck.foundNoRoom(receipt));
   }
 
   /** The first receipt with a name is its publisher's. A deployment's later ones go with it. */

@@ -49,10 +49,10 @@ final class PaymentCheck implements Check {
     if (receipt.status().isFinal()) {
       movedSoFar.remove(sent.id());
       if (sent.planned().action() instanceof Action.Payment payment) {
-        Net due =
-            new Net()
-                .move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()))
-                .add(subject.payer(sent), -receipt.reductions());
+        Net due = new Net().add(subject.payer(sent), -receipt.reductions());
+        if (!RefusalCheck.foundNoRoom(receipt)) {
+          due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));
+        }
         expect(sent, "moved", moved, due);
         findings.checked("payments", 1);
       }

@@ -3,6 +3,7 @@ package tollgate.load.audit;
 import java.util.List;
 import java.util.OptionalLong;
 import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.Movements;
@@ -26,11 +27,22 @@ final class RefusalCheck implements Check {
     this.findings = findings;
   }
 
+  /**
+   * Whether the validators had no room for what a deployment, or code that it called, would keep.
+   */
+  static boolean foundNoRoom(Receipt receipt) {
+    return receipt.effects().faults().stream().anyMatch(fault -> fault.code().equals("no-room"));
+  }
+
   @Override
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
       Refusal refusal = receipt.refusal();
       Line.Sent sent = subject.sent(receipt.id());
+      if (sent != null && foundNoRoom(receipt)) {
+        findings.checked("foundNoRoom", 1);
+        findings.couldNotCheck("that the validators had no room, which receipts do not show");
+      }
       if (refusal != null && sent != null) {
         findings.checked("refusals", 1);
         if (!receipt.movements().equals(Movements.NONE)) {
@@ -48,13 +60,21 @@ final class RefusalCheck implements Check {
     return switch (refusal) {
       // One that fits the balance by itself may be delayed, but not refused.
       case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0);
-      case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut));
+      case Refusal.QueueFull(Hash purse) ->
+          overtookItsOpening(sent) || exceeds(demand, purse, debited(purse, cut));
       case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
       case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
       case Refusal.ImportMissing it -> !escrows.isOpen(it.wanted().pin());
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;
     };
+  }
+
+  /** Such a call has to wait, and a flood can fill the room for that. */
+  private boolean overtookItsOpening(Line.Sent sent) {
+    Hash opening =
+        sent.planned().action() instanceof Action.Call call ? subject.opening(call) : null;
+    return opening != null && !escrows.isOpen(opening);
   }
 
   private boolean exceeds(Net demand, Hash purse, long taken) {

@@ -158,6 +158,23 @@ class AuditTest {
   }
 
   @Test
+  void aPaymentThatFoundNoRoomMayMoveNothingButItsFuel() throws IOException {
+    var fault = new Effects.Fault(Effects.Fault.Kind.FAULT, "no-room", "", Hash.ZERO, 1, 1);
+    Effects effects = with(TRANSFER.effects(), "faults", List.of(fault));
+    Receipt paidAnyway = with(TRANSFER, "effects", effects);
+    assertThat(broken(TRUE.replacing(TRANSFER, paidAnyway))).containsOnly(Promise.BALANCES_MATCH);
+
+    List<Amount> back = new ArrayList<>(TRANSFER.movements().debits());
+    back.set(
+        0, new Amount(back.getFirst().purse(), back.getFirst().tokens() - TRANSFER.reductions()));
+    Rehearsed turnedDown = TRUE.replacing(TRANSFER, crediting(paidAnyway, back));
+    // Later balances are those of the true history, so only the payment itself is looked at.
+    AuditResult result = audit(turnedDown.record(Share.ALL), turnedDown);
+    assertThat(result.violations()).noneMatch(found -> found.toString().contains(" moved "));
+    assertThat(result.checked()).containsEntry("foundNoRoom", 1L);
+  }
+
+  @Test
   void aPaymentGoesAstrayOrABalanceDrifts() throws IOException {
     assertThat(broken(TRUE.replacing(TRANSFER, payingTheThief(TRANSFER))))
         .containsOnly(Promise.BALANCES_MATCH);
