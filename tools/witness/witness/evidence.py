@@ -1,6 +1,5 @@
 """A record, decoded: what each validator showed and when, and the history read at the close."""
 
-import gzip
 import json
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -58,7 +57,7 @@ class LoadAnswer:
 
 
 def read_load(path: Path) -> Iterator[LoadAnswer]:
-    with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
+    with path.open("rb") as file:
         # A load that was stopped may leave half a line.
         for line in (json.loads(text) for text in file if text.endswith(b"\n")):
             if answer := line.get("answer"):

@@ -1,0 +1,61 @@
+# Checking the promises from outside
+
+The simulator and the audit share their decoders, hashes and assumptions with the validator, so one misreading could hide in
+all three. The witness was written from the docs alone, in another language, by a model that wrote none of the validator.
+Where the docs gave no bytes (a transfer's arguments, and lists of cuts and balances), it read the Java.
+
+## Design
+
+- **It records raw answers and judges later.** So a check can be corrected and run again on the same faults, and faults can
+  come from anyone. A run's record is a few hundred megabytes.
+- **The history is read after the faults**, a page from each validator in turn, wiped ones too. Following it live would show
+  what was once served, and not what survived.
+- **Balances are walked backwards** from proved readings. Going forwards needs the addresses of the genesis, and so 40,000 keys
+  derived in Python. The walk must still end at a genesis balance.
+- **BLS is not verified.** It needs pairings and hashing to a curve, which the standard library lacks.
+- **The load is stopped, not timed,** since a round lasts as long as its recovery.
+
+## Faults that it found
+
+**A stall fed itself.** First run: 8 validators, on a machine with a load average of 120 to 300 on 32 cores. After a 13 s split
+healed, 35 heights were certified in a minute, and then none until the run gave up. Each validator had about 10,000
+deployments pending and logged full link queues. A lane whose oldest block had waited 600 ms sent all its blocks, up to 2 MiB,
+to everyone, and again every 600 ms. Full queues drop frames, votes and snapshot pieces among them. Starvation set it off, but a slow
+link would do the same, and the simulator's links have no bandwidth. The gap now grows by 2 µs for each byte of backlog. In
+`resendingABacklogLeavesRoomInTheLinksForVotes`, a backlog of 1.6 MB cost 3.6 MB a second for each peer, and now costs under 1 MB.
+Resending only the oldest blocks was considered and not built: a leader passes over a gap, and a slow drain looks like neglect.
+The starved run was not reproduced, so this is shown to be a cause of the traffic, and not shown to be the only cause of the stall.
+
+**Old state passed for current.** A validator that woke from a 13 s pause answered `/v1/status` and `/v1/ready` with 200 at a
+height 13 s old, because buffered certificates looked like news. A cut-off one answered `/v1/checkpoints/latest` for as long as it
+was cut off. Only balances were guarded. All three now answer 503 then. A validator whose clock is over 10 s fast therefore
+reports `stale`, but its door stays open.
+
+## Faults found by reading
+
+**Damage could be forgotten.** Opening a log cut off its damaged part and synced that. The mark that says "intact" was deleted
+later, after the archive had been opened and replayed. A start that ended in between left a clean, short log that was marked
+intact: a silently old disk, made by our own recovery. The log now reports damage before it cuts.
+
+**Only the founder checked the vote keys.** Summed BLS keys are safe only if each owner has proved possession. `genesis` checked
+that, and the operators who got its file did not. So the founder could list a key that cancels the others, and certify alone.
+`format` now checks. Clients still trust the file, which they must in any case.
+
+## Read, and found to agree
+
+| Relied on | Checked |
+|---|---|
+| Syncing | Logs sync the file, and the folder when a segment is new. A sealed file is synced, renamed, and its folder synced. A failed sync halts and is not retried. `strace` on a loaded validator showed 154 `fdatasync`s of the vote log in 4 s, and the folder's `fsync` |
+| Netty | Links write only while the channel is writable, between marks of 16 and 48 KiB, and queue the rest under their own ceiling. An API connection stops reading while a request is out of turn. This was read against Netty's known contract, not its source |
+| blst | In its source, `core_verify` checks the group of both key and signature, and the C++ constructor checks a point's length against its flag. 485 short or infinite signatures certified nothing |
+| AWS-LC | Its header says that it recomputes the encoded R, which is the cofactorless rule of `vectors/ed25519.txt`. 4,000 random keys, about half off the curve, were refused without an exception, and left the verifier usable |
+| Voting | No way was found around one vote for each view, skip against finalize, votes that run ahead across a term, or the fence after a skip |
+
+## The checker's own mistakes
+
+- It first required a cut-off validator to stop saying "ready" within 7 s of the cut. A starved one took 8.9 s, as it was still
+  certifying earlier heights. The docs promise 5 s from the last certificate, and an age of 10 s. It now checks those two, at all
+  times and not only during a fault.
+- A round ended when all were ready. After two of four were paused, that came before any new receipt, and the round was credited
+  with one from the next. A round now waits for a receipt.
+- Its validators first shared one session, and so one share of Linux's scheduler. That made the starvation above worse.
