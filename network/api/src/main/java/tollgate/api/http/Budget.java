@@ -5,6 +5,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import tollgate.validator.pace.Allowance;
 
 /** A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. */
 final class Budget {
@@ -16,28 +17,26 @@ final class Budget {
 
   private record Turn(long due, long number, long costMicros, Runnable proceed) {}
 
-  private final int percent;
+  private final Allowance micros;
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMicros;
   private final TreeSet<Turn> waiting =
       new TreeSet<>(Comparator.comparingLong(Turn::due).thenComparingLong(Turn::number));
-
-  /** The moment at which all that has been granted is paid off. */
-  private long paidUpAtMicros;
 
   private long lastDue;
   private long turns;
   private boolean ticking;
 
   Budget(int percent, ScheduledExecutorService loop, LongSupplier clockMicros) {
-    this.percent = percent;
+    this.micros =
+        new Allowance(
+            percent * 1e6 / 100, percent * SAVED_MICROS_MAX / 100.0, clockMicros.getAsLong());
     this.loop = loop;
     this.clockMicros = clockMicros;
-    this.paidUpAtMicros = clockMicros.getAsLong() - SAVED_MICROS_MAX;
   }
 
   boolean isOverdrawn() {
-    return !waiting.isEmpty() || paidUpAtMicros > clockMicros.getAsLong();
+    return !waiting.isEmpty() || microsUntilPaidUp() > 0;
   }
 
   /** Takes the cost at once, unless the budget is overdrawn. */
@@ -59,13 +58,16 @@ final class Budget {
 
   /** Takes the cost of work that has been done already, whatever the debt. */
   void take(long costMicros) {
-    long from = Math.max(paidUpAtMicros, clockMicros.getAsLong() - SAVED_MICROS_MAX);
-    paidUpAtMicros = from + costMicros * 100 / percent;
+    micros.spend(costMicros, clockMicros.getAsLong());
+  }
+
+  private long microsUntilPaidUp() {
+    return micros.waitMicros(0, clockMicros.getAsLong());
   }
 
   private void tick() {
     ticking = false;
-    while (!waiting.isEmpty() && paidUpAtMicros <= clockMicros.getAsLong()) {
+    while (!waiting.isEmpty() && microsUntilPaidUp() == 0) {
       Turn turn = waiting.removeFirst();
       lastDue = turn.due();
       take(turn.costMicros());
@@ -77,7 +79,7 @@ final class Budget {
   private void scheduleTick() {
     if (!ticking && !waiting.isEmpty()) {
       ticking = true;
-      long delay = Math.max(TICK_MICROS, paidUpAtMicros - clockMicros.getAsLong());
+      long delay = Math.max(TICK_MICROS, microsUntilPaidUp());
       loop.schedule(this::tick, delay, TimeUnit.MICROSECONDS);
     }
   }
