@@ -25,7 +25,7 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
       }
     }
     throw new SetupException(
-        "not_a_member",
+        "not-a-member",
         "the key in %s (%s) is not a validator's in %s"
             .formatted(config.key(), identity, config.network()));
   }
@@ -46,7 +46,7 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
     try (DataFolder data = openData()) {
       if (!data.disk().names().isEmpty()) {
         throw new SetupException(
-            "already_formatted",
+            "already-formatted",
             config.data() + " is in use. Format only once, before a new network's first start.");
       }
       Validator.format(data.disk());

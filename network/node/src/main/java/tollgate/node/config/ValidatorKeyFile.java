@@ -1,7 +1,14 @@
 package tollgate.node.config;
 
+import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
+
 import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Set;
 import tollgate.codec.Bytes;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
@@ -24,7 +31,13 @@ public final class ValidatorKeyFile {
     return new ValidatorKey(key);
   }
 
+  /** Only warns of loose permissions: copying a folder can cause them, and need not stop a host. */
   public static ValidatorKey read(Path file) throws IOException {
+    if (!Collections.disjoint(
+        Files.getPosixFilePermissions(file), Set.of(GROUP_READ, OTHERS_READ))) {
+      System.getLogger("tollgate.node")
+          .log(Level.WARNING, "others can read " + file + ". Run chmod 600 on it.");
+    }
     return JsonValue.read(
         file,
         json ->

@@ -28,7 +28,7 @@ public final class FirstBalances {
       byte[] bytes = Files.readAllBytes(file);
       if (!Hash.of(bytes).equals(funding.balancesHash().get())) {
         throw new SetupException(
-            "wrong_balances",
+            "wrong-balances",
             file + " is damaged, or is not the list that " + networkFile + " names");
       }
       listed = Decoder.whole(bytes, Genesis::decode).balances();

@@ -73,7 +73,7 @@ public final class DataFolder implements AutoCloseable {
       channel.close();
     }
     throw new SetupException(
-        "data_locked", "another validator is running on " + path + ". Stop it first.");
+        "data-locked", "another validator is running on " + path + ". Stop it first.");
   }
 
   private void claim(Hash network, PublicKey identity) {
@@ -83,7 +83,7 @@ public final class DataFolder implements AutoCloseable {
     for (String stamp : stamps) {
       if (!stamp.equals(ours)) {
         throw new SetupException(
-            "foreign_data",
+            "foreign-data",
             "%s belongs to another %s (see its file %s). Choose another folder, or move it away."
                 .formatted(path, difference(stamp, network), stamp));
       }

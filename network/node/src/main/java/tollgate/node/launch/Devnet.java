@@ -57,7 +57,7 @@ public final class Devnet {
   public static Devnet open(Path folder) throws IOException {
     if (!exists(folder) || !Files.exists(folder.resolve(ValidatorProcess.nameOf(0)))) {
       throw new SetupException(
-          "no_devnet", folder + " holds no development network. Make one with: devnet up --dir");
+          "no-network", folder + " holds no development network. Make one with: devnet up --dir");
     }
     return new Devnet(folder);
   }
@@ -180,7 +180,7 @@ public final class Devnet {
   private static void create(Path folder, Shape shape, Genesis genesis) throws IOException {
     if (Files.exists(folder.resolve(ValidatorProcess.nameOf(0)))) {
       throw new SetupException(
-          "damaged_devnet",
+          "damaged-devnet",
           folder + " has validators but no " + NetworkFile.NAME + ". Use a new or empty folder.");
     }
     LoopbackPorts ports = new LoopbackPorts();

@@ -87,12 +87,12 @@ public final class Fleet {
       for (ValidatorProcess validator : awaited) {
         Process child = children.get(validator);
         if (child == null ? !validator.isRunning() : !child.isAlive()) {
-          throw failure("validator_exited", validator, "exited");
+          throw failure("validator-exited", validator, "exited");
         }
       }
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
       if (waited.compareTo(timeout) > 0) {
-        throw failure("not_ready", next, "is not serving after " + timeout.toSeconds() + " s");
+        throw failure("not-ready", next, "is not serving after " + timeout.toSeconds() + " s");
       }
       if (waited.compareTo(nextNews) > 0) {
         nextNews = waited.plus(PROGRESS_PERIOD);

@@ -47,7 +47,7 @@ public final class HostFolder {
             .toList();
     if (indexes.isEmpty()) {
       throw new SetupException(
-          "no_keys", folder + " has no validator's key. Name this machine's folder under hosts/.");
+          "no-keys", folder + " has no validator's key. Name this machine's folder under hosts/.");
     }
   }
 
@@ -71,7 +71,7 @@ public final class HostFolder {
     List<Integer> cores = options.coresEach() == 0 ? List.of() : allowedCores();
     if (cores.size() < (long) options.coresEach() * indexes.size()) {
       throw new SetupException(
-          "too_few_cores",
+          "too-few-cores",
           "%d validators cannot each have %d of this machine's %d cores"
               .formatted(indexes.size(), options.coresEach(), cores.size()));
     }

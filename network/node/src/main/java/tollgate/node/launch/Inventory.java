@@ -58,7 +58,7 @@ public record Inventory(List<Machine> machines) {
   public NetworkFile write(Path folder, int basePort, Genesis genesis) throws IOException {
     int ports = 2 * machines.stream().mapToInt(Machine::validators).max().orElseThrow();
     if (basePort < 1 || basePort > Addresses.PORT_MAX + 1 - ports) {
-      throw new SetupException("bad_port", ports + " ports do not fit from port " + basePort);
+      throw new SetupException("bad-port", ports + " ports do not fit from port " + basePort);
     }
     if (Files.exists(folder) && !Folders.entries(folder).isEmpty()) {
       throw new SetupException("exists", folder + " is not empty, and keys are never replaced");

@@ -35,7 +35,7 @@ final class LoopbackPorts {
         return port;
       }
     }
-    throw new SetupException("no_ports", "no loopback port from " + FIRST + " up is free");
+    throw new SetupException("no-ports", "no loopback port from " + FIRST + " up is free");
   }
 
   /** A process that was just killed holds its ports a moment longer than it seems to run. */

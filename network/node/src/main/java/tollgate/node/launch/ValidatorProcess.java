@@ -97,7 +97,7 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   public void kill() throws InterruptedException {
     process().ifPresent(ProcessHandle::destroyForcibly);
     if (!awaitExit()) {
-      throw new SetupException("cannot_stop", "validator " + index + " survived SIGKILL");
+      throw new SetupException("cannot-stop", "validator " + index + " survived SIGKILL");
     }
   }
 

@@ -68,7 +68,7 @@ public final class Mesh implements Network {
     ChannelFuture bound = sockets.listen(address, this::accept).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new SetupException(
-          "cannot_listen", "cannot listen for peers on " + address + ": " + bound.cause());
+          "cannot-listen", "cannot listen for peers on " + address + ": " + bound.cause());
     }
     listener = bound.channel();
   }

@@ -129,7 +129,7 @@ final class ChaosCommand implements Action {
     JsonValue result = JsonValue.parse(out.toByteArray());
     if (result.find("error").isPresent()) {
       failures.add(args[0] + ": " + result.get("error").get("message").text());
-      throw Failure.of("chaos_failed", String.join("\n", failures));
+      throw Failure.of("chaos-failed", String.join("\n", failures));
     }
     return result;
   }

@@ -30,7 +30,7 @@ class DevnetCommandTest {
     Devnet devnet = Devnet.open(dir);
     assertThat(
             Call.of("format", "--config", devnet.validator(0).configFile(), "--json").errorCode())
-        .isEqualTo("data_locked");
+        .isEqualTo("data-locked");
 
     devnet.wipe(3);
     List<Object> after;
@@ -51,13 +51,13 @@ class DevnetCommandTest {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
     Files.delete(devnet.validator(0).folder().resolve("validator.key"));
     Call up = devnet("up");
-    assertThat(up.errorCode()).isEqualTo("validator_exited");
+    assertThat(up.errorCode()).isEqualTo("validator-exited");
     assertThat(up.out()).contains("validator.key");
   }
 
   @Test
   void badCallsLeaveNothingBehind() {
-    assertThat(devnet("status").errorCode()).isEqualTo("no_devnet");
+    assertThat(devnet("status").errorCode()).isEqualTo("no-network");
     for (int size : List.of(0, Devnet.VALIDATORS_MAX + 1)) {
       assertThat(Call.of("devnet", "up", "--dir", dir, "--validators", size).exitCode())
           .isEqualTo(2);

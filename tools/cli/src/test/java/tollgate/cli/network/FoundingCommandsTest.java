@@ -36,7 +36,7 @@ class FoundingCommandsTest {
 
     Object[] format = {"format", "--config", own.resolve("config.json"), "--json"};
     assertThat(Call.of(format).exitCode()).isZero();
-    assertThat(Call.of(format).errorCode()).isEqualTo("already_formatted");
+    assertThat(Call.of(format).errorCode()).isEqualTo("already-formatted");
     assertThat(genesis(own, own.resolve("card.json")).errorCode()).isEqualTo("exists");
 
     Files.write(own.resolve(FirstBalances.NAME), new byte[1]);
@@ -49,7 +49,7 @@ class FoundingCommandsTest {
     card("stranger");
     genesis(dir.resolve("stranger"), card("a"));
     assertThat(Call.of("format", "--config", dir.resolve("stranger/config.json"), "--json").out())
-        .contains("not_a_member");
+        .contains("not-a-member");
   }
 
   @Test
@@ -105,7 +105,7 @@ class FoundingCommandsTest {
       host("stop", "--logs", logs);
     }
     assertThat(DevnetCommandTest.states(host("status", "--logs", logs))).containsExactly("stopped");
-    assertThat(host("format", "--data", data).errorCode()).isEqualTo("already_formatted");
+    assertThat(host("format", "--data", data).errorCode()).isEqualTo("already-formatted");
   }
 
   private Path card(String name) {
