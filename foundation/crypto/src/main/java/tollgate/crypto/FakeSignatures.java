@@ -3,6 +3,7 @@ package tollgate.crypto;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -18,6 +19,12 @@ public final class FakeSignatures implements Scheme {
 
   /** A committee whose member {@code i} is in region {@code i % regions.size()}. */
   public static Committee committee(Domain domain, int size, List<String> regions) {
+    return committee(domain, size, regions, UnaryOperator.identity());
+  }
+
+  /** The same, with its signature checks passed through a wrapper, such as one that meters them. */
+  public static Committee committee(
+      Domain domain, int size, List<String> regions, UnaryOperator<Scheme> wrap) {
     List<Member> members =
         IntStream.range(0, size)
             .mapToObj(
@@ -25,7 +32,7 @@ public final class FakeSignatures implements Scheme {
                     new Member(
                         identity(i), Bytes.EMPTY, Bytes.EMPTY, regions.get(i % regions.size())))
             .toList();
-    return new Committee(domain, members, new FakeSignatures());
+    return new Committee(domain, members, wrap.apply(new FakeSignatures()));
   }
 
   public static Signer signer(int member) {

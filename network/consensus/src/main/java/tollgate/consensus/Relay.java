@@ -25,7 +25,7 @@ import tollgate.crypto.Votes;
  */
 final class Relay {
   /** How long to wait for a group's stragglers before sending what we have. */
-  private static final long LINGER_MICROS = Long.getLong("tollgate.lingerMicros", 5_000);
+  private static final long LINGER_MICROS = 3_000;
 
   private record Slot(Ballot.Kind kind, long number) {}
 

@@ -11,13 +11,7 @@ package tollgate.consensus;
  */
 public record Tuning(
     int termViews, int aheadViews, long cutMicros, long bundleMicros, int relayedSizeMin) {
-  public static final Tuning STANDARD =
-      new Tuning(
-          Integer.getInteger("tollgate.termViews", 1024),
-          Integer.getInteger("tollgate.aheadViews", 5),
-          Long.getLong("tollgate.cutMicros", 50_000),
-          Long.getLong("tollgate.bundleMicros", 20_000),
-          Integer.getInteger("tollgate.relayedSizeMin", 12));
+  public static final Tuning STANDARD = new Tuning(1024, 5, 50_000, 20_000, 12);
 
   public Tuning {
     if (aheadViews < 0 || termViews <= aheadViews) {

@@ -49,7 +49,7 @@ final class AgreementTest {
     assertThat(cluster.live()).hasSize(201);
     cluster.load(200, 2);
     cluster.assertAllServed();
-    cluster.waitsMicros.clear();
+    cluster.measureFromNow();
     cluster.load(200, 1);
     cluster.assertAllServed();
     assertThat(cluster.waitMs(0.99)).isLessThan(800);

@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
-import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Certificate;
@@ -20,12 +21,15 @@ import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.host.Host;
+import tollgate.host.Network;
 import tollgate.host.fake.FakeLinks;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.host.fake.World;
 
-/** Validators that order text over four regions. It fails the test on a fork or a double vote. */
+/**
+ * Validators that order numbers over four regions. It fails the test on a fork or a double vote.
+ */
 final class Cluster {
   static final long SECOND = 1_000_000;
 
@@ -41,20 +45,29 @@ final class Cluster {
   final List<Long> waitsMicros = new ArrayList<>();
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   long bytesSent;
+  boolean seemAllLinked;
 
   private final Committee committee;
   private final Tuning tuning;
   private final Map<Long, Anchor> history = new HashMap<>();
   private final Map<Slot, Hash> votesSeen = new HashMap<>();
-  private int submitted;
+  private final Costs costs;
+  private long submitted;
+  private long measuredFromMicros;
 
   Cluster(long seed, int size, Tuning tuning) {
+    this(seed, size, tuning, new Costs(0));
+  }
+
+  Cluster(long seed, int size, Tuning tuning, Costs costs) {
+    this.costs = costs;
     this.tuning = tuning;
     world = new World(seed);
     links = new FakeLinks(world, size);
     links.setWeather(this::carry);
     committee =
-        FakeSignatures.committee(new Domain(Hash.ZERO, 0), size, List.of("e", "w", "eu", "a"));
+        FakeSignatures.committee(
+            new Domain(Hash.ZERO, 0), size, List.of("e", "w", "eu", "a"), costs::metered);
     members = IntStream.range(0, size).mapToObj(Member::new).toList();
     for (Member member : members) {
       Consensus.format(member.disk);
@@ -85,12 +98,23 @@ final class Cluster {
     assertThat(live()).allMatch(member -> member.consensus.isReady());
   }
 
-  /** Submits to live members at random, at a steady rate. */
+  long newestCutMicros() {
+    return history.get(height()).cut().timeMs() * 1000;
+  }
+
+  /** Forgets the waits of all that has been submitted, and the cores' work so far. */
+  void measureFromNow() {
+    waitsMicros.clear();
+    measuredFromMicros = world.nowMicros();
+    members.forEach(member -> member.core.busyMicros = 0);
+  }
+
+  /** Submits to live members at a steady rate, and far more to the first than to the last. */
   void load(int perSecond, double seconds) {
     for (int i = 0; i < perSecond * seconds; i++) {
       List<Member> live = live();
       if (!live.isEmpty()) {
-        live.get(world.random().nextInt(live.size())).submit();
+        live.get((int) (Math.pow(world.random().nextDouble(), 2) * live.size())).submit();
       }
       world.runFor(SECOND / perSecond);
     }
@@ -118,9 +142,12 @@ final class Cluster {
         default -> {}
       }
     }
+    costs.charge(Costs.SEND_MICROS);
     return isCut.test(from, to)
         ? FakeLinks.Weather.LOST
-        : ROUND_TRIP_MS[from % 4][to % 4] * 500L + world.random().nextLong(2_000);
+        : get(from).core.taskMicros()
+            + ROUND_TRIP_MS[from % 4][to % 4] * 500L
+            + world.random().nextLong(2_000);
   }
 
   private void note(int sender, Votes votes) {
@@ -136,18 +163,20 @@ final class Cluster {
     }
   }
 
-  final class Member implements Application {
+  final class Member implements Application, Network {
     final int index;
     MemoryDisk disk = new MemoryDisk();
     FakeLoop loop;
+    Core core;
     Consensus consensus;
     long executedHeight;
     long skewMicros;
     Anchor snapshot = Anchor.genesis(committee);
 
-    private final Deque<Bytes> queue = new ArrayDeque<>();
-    private final Map<Bytes, Long> waiting = new HashMap<>();
-    private final Map<Bytes, Long> heights = new HashMap<>();
+    private final Deque<Long> queue = new ArrayDeque<>();
+    private final Map<Long, Integer> queuedPaddingBytes = new HashMap<>();
+    private final Map<Long, Long> waiting = new HashMap<>();
+    private final Map<Long, Long> heights = new HashMap<>();
 
     Member(int index) {
       this.index = index;
@@ -156,14 +185,44 @@ final class Cluster {
     void start() {
       loop = new FakeLoop(world);
       loop.setClockSkewMicros(skewMicros);
-      Host host = new Host(loop, links.networkOf(index), disk, world.random().split());
-      consensus = new Consensus(host, committee, FakeSignatures.signer(index), tuning, this);
+      core = new Core(loop, costs);
+      Host host = new Host(core, this, disk, world.random().split());
+      consensus =
+          new Consensus(host, committee, costs.metered(FakeSignatures.signer(index)), tuning, this);
       executedHeight = snapshot.height();
       queue.clear();
       waiting.clear();
       heights.clear();
-      links.attach(index, loop, consensus::onFrame);
+      links.attach(
+          index,
+          loop,
+          (peer, frame) ->
+              core.submit(
+                  () -> {
+                    costs.charge(Costs.RECEIVE_MICROS);
+                    consensus.onFrame(peer, frame);
+                  }));
       consensus.start(snapshot);
+      collectGarbage();
+    }
+
+    private void collectGarbage() {
+      core.after(
+          world.random().nextLong(2 * SECOND),
+          () -> {
+            costs.charge(Costs.COLLECTION_MICROS);
+            collectGarbage();
+          });
+    }
+
+    @Override
+    public void send(int peer, byte[] frame) {
+      links.networkOf(index).send(peer, frame);
+    }
+
+    @Override
+    public boolean isLinked(int peer) {
+      return seemAllLinked || links.networkOf(index).isLinked(peer);
     }
 
     void losePower() {
@@ -187,19 +246,34 @@ final class Cluster {
     }
 
     void submit(int paddingBytes) {
-      Bytes payload = Bytes.ofText("payload " + submitted++ + " ".repeat(paddingBytes));
-      queue.add(payload);
-      waiting.put(payload, world.nowMicros());
-      loop.run(consensus::offer);
+      queuedPaddingBytes.put(submitted, paddingBytes);
+      queue.add(submitted);
+      waiting.put(submitted++, world.nowMicros());
+      loop.run(() -> core.submit(consensus::offer));
     }
 
     @Override
     public Optional<byte[]> nextPayload(int bytesMax) {
-      return Optional.ofNullable(queue.poll()).map(Bytes::array);
+      List<Long> numbers = new ArrayList<>();
+      int paddingBytes = 0;
+      while (!queue.isEmpty() && paddingBytes == 0) {
+        numbers.add(queue.remove());
+        paddingBytes = queuedPaddingBytes.remove(numbers.getLast());
+      }
+      Encoder out = new Encoder().list(numbers, (number, to) -> to.nat(number));
+      return numbers.isEmpty()
+          ? Optional.empty()
+          : Optional.of(out.raw(new byte[paddingBytes]).toArray());
     }
 
     @Override
-    public void onBlock(Block block) {}
+    public void onBlock(Block block) {
+      costs.charge(Costs.CHECK_DEPLOYMENT_MICROS * numbersIn(block).size());
+    }
+
+    private static List<Long> numbersIn(Block block) {
+      return new Decoder(block.payload()).list(Integer.MAX_VALUE, Decoder::nat);
+    }
 
     @Override
     public void onBlockDropped(Block block) {}
@@ -212,18 +286,22 @@ final class Cluster {
           .isEqualTo(cut.cut().hash());
       executedHeight = height;
       for (Block block : cut.blocks()) {
+        costs.charge(Costs.RUN_DEPLOYMENT_MICROS * numbersIn(block).size());
         if (block.lane() == index) {
-          assertThat(heights.put(Bytes.wrap(block.payload()), height)).isNull();
+          numbersIn(block).forEach(number -> assertThat(heights.put(number, height)).isNull());
         }
       }
-      loop.after(1_000, () -> consensus.signCheckpoint(height, cut.cut().hash()));
+      core.after(0, () -> consensus.signCheckpoint(height, cut.cut().hash()));
     }
 
     @Override
     public void onCheckpoint(Certificate certificate) {
-      for (Bytes payload : List.copyOf(waiting.keySet())) {
+      for (Long payload : List.copyOf(waiting.keySet())) {
         if (heights.getOrDefault(payload, Long.MAX_VALUE) <= certificate.ballot().number()) {
-          waitsMicros.add(world.nowMicros() - waiting.remove(payload));
+          long sentMicros = waiting.remove(payload);
+          if (sentMicros >= measuredFromMicros) {
+            waitsMicros.add(core.nowMicros() - sentMicros);
+          }
         }
       }
     }

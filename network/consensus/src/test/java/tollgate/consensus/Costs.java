@@ -1,0 +1,87 @@
+package tollgate.consensus;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.Scheme;
+import tollgate.crypto.Signer;
+
+/** What a validator's work takes on one core, as measured piece by piece on an AMD EPYC. */
+final class Costs {
+  static final double WAKE_MICROS = 100;
+  static final double HAND_OFF_MICROS = 100;
+  static final double SEND_MICROS = 28;
+  static final double RECEIVE_MICROS = 25;
+  static final double CHECK_DEPLOYMENT_MICROS = 50;
+  static final double RUN_DEPLOYMENT_MICROS = 70;
+  static final double COLLECTION_MICROS = 14_000;
+
+  private static final double ED25519_MICROS = 32;
+  private static final double BLS_SIGN_MICROS = 150;
+  private static final double BLS_VERIFY_MICROS = 1_050;
+  private static final double BLS_ADD_MICROS = 1.2;
+
+  private final double scale;
+  Core running;
+
+  /** A scale of 0 makes all work free, and one of 2 stands for a core half as fast. */
+  Costs(double scale) {
+    this.scale = scale;
+  }
+
+  double scale() {
+    return scale;
+  }
+
+  void charge(double micros) {
+    if (scale > 0) {
+      running.charge(scale * micros);
+    }
+  }
+
+  Scheme metered(Scheme scheme) {
+    return new Scheme() {
+      @Override
+      public boolean isSignedBy(int member, Hash statement, Bytes signature) {
+        charge(ED25519_MICROS);
+        return scheme.isSignedBy(member, statement, signature);
+      }
+
+      @Override
+      public boolean isVotedBy(BitSet members, Hash statement, Bytes sum) {
+        charge(BLS_VERIFY_MICROS + BLS_ADD_MICROS * members.cardinality());
+        return scheme.isVotedBy(members, statement, sum);
+      }
+
+      @Override
+      public Optional<Bytes> add(List<Bytes> votes) {
+        charge(BLS_ADD_MICROS * votes.size());
+        return scheme.add(votes);
+      }
+    };
+  }
+
+  Signer metered(Signer signer) {
+    return new Signer() {
+      @Override
+      public PublicKey identity() {
+        return signer.identity();
+      }
+
+      @Override
+      public Bytes sign(Hash statement) {
+        charge(ED25519_MICROS);
+        return signer.sign(statement);
+      }
+
+      @Override
+      public Bytes vote(Hash statement) {
+        charge(BLS_SIGN_MICROS);
+        return signer.vote(statement);
+      }
+    };
+  }
+}
