@@ -28,7 +28,7 @@ The starved run was not reproduced, so this is shown to be a cause of the traffi
 
 **Old state passed for current.** A validator that woke from a 13 s pause answered `/v1/status` and `/v1/ready` with 200 at a
 height 13 s old, because buffered certificates looked like news. A cut-off one answered `/v1/checkpoints/latest` for as long as it
-was cut off. Only balances were guarded. All three now answer 503 then. A validator whose clock is over 10 s fast therefore
+was cut off. Only balances were guarded. None of the three now says ready or latest then. A validator whose clock is over 10 s fast therefore
 reports `stale`, but its door stays open.
 
 ## Faults found by reading
@@ -58,4 +58,6 @@ that, and the operators who got its file did not. So the founder could list a ke
   times and not only during a fault.
 - A round ended when all were ready. After two of four were paused, that came before any new receipt, and the round was credited
   with one from the next. A round now waits for a receipt.
+- It took a status of 200 for "ready". When the API began to give a stalled validator's status with 200 and `"ready": false`,
+  it reported old state. It now reads the field.
 - Its validators first shared one session, and so one share of Linux's scheduler. That made the starvation above worse.

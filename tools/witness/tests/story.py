@@ -76,8 +76,10 @@ class Story:
         lines += [self.balances(2, 20_200, 4), denial("submit", 15_000, UNSENT, "expired", 410)]
         return Report(Evidence.of(lines + self.lines, self.load))
 
-    def status(self, validator: int, at_ms: int, height: int) -> Exchange:
-        body = json.dumps({"height": height, "stateHash": self._state_root(height).hex()})
+    def status(self, validator: int, at_ms: int, height: int, is_ready: bool = True) -> Exchange:
+        body = json.dumps(
+            {"ready": is_ready, "height": height, "stateHash": self._state_root(height).hex()}
+        )
         return Exchange("status", validator, "", at_ms, at_ms, 200, body.encode())
 
     def latest(self, validator: int, at_ms: int, height: int) -> Exchange:

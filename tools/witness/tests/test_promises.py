@@ -116,6 +116,10 @@ class PromisesTest(unittest.TestCase):
         self.story.lines = [self.story.status(3, 11_500, 2)]
         self.assert_breaks("nothing-old-as-current")
 
+    def test_a_minority_may_show_its_height_if_it_says_that_it_is_not_ready(self) -> None:
+        self.story.lines = [self.story.status(3, 11_500, 2, is_ready=False)]
+        self.assert_breaks()
+
     def test_an_old_balance(self) -> None:
         self.story.lines = [self.story.balances(0, 15_000, 2)]
         self.assert_breaks("nothing-old-as-current")

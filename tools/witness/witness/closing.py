@@ -25,7 +25,7 @@ def await_ready(api: Api, validators: Iterable[int]) -> int:
     """Returns the highest height that they reported."""
     deadline, heights = time.monotonic() + PATIENCE_S, [0]
     for validator in validators:
-        while (status := api.status(validator)).code != 200:
+        while not (status := api.status(validator)).says_ready():
             if time.monotonic() > deadline:
                 raise StalledError(f"validator {validator} is not ready: {status.body!r}")
             time.sleep(0.1)

@@ -38,7 +38,7 @@ class Shown:
     balances: dict[bytes, int] = field(default_factory=dict)
 
     def is_about_now(self) -> bool:
-        return self.exchange.kind in ("status", "checkpoint", "balances")
+        return self.exchange.kind in ("checkpoint", "balances") or self.exchange.says_ready()
 
     def __str__(self) -> str:
         asked = self.exchange

@@ -11,6 +11,7 @@ _STALE_MS = 5_000
 _AGE_MS_MAX = 10_000
 _RESUME_MS_MAX = 120_000
 _LONG_FAULT_MS = 10_000
+_ABOUT_THE_PAST = ("submit", "lookup", "cuts")
 
 
 def minority_finalizes_nothing(evidence: Evidence) -> Iterator[Finding]:
@@ -47,7 +48,7 @@ def silent_until_caught_up(evidence: Evidence) -> Iterator[Finding]:
         for shown in evidence.shown:
             asked = shown.exchange
             if asked.validator in fault.restarted and asked.sent_ms >= fault.until_ms:
-                is_caught_up = shown.height >= height or not shown.is_about_now()
+                is_caught_up = shown.height >= height or asked.kind in _ABOUT_THE_PAST
                 yield expect(is_caught_up, f"{shown} is below {height}, after {fault.name}")
 
 
@@ -80,7 +81,7 @@ def ready_ms(evidence: Evidence, fault: Fault) -> int | None:
     """How long after the fault the last of its victims said that it was ready."""
     waits: dict[int, int] = {}
     for asked in (shown.exchange for shown in evidence.shown):
-        if asked.kind == "status" and asked.sent_ms >= fault.until_ms:
+        if asked.sent_ms >= fault.until_ms and asked.says_ready():
             waits.setdefault(asked.validator, asked.got_ms - fault.until_ms)
     victims = {*fault.isolated, *fault.restarted}
     return max((waits[each] for each in victims), default=0) if victims <= waits.keys() else None

@@ -46,6 +46,10 @@ class Exchange:
     code: int
     body: bytes
 
+    def says_ready(self) -> bool:
+        """A stalled validator's status comes with 200 too."""
+        return self.kind == "status" and self.code == 200 and json.loads(self.body)["ready"] is True
+
     def error(self) -> str:
         is_error = self.code >= 400 and self.kind != "status"
         return str(json.loads(self.body)["error"]["code"]) if is_error else ""
