@@ -37,8 +37,4 @@ public final class ApiException extends RuntimeException {
       return new Problem(ErrorCode.UNREACHABLE, "HTTP status " + response.status());
     }
   }
-
-  public Problem problem() {
-    return problem;
-  }
 }

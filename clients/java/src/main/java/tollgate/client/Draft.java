@@ -19,7 +19,6 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
-import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 
@@ -31,8 +30,6 @@ public final class Draft {
   public static final String PAYER = "payer";
   public static final long LIFETIME_MS = 60_000;
 
-  private static final String JOINT = " (*) ";
-  private static final String THIS_PROGRAM = "#";
   private static final SecureRandom NONCES = new SecureRandom();
 
   private final Domain network;
@@ -128,23 +125,8 @@ public final class Draft {
     if (given != null) {
       return given;
     }
-    if (name.contains(JOINT)) {
-      return jointPurse(name);
-    }
-    return Purse.of(signers.getFirst());
-  }
-
-  /** {@code a (*) b} needs the keys of both, and {@code a (*) #P} is for this program alone. */
-  private Purse jointPurse(String name) {
-    List<String> parts = List.of(name.split(" \\(\\*\\) ", -1));
-    List<PublicKey> owners =
-        parts.stream()
-            .filter(part -> !part.startsWith(THIS_PROGRAM))
-            .flatMap(part -> purseFor(part).policy().keys().stream())
-            .distinct()
-            .toList();
-    Policy policy = Policy.of(owners.size(), owners);
-    return new Purse(name.contains(THIS_PROGRAM) ? policy.onlyFor(program.hash()) : policy, "");
+    Purse callers = Purse.of(signers.getFirst());
+    return PurseNames.resolve(name, program.hash(), plain -> purses.getOrDefault(plain, callers));
   }
 
   private List<String> parameterNames() {

@@ -7,11 +7,12 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tollgate.cli.Failure;
+import tollgate.client.Draft;
+import tollgate.client.PurseNames;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.protocol.DevelopmentPurses;
-import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 
 /** Who owns the purses of one deployment of {@code run}: development users, who all sign. */
@@ -47,24 +48,15 @@ final class Cast {
     return Integer.parseInt(matcher.group(1));
   }
 
-  /** {@code a (*) b} needs both keys, and {@code #P} locks the purse to the deployed program. */
   Purse purse(String name, Hash program) {
-    List<String> parts = List.of(name.split(Pattern.quote(" (*) "), -1));
-    Set<PublicKey> keys = new LinkedHashSet<>();
-    parts.stream().filter(part -> !part.startsWith("#")).forEach(part -> keys.add(key(part)));
-    if (keys.isEmpty()) {
-      keys.add(key("payer"));
-    }
-    Policy policy = Policy.of(keys.size(), keys);
-    boolean isLocked = parts.stream().anyMatch(part -> part.startsWith("#"));
-    return new Purse(isLocked ? policy.onlyFor(program) : policy, "");
+    return PurseNames.resolve(name, program, plain -> Purse.of(key(plain)));
   }
 
   private PublicKey key(String name) {
     int user = 0;
     if (assigned.containsKey(name)) {
       user = user(assigned.get(name));
-    } else if (!name.equals("payer")) {
+    } else if (!name.equals(Draft.PAYER)) {
       if (!extras.contains(name)) {
         extras.add(name);
       }
