@@ -59,7 +59,7 @@ class UserCommandsTest {
 
   @Test
   void theManualsJavaProgramCompilesAndPays() throws IOException, InterruptedException {
-    Files.writeString(folder.resolve("Pay.java"), Desk.blocks("api.md", "java").getFirst());
+    Files.writeString(folder.resolve("Pay.java"), Desk.blocks("clients.md", "java").getFirst());
     Files.createSymbolicLink(folder.resolve("examples"), Desk.ROOT.resolve("examples"));
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     Process process =
