@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkHash, demand, type Hash } from "./codec.js";
+import { checkHash, demand, Encoder, type Hash } from "./codec.js";
 import type { Committee } from "./committee.js";
 import type { Name } from "./deployment.js";
 import { Itinerary, pauseMs } from "./failover.js";
@@ -40,18 +40,21 @@ function isPast(cursor: string, earlier: string): boolean {
   return height > earlierHeight || (height === earlierHeight && index > earlierIndex);
 }
 
+function topicOf(subject: Subject): Hash {
+  return typeof subject === "string"
+    ? subject
+    : new Encoder().hash(subject.publisher).text(subject.label).digest();
+}
+
+/** The validators' rule for what is in a subject's history. */
 function isAbout(subject: Subject, receipt: Receipt): boolean {
-  if (typeof subject !== "string") {
-    return receipt.names.some(
-      (name) => name.publisher === subject.publisher && name.label === subject.label,
-    );
-  }
   const refusal = receipt.status === "refused" ? receipt.refusal : undefined;
-  return (
-    [...receipt.debits, ...receipt.credits].some(({ purse }) => purse === subject) ||
-    receipt.events.some(({ topic }) => topic === subject) ||
-    (refusal?.code === "short-of-funds" && refusal.purse === subject)
-  );
+  return [
+    ...[...receipt.debits, ...receipt.credits].map(({ purse }) => purse),
+    ...receipt.events.map(({ topic }) => topic),
+    ...receipt.names.map(topicOf),
+    ...(refusal?.code === "short-of-funds" ? [refusal.purse] : []),
+  ].includes(topicOf(subject));
 }
 
 /** One subject's stream of receipts, which moves to another validator whenever one fails. */

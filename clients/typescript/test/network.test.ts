@@ -229,6 +229,25 @@ test("a stream resumes on another validator with no gap, repeat or stranger", as
   await assert.rejects(pruned.client.events(payee, 1).next(), { code: "pruned" });
 });
 
+test("a name's stream has its publication, and what its program emits later", async () => {
+  const source = `param due: Int
+    new bell, ring in { publish bell as "bell/é" | contract bell() = { Nil } |
+      ring!() at due | for (<- ring) { emit("rang") } }`;
+  const bell = await net.build("bell", net.write("bell.rho", source));
+  const hung = await net.deploy(bell, {
+    signers: [bob],
+    arguments: { due: BigInt(Date.now() + 3_000) },
+  });
+  const name = { publisher: addressOf(bob), label: "bell/é" };
+  assert.equal((await net.client.published(name, hung.height)).pin, hung.id);
+  const heard = [];
+  for await (const { receipt } of net.client.events(name, 0, AbortSignal.timeout(60_000))) {
+    heard.push(...receipt.events.map(({ value }) => value));
+    if (heard.length > 0) break;
+  }
+  assert.deepEqual(heard, ['"rang"']);
+});
+
 test("the example bidder learns that it was outbid, and then that it won", async (t) => {
   const [auction, bid, close] = await Promise.all([
     net.build("auction"),
@@ -301,6 +320,8 @@ test("the example bidder learns that it was outbid, and then that it won", async
 test("the program in the docs runs", () => {
   const [, program = ""] = /```ts\n(.*?)```/s.exec(readFileSync("docs/clients.md", "utf8")) ?? [];
   symlinkSync(resolve("node_modules"), join(net.folder, "node_modules"));
-  const printed = execFileSync(process.execPath, [net.write("pay.mjs", program)], { cwd: net.folder });
+  const printed = execFileSync(process.execPath, [net.write("pay.mjs", program)], {
+    cwd: net.folder,
+  });
   assert.match(printed.toString(), /^executed: the payee has \d+\n$/);
 });

@@ -10,8 +10,9 @@ import { launchChromium } from "./chromium.js";
 const MARKUP = "<img src=x onerror=alert(1)></pre><script>alert(2)</script>&amp;";
 
 const browser = await launchChromium();
+after(() => browser.close());
 const net = await Devnet.start();
-after(() => Promise.all([browser.close(), net.stop()]));
+after(() => net.stop());
 const origin = net.network.validators[0]?.api ?? "";
 const transfer = await net.build("transfer");
 const alice = SigningKey.development(0);
