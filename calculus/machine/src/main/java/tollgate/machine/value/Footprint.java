@@ -30,7 +30,7 @@ public final class Footprint {
 
   /** Something that gets a record of its own if it weighs so much. */
   static long ofShared(long weightBytes) {
-    return OBJECT + (weightBytes > Shared.INLINE_BYTES_MAX ? RECORD : 0);
+    return OBJECT + (weightBytes > Shared.INLINE_BYTES_MAX ? RECORD : 0L);
   }
 
   static long of(VerifiedProgram program) {
