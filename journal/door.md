@@ -38,6 +38,8 @@ average was 40 to 130. The counts are sound and the waits are rough. The quiet p
 3. **Honest traffic earned the flood its room.** Each light deployment added 40 to the allowance, for long lists that turned out to be
    light themselves. It adds 10.
 
+With all three fixed and all kinds mixed, the honest p99 was 507 ms from the flood's 20th second on, and 1,684 ms before that.
+
 ## What remains
 
 A sender with many keys and connections who sends only light, funded deployments is a customer, and can load the network as far as

@@ -32,10 +32,10 @@ Each hunt runs the seeds of up to five validators that draw the fault in questio
 
 | Bug | First found at seed |
 |---|---|
-| No sync before a vote | 6 |
-| A merge that skips a purse | 8 |
-| A lost disk votes without a fence | 36 |
-| A quorum one short | 128 |
+| A merge that skips a purse | 6 |
+| A lost disk votes without a fence | 26 |
+| No sync before a vote | 36 |
+| A quorum one short | 166 |
 
 Two wrong guesses:
 

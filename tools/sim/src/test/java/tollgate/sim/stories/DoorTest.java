@@ -15,6 +15,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 
@@ -120,6 +121,22 @@ class DoorTest {
     rig.receipt(1, payment.id());
     rig.world.runFor(10 * SECOND);
     assertThat(rig.count(1, Count.ENTRIES)).isEqualTo(1);
+  }
+
+  @Test
+  void aBurstPastTheQueueIsToldBusyAndTheQuietSourceBehindItIsNot() {
+    rig.deploy(0, rig.payment());
+    byte[] copy = rig.payment().withoutProgram().toBytes();
+    List<Admission> answers = new ArrayList<>();
+    for (int i = 0; i < 5_000; i++) {
+      rig.at(0).submit(1, copy, answers::add);
+    }
+
+    assertThat(answers)
+        .hasSizeBetween(500, 1_000)
+        .containsOnly(new Admission.NotAdmitted(Unavailable.BUSY));
+    assertThat(answerTo(rig.payment())).isEqualTo("admitted");
+    rig.await("every copy is answered", () -> answers.size() == 5_000);
   }
 
   private Window window() {

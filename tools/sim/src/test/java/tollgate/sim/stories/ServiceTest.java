@@ -29,6 +29,7 @@ import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Stage;
+import tollgate.validator.pace.Errands;
 
 /** What clients get from a healthy network, and from a minority that is cut off. */
 class ServiceTest {
@@ -94,6 +95,15 @@ class ServiceTest {
     long soon = rig.at(0).status().height() + 3;
     assertThat(balance(0, soon).certified().checkpoint().height()).isGreaterThanOrEqualTo(soon);
     assertThat(whyWithheld(0, Long.MAX_VALUE)).isEqualTo(Unavailable.Reason.BEHIND);
+  }
+
+  @Test
+  void readsPastTheirLimitAreToldBusyAtOnce() {
+    List<Answer<Reading<Long>>> answers = new ArrayList<>();
+    for (int i = 0; i <= Errands.QUEUED_MAX; i++) {
+      rig.at(0).read(Long.MAX_VALUE, ledger -> ledger.balance(SHOP), answers::add);
+    }
+    assertThat(answers).containsExactly(new Answer.Withheld<>(Unavailable.BUSY));
   }
 
   @Test
