@@ -42,8 +42,9 @@ final class Reach {
 
   /** The terms to drop, oldest first. Notes of what was exposed are among them. */
   static Collection<Term> garbageOf(Run run) {
-    if (run.terms().stream()
-        .noneMatch(t -> t instanceof Term.Exposed || isPrivate(t, run.serial()))) {
+    if (run.terms().isEmpty()
+        || run.terms().stream()
+            .noneMatch(t -> t instanceof Term.Exposed || isPrivate(t, run.serial()))) {
       return List.of();
     }
     Reach reach = new Reach(run.serial());

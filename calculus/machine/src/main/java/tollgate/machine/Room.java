@@ -15,6 +15,7 @@ import tollgate.machine.value.Author;
 import tollgate.machine.value.Code;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Footprint;
+import tollgate.machine.value.Name;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
 
@@ -35,12 +36,10 @@ final class Room {
   }
 
   private final State state;
-  private final Occupancy occupancy;
   private final Budget budget;
 
   Room(State state, Budget budget) {
     this.state = state;
-    this.occupancy = state.occupancy();
     this.budget = budget;
   }
 
@@ -69,6 +68,9 @@ final class Room {
     if (!othersHaveRoom(activation, bytes)) {
       return Grant.NONE;
     }
+    if (terms == 1 && isPlainCall(last, author, bytes)) {
+      return Grant.KEEP;
+    }
     // What this run made may have been let pass, and must not be traded for something that stays.
     if (admits(author, bytes) || bytes <= freedBytes(work, author, activation.run().serial())) {
       return Grant.KEEP;
@@ -79,6 +81,7 @@ final class Room {
 
   /** Makes a deployment a resident, if it may keep so much more. */
   boolean admits(Author author, long moreBytes) {
+    Occupancy occupancy = state.occupancy();
     if (occupancy.fitsFloor(author, moreBytes)) {
       return true;
     }
@@ -97,8 +100,23 @@ final class Room {
     return terms * Stack.EMPTY.footprint() + runs * Footprint.RUN_OF_TOKENS;
   }
 
+  /** The commonest root sends data once, which needs room for a message but not for a resident. */
+  private boolean isPlainCall(Effect effect, Author author, long bytes) {
+    if (!(effect instanceof Effect.Send send) || bytes > PASSING_BYTES_MAX) {
+      return false;
+    }
+    Name callee = send.port().published();
+    if (callee == null || callee.owner().serial() == author.serial() || !isData(send.fields())) {
+      return false;
+    }
+    Occupancy occupancy = state.occupancy();
+    return occupancy.bytesOf(author.deployer()) + bytes
+        <= budget.shareBytes(occupancy.totalBytes() + bytes);
+  }
+
   /** Large programs have a room of their own, so a flood of them leaves the rest alone. */
   private boolean hasRoomFor(Code code) {
+    Occupancy occupancy = state.occupancy();
     return code.footprint() <= SMALL_PROGRAM_BYTES_MAX
         || occupancy.code(code.program().hash()) != null
         || occupancy.programBytes() + code.footprint() <= budget.roomBytes() / 4;
@@ -138,11 +156,11 @@ final class Room {
       return channel != null
           && channel.hasWaiting()
           && !send.term().persistent()
-          && (occupancy.isResident(author) || isData(send.fields()));
+          && (state.occupancy().isResident(author) || isData(send.fields()));
     }
     return effect instanceof Effect.Park park
         && !park.term().persistent()
-        && occupancy.isResident(author)
+        && state.occupancy().isResident(author)
         && haveMessages(park.ports());
   }
 

@@ -147,7 +147,9 @@ class RoomTest {
   void aCallWithNoRoomMayNotWaitForTheRestOfAJoin() {
     run("owner", "new a, b in { publish a as \"post\" | for (_ <= a & _ <= b) { Nil } }");
     fill("hog");
+    IntStream.range(0, 30).forEach(_ -> run("hog", POST, Data.NIL));
     long before = world.machine.keptBytes();
+    assertThat(kept("hog")).isBetween(SHARE_BYTES - 2048, SHARE_BYTES);
     Hash call = run("hog", POST, Data.NIL);
     assertThat(world.noticesOf(call)).extracting(Notice::kind).containsExactly(Notice.Kind.BOUNCE);
     assertThat(reasons(call)).containsExactly(Fault.Reason.NO_ROOM);

@@ -70,6 +70,9 @@ public final class Channel {
   /** The oldest continuation from a serial on that passes a test, of those that fit a key. */
   public @Nullable Continuation firstWaiting(
       long key, long fromSerial, Predicate<Continuation> test) {
+    if (!hasWaiting()) {
+      return null;
+    }
     Iterator<Continuation> unkeyed = from(fromSerial, unkeyedWaiting);
     Iterator<Continuation> keyed = filedUnder(key, fromSerial, keyedWaiting);
     Continuation any = next(unkeyed);

@@ -32,6 +32,9 @@ final class Holders {
   }
 
   private static void forEachPurse(Term term, Consumer<Hash> action) {
+    if (term.tokens() == 0) {
+      return;
+    }
     for (Stack stack : term.stacks()) {
       if (stack.runs().size() > FILED_RUNS_MAX) {
         action.accept(MANY_PURSES);

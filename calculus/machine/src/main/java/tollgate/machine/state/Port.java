@@ -109,7 +109,7 @@ public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
   }
 
   public boolean isOf(SystemName console) {
-    return id.name().equals(console.id());
+    return anchor == null && id.name().equals(console.id());
   }
 
   /** The serial of the deployment whose retirement clears this port. */

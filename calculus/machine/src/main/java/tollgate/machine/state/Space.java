@@ -13,10 +13,14 @@ public final class Space {
   private final Groups<Long, Term.Timer> timersByOwner = new Groups<>();
   private final Timetable timetable = new Timetable();
 
+  /** Left open for now, since a program that takes its state is about to put it back. */
+  private @Nullable Channel emptied;
+
   Space() {}
 
   public @Nullable Channel channel(Port.Id id) {
-    return channels.get(id);
+    Channel channel = channels.get(id);
+    return channel == null || channel.isEmpty() ? null : channel;
   }
 
   /** All that waits on a deployment's names or is timed to arrive there, oldest first. */
@@ -84,9 +88,21 @@ public final class Space {
   }
 
   private void closeIfEmpty(Channel channel) {
-    if (channel.isEmpty()) {
-      channels.remove(channel.port().id());
-      channelsByOwner.remove(channel.port().owner(), channel);
+    if (channel.isEmpty() && !channel.equals(emptied)) {
+      closeEmptied();
+      emptied = channel;
     }
+    // An open name's shape must end with its last term.
+    if (channel.port().open() != null) {
+      closeEmptied();
+    }
+  }
+
+  void closeEmptied() {
+    if (emptied != null && emptied.isEmpty()) {
+      channels.remove(emptied.port().id());
+      channelsByOwner.remove(emptied.port().owner(), emptied);
+    }
+    emptied = null;
   }
 }

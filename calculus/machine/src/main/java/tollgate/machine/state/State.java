@@ -1,5 +1,6 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,12 +11,17 @@ import tollgate.codec.Hash;
 
 /** The terms and their indexes, and how they differ from the last commit. */
 public final class State {
+  private static final int FLEETING_MAX = 8;
+
   private final Space space = new Space();
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
   private final Holders holders = new Holders();
   private final Occupancy occupancy = new Occupancy();
   private final Records records = new Records(occupancy);
+
+  /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
+  private final List<Task> fleeting = new ArrayList<>();
 
   private Map<Long, Term> added = new LinkedHashMap<>();
   private Map<Long, Term> removed = new LinkedHashMap<>();
@@ -46,6 +52,7 @@ public final class State {
   }
 
   public Occupancy occupancy() {
+    enterFleeting();
     return occupancy;
   }
 
@@ -65,6 +72,7 @@ public final class State {
 
   /** The tokens in all terms. */
   public long heldTokens() {
+    enterFleeting();
     return heldTokens;
   }
 
@@ -79,11 +87,25 @@ public final class State {
   }
 
   public void add(Term term) {
-    index(term);
-    added.put(term.serial(), term);
+    if (term instanceof Task task) {
+      if (fleeting.size() == FLEETING_MAX) {
+        enterFleeting();
+      }
+      agenda.add(task);
+      fleeting.add(task);
+    } else {
+      index(term);
+      added.put(term.serial(), term);
+    }
   }
 
   public void remove(Term term) {
+    for (int i = 0; i < fleeting.size(); i++) {
+      if (fleeting.get(i).serial() == term.serial()) {
+        agenda.remove(fleeting.remove(i));
+        return;
+      }
+    }
     unindex(term);
     if (added.remove(term.serial()) == null) {
       removed.put(term.serial(), term);
@@ -99,6 +121,7 @@ public final class State {
 
   /** Goes back to the last commit. */
   public void undo() {
+    enterFleeting();
     // Newest first, since a run's tasks must leave before it does.
     List.copyOf(added.values()).reversed().forEach(this::unindex);
     removed.values().forEach(this::index);
@@ -108,6 +131,7 @@ public final class State {
 
   /** Makes the changes final, and returns the records that they write or, as null, remove. */
   public Map<Hash, byte @Nullable []> commit(Counters counters) {
+    enterFleeting();
     removed.values().forEach(holders::remove);
     added.values().forEach(holders::add);
     Map<Hash, byte @Nullable []> changes = records.apply(added.values(), removed.keySet());
@@ -122,13 +146,26 @@ public final class State {
   /** New maps, since clearing one costs as much as the largest cut that it ever held. */
   private void startAfresh() {
     occupancy.endCut();
+    space.closeEmptied();
     added = new LinkedHashMap<>();
     removed = new LinkedHashMap<>();
   }
 
+  private void enterFleeting() {
+    for (int i = 0; i < fleeting.size(); i++) {
+      count(fleeting.get(i), 1);
+      added.put(fleeting.get(i).serial(), fleeting.get(i));
+    }
+    fleeting.clear();
+  }
+
+  private void count(Term term, int sign) {
+    heldTokens += sign * term.tokens();
+    occupancy.count(term, sign);
+  }
+
   private void index(Term term) {
-    heldTokens += term.tokens();
-    occupancy.count(term, 1);
+    count(term, 1);
     switch (term) {
       case Task task -> agenda.add(task);
       case Message message -> space.add(message);
@@ -148,8 +185,7 @@ public final class State {
   }
 
   private void unindex(Term term) {
-    heldTokens -= term.tokens();
-    occupancy.count(term, -1);
+    count(term, -1);
     switch (term) {
       case Task task -> agenda.remove(task);
       case Message message -> space.remove(message);
@@ -169,6 +205,6 @@ public final class State {
   }
 
   private @Nullable Run makerOf(Term term) {
-    return term instanceof Task ? null : agenda.run(term.run());
+    return term instanceof Task || term.run() == Term.NO_RUN ? null : agenda.run(term.run());
   }
 }
