@@ -4,22 +4,26 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
-import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.CallerFaults;
 import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Sorts;
 import tollgate.prover.lower.Lowering;
@@ -29,7 +33,7 @@ import tollgate.syntax.Source;
 
 /**
  * Looks for a proof of one source: first as it is written, then with the methods of its objects
- * kept apart, and last with its private contracts unrolled over their constant arguments.
+ * kept apart, and last, if there is no bound or only a loose one, with the {@link Remedies}.
  */
 final class Search {
   /** Gives an import's type, or objects at that position. */
@@ -43,10 +47,13 @@ final class Search {
   private final Source source;
   private final String text;
   private final Options options;
-  private final Rewrites rewrites = new Rewrites();
   private final List<ImportSpec> imports = new ArrayList<>();
   private final Map<Integer, ChannelType> importTypes = new LinkedHashMap<>();
+  private Rewrites rewrites = new Rewrites();
   private Flow flow;
+
+  /** Of the last flow whose tolls were sought. */
+  private Supplier<Set<Tolls.Field>> vagueFields = Set::of;
 
   Search(Source source, String text, Options options, ImportTypes types) {
     this.source = source;
@@ -66,47 +73,64 @@ final class Search {
   Proof run() {
     Found found = find();
     if (!options.allowsFaults()) {
-      CallerFaults.check(flow, found.routes(), found.solution()::shape);
+      CallerFaults.check(found.flow(), found.routes(), found.solution()::shape);
     }
     return found.proof();
   }
 
-  private record Found(Proof proof, Routes routes, Tolls.Solution solution) {}
+  private record Found(Proof proof, Flow flow, Routes routes, Tolls.Solution solution) {
+    boolean isCheaperThan(Found other) {
+      Linear mine = fuelAndUnwrapping();
+      return other.fuelAndUnwrapping().covers(mine) && !other.fuelAndUnwrapping().equals(mine);
+    }
 
-  private Found find() {
-    try {
-      return find(false);
-    } catch (Objection _) {
-      try {
-        return find(true);
-      } catch (Objection objection) {
-        return unrolled(objection);
-      }
+    private Linear fuelAndUnwrapping() {
+      Linear fuel = solution.fuel();
+      long unwrapping = Steps.unwrap(proof.program().bytes().length);
+      return new Linear(Math.addExact(fuel.constant(), unwrapping), fuel.terms());
     }
   }
 
-  /**
-   * If this fails too, the objection to the program as written is the one that its author can use.
-   */
-  private Found unrolled(Objection objection) {
-    if (!Set.of("unbounded", "checker-refused").contains(objection.code())) {
-      throw objection;
-    }
-    Terms.forEachProc(
-        flow.draft().body(),
-        proc -> {
-          if (proc instanceof Proc.Receive receive
-              && receive.persistent()
-              && receive.binds().getFirst().channel() instanceof Expr.Var name) {
-            rewrites.unroll(flow.draft().variables().at(name.slot()));
-          }
-        });
+  /** If no remedy helps, the objection to the program as written is the one its author can use. */
+  private Found find() {
+    Found plain;
     try {
-      flow = lower();
-      return find(true);
-    } catch (Objection _) {
-      throw objection;
+      plain = asWritten();
+    } catch (Objection objection) {
+      if (!Set.of("unbounded", "checker-refused").contains(objection.code())) {
+        throw objection;
+      }
+      return remedied(Routes.of(flow, false).all(), null).orElseThrow(() -> objection);
     }
+    List<Route> loose = plain.solution().looseRoutes();
+    return loose.isEmpty() ? plain : remedied(loose, plain).orElse(plain);
+  }
+
+  private Found asWritten() {
+    try {
+      return find(false);
+    } catch (Objection _) {
+      return find(true);
+    }
+  }
+
+  /** Tries the remedies on some routes until one is tight, and returns the cheapest proof. */
+  private Optional<Found> remedied(List<Route> routes, @Nullable Found plain) {
+    Found best = plain;
+    for (Rewrites remedy : Remedies.of(flow, routes, vagueFields.get())) {
+      try {
+        rewrites = remedy;
+        flow = lower();
+        Found found = find(true);
+        best = best == null || found.isCheaperThan(best) ? found : best;
+        if (found.solution().looseRoutes().isEmpty() && best.equals(found)) {
+          break;
+        }
+      } catch (Objection _) {
+        // The next remedy may do.
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   /** Lowers the source, and again while its flow shows more about quotes and {@code ...@rest}. */
@@ -139,12 +163,14 @@ final class Search {
         flow = lower();
         continue;
       }
+      vagueFields = tolls::vagueFields;
       switch (tolls.solve()) {
         case Tolls.Solution solution -> {
           Program program =
               new Assembly(flow.draft(), flow, routes, solution)
                   .program(importTypes, options.imports());
-          return new Found(new Proof(check(program), imports, solution::explain), routes, solution);
+          return new Found(
+              new Proof(check(program), imports, solution::explain), flow, routes, solution);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
           if (!naturalLoops.addAll(loops)) {

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
@@ -32,6 +34,9 @@ public final class Flow {
   /** Each takes at least 8 bytes, so more could not be encoded. */
   private static final int SITES_MAX = Limits.PROGRAM_BYTES_MAX / 8;
 
+  /** The tokens offered to another deployment's contract or code whose cost cannot be looked up. */
+  static final long ALLOWANCE = 100;
+
   final Draft draft;
   final List<Proc> procs = new ArrayList<>();
   final List<Proc.Send> sends = new ArrayList<>();
@@ -41,17 +46,21 @@ public final class Flow {
   /** What other deployments may get hold of. */
   final Set<Value> escaped = new LinkedHashSet<>();
 
+  private final Agenda agenda = new Agenda();
   private final Store store;
   private final Matching matching;
   private final Operations operations;
   private final IdentityHashMap<Expr, Set<Value>> results = new IdentityHashMap<>();
   private final IdentityHashMap<Expr.Quote, Value.Code> codes = new IdentityHashMap<>();
-  private final Map<Value, List<Proc.Send>> sendsOnNames = new LinkedHashMap<>();
-  private final Map<Value, List<Proc.Send>> sendsOnComputedNames = new LinkedHashMap<>();
+  private final Map<Value, Senders> sendsOnNames = new LinkedHashMap<>();
+  private final Map<Value, Senders> sendsOnComputedNames = new LinkedHashMap<>();
+
+  /** The places in {@link #procs} of the sends on one channel. */
+  private record Senders(SortedSet<Integer> places) {}
 
   private Flow(Draft draft) {
     this.draft = draft;
-    this.store = new Store(draft.variables().count());
+    this.store = new Store(draft.variables().count(), agenda);
     this.matching = new Matching(store, draft.variables());
     this.operations = new Operations(store);
   }
@@ -101,16 +110,9 @@ public final class Flow {
   }
 
   private void round() {
-    for (Proc proc : procs) {
-      Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::evaluate));
-      if (proc instanceof Proc.Match match) {
-        match.cases().forEach(each -> matching.bind(each.pattern(), values(match.target())));
-      }
-    }
-    sendsOnNames.clear();
-    sendsOnComputedNames.clear();
-    sends.forEach(this::post);
-    listeners.forEach(this::deliver);
+    IntStream.range(0, procs.size()).forEach(place -> agenda.add(() -> visit(place)));
+    listeners.forEach(listener -> agenda.add(() -> deliver(listener)));
+    agenda.finish();
     store.add(escaped, operations.registered);
     for (Value value : List.copyOf(escaped)) {
       if (value instanceof Value.Collection collection) {
@@ -119,6 +121,16 @@ public final class Flow {
       } else if (value instanceof Value.Code code) {
         store.add(escaped, code.contents);
       }
+    }
+  }
+
+  private void visit(int place) {
+    Proc proc = procs.get(place);
+    Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::evaluate));
+    if (proc instanceof Proc.Match match) {
+      match.cases().forEach(each -> matching.bind(each.pattern(), values(match.target())));
+    } else if (proc instanceof Proc.Send send) {
+      post(place, send);
     }
   }
 
@@ -149,13 +161,17 @@ public final class Flow {
     return code;
   }
 
-  private void post(Proc.Send send) {
+  private Senders sendersOn(Value channel) {
+    boolean isNamed = hasIdentity(channel) || channel instanceof Value.Constant;
+    return (isNamed ? sendsOnNames : sendsOnComputedNames)
+        .computeIfAbsent(channel, _ -> new Senders(new TreeSet<>()));
+  }
+
+  private void post(int place, Proc.Send send) {
     for (Value channel : values(send.channel())) {
-      (hasIdentity(channel) || channel instanceof Value.Constant
-              ? sendsOnNames
-              : sendsOnComputedNames)
-          .computeIfAbsent(channel, _ -> new ArrayList<>())
-          .add(send);
+      if (sendersOn(channel).places().add(place)) {
+        store.noteGrowth(sendersOn(channel));
+      }
       if (isShared(channel)) {
         send.arguments().forEach(argument -> store.add(escaped, values(argument)));
       }
@@ -184,6 +200,12 @@ public final class Flow {
     return value instanceof Value.Foreign foreign && foreign.origin().isCaller();
   }
 
+  /** Whether they all come from other deployments, and not through a published name's type. */
+  static boolean areStrangers(Set<Value> values) {
+    return !values.isEmpty()
+        && values.stream().allMatch(it -> Store.mayBeAnyName(it) && !isFromCaller(it));
+  }
+
   /** Whether a channel is told from others by where it came from, and not by its contents. */
   static boolean hasIdentity(Value channel) {
     return channel.kind() == Kind.NAME || Store.mayBeAnyName(channel);
@@ -200,11 +222,11 @@ public final class Flow {
   List<Proc.Send> senders(Proc.Bind bind) {
     List<Proc.Send> found = new ArrayList<>();
     for (Value channel : values(bind.channel())) {
-      found.addAll(sendsOnNames.getOrDefault(channel, List.of()));
-      BiConsumer<Value, List<Proc.Send>> ifEqual =
+      addTo(found, sendersOn(channel));
+      BiConsumer<Value, Senders> ifEqual =
           (other, some) -> {
-            if (!hasIdentity(other) && Store.mayEqual(channel, other)) {
-              found.addAll(some);
+            if (!hasIdentity(other) && !other.equals(channel) && Store.mayEqual(channel, other)) {
+              addTo(found, some);
             }
           };
       if (!hasIdentity(channel)) {
@@ -215,6 +237,10 @@ public final class Flow {
       }
     }
     return found;
+  }
+
+  private void addTo(List<Proc.Send> found, Senders senders) {
+    agenda.watch(senders).places().forEach(place -> found.add((Proc.Send) procs.get(place)));
   }
 
   /** Whether a send's fields may match a bind's patterns. */
@@ -231,9 +257,10 @@ public final class Flow {
   }
 
   Set<Value> values(Expr expr) {
-    return expr instanceof Expr.Var variable
-        ? store.variable(variable.slot())
-        : results.getOrDefault(expr, Set.of());
+    return agenda.watch(
+        expr instanceof Expr.Var variable
+            ? store.variable(variable.slot())
+            : results.computeIfAbsent(expr, _ -> new LinkedHashSet<>()));
   }
 
   List<Set<Value>> operandValues(Expr.Apply apply) {
@@ -296,9 +323,11 @@ public final class Flow {
     return quotes;
   }
 
-  /** The most that the fields which an expression may be allow their code to cost. */
+  /**
+   * The most that other deployments' code in an expression may cost: as declared, or by default.
+   */
   public long declaredCost(Expr expr) {
-    long most = 0;
+    long most = -1;
     for (Value value : values(expr)) {
       if (value instanceof Value.Foreign foreign && foreign.isWhole()) {
         Proc.Bind bind = listeners.get(foreign.origin().site()).bind();
@@ -309,7 +338,25 @@ public final class Flow {
         }
       }
     }
-    return most;
+    return most >= 0 ? most : areStrangers(values(expr)) ? ALLOWANCE : 0;
+  }
+
+  /** The literals that some expressions may be, or none if they may be anything else. */
+  public List<Data> literals(List<Expr> exprs) {
+    Set<Data> literals = new LinkedHashSet<>();
+    for (Expr expr : exprs) {
+      for (Value value : values(expr)) {
+        if (!(value instanceof Value.Constant(Data literal)) || operations.bundlesLiterals) {
+          return List.of();
+        }
+        literals.add(literal);
+      }
+    }
+    return List.copyOf(literals);
+  }
+
+  public List<Proc.Send> sends() {
+    return sends;
   }
 
   /** The arities of the sends on a bind's channel. */

@@ -3,6 +3,7 @@ package tollgate.prover.flow;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import tollgate.kernel.Data;
 import tollgate.kernel.Pattern;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.draft.Variables;
@@ -81,7 +82,7 @@ final class Matching {
   private void takeApart(Pattern.Compound pattern, Value value) {
     Kind kind = kind(pattern);
     if (kind == Kind.ANY) {
-      Set<Value> pieces = new LinkedHashSet<>(Set.of(value));
+      Set<Value> pieces = new LinkedHashSet<>(List.of(value, new Value.Constant(Data.NIL)));
       if (value instanceof Value.Code code) {
         pieces.addAll(code.contents);
         pieces.add(new Value.Computed(Kind.ANY));

@@ -16,6 +16,9 @@ final class Operations {
   /** What this program puts in the registry. */
   final Set<Value> registered = new LinkedHashSet<>();
 
+  /** A bundle has the values of what is in it, so a literal among them may stand for its bundle. */
+  boolean bundlesLiterals;
+
   Operations(Store store) {
     this.store = store;
   }
@@ -67,7 +70,10 @@ final class Operations {
       case PUT -> Set.of(extended(site, Kind.MAP, first, operands.get(1), operands.get(2)));
       case INSERT -> Set.of(extended(site, Kind.SET, first, Set.of(), operands.get(1)));
       case KEYS, TO_LIST, TO_SET, TO_MAP -> Set.of(converted(site, first));
-      case BUNDLE, BUNDLE_SEND, BUNDLE_RECEIVE, BUNDLE_NONE -> first;
+      case BUNDLE, BUNDLE_SEND, BUNDLE_RECEIVE, BUNDLE_NONE -> {
+        bundlesLiterals |= first.stream().anyMatch(Value.Constant.class::isInstance);
+        yield first;
+      }
       case STACK_EMPTY, STACK_JOIN, STACK_REHOME -> Set.of();
       case STDOUT, STDERR -> Set.of(Value.Given.PRINTER);
       case DEPLOYER_ID -> Set.of(Value.Given.DEPLOYER_ID);
@@ -113,6 +119,11 @@ final class Operations {
     for (Value value : operands.getFirst()) {
       if (value.kind().isWithin(Kind.BYTES)) {
         results.add(new Value.Computed(Kind.NAT));
+      } else if (value instanceof Value.Constant(Data.MapOf map)
+          && site.operands().get(1) instanceof Expr.Const(Data key)) {
+        map.entries().stream()
+            .filter(entry -> entry.key().equals(key))
+            .forEach(entry -> results.add(new Value.Constant(entry.value())));
       } else if (site.operands().get(1) instanceof Expr.Const(Data.Int(long index))) {
         results.addAll(Store.item(value, index));
       } else {

@@ -25,6 +25,7 @@ public final class Route {
   @Nullable Shape given;
   String name = "a name";
   int padding;
+  long allowance;
 
   Route(int arity) {
     for (int i = 0; i < arity; i++) {
@@ -46,6 +47,11 @@ public final class Route {
   /** The further fields, all Nil, that keep it apart from other routes on the same channel. */
   public int padding() {
     return padding;
+  }
+
+  /** The toll that its sends assume of another deployment's contract, which they cannot see. */
+  public long allowance() {
+    return allowance;
   }
 
   public Sort sort(int field) {

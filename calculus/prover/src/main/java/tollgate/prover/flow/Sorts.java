@@ -216,6 +216,24 @@ public final class Sorts {
         route.replies.set(i, reply(route, i));
       }
     }
+    if (route.given == null && route.listeners.isEmpty() && isCallOnStranger(route)) {
+      route.allowance = Flow.ALLOWANCE;
+    }
+  }
+
+  /** A call brings a name to be answered on. An answer mostly meets a `for`, which has no toll. */
+  private boolean isCallOnStranger(Route route) {
+    return Flow.areStrangers(route.channels)
+        && route.sends.stream().noneMatch(Proc.Send::persistent)
+        && route.sends.stream().map(Proc.Send::arguments).anyMatch(this::bringsName);
+  }
+
+  /** It brings one of this program's, or ends by passing on one that it was given. */
+  private boolean bringsName(List<Expr> fields) {
+    return (fields.size() > 1 && Flow.areStrangers(flow.values(fields.getLast())))
+        || fields.stream()
+            .flatMap(field -> flow.values(field).stream())
+            .anyMatch(value -> value.kind() == Kind.NAME);
   }
 
   /** Only the sorts that help to bound a size are worth a test in every send. */

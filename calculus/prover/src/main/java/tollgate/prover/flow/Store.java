@@ -20,9 +20,11 @@ final class Store {
   private final List<Set<Value>> variables = new ArrayList<>();
   private final IdentityHashMap<Object, Map<Kind, Value.Collection>> collections =
       new IdentityHashMap<>();
+  private final Agenda agenda;
   private boolean hasGrown;
 
-  Store(int variableCount) {
+  Store(int variableCount, Agenda agenda) {
+    this.agenda = agenda;
     for (int i = 0; i < variableCount; i++) {
       variables.add(new LinkedHashSet<>());
     }
@@ -42,9 +44,15 @@ final class Store {
   @SuppressWarnings("ReferenceEquality") // A set cannot be added to itself while it is read.
   void add(Set<Value> to, Set<Value> values) {
     for (Value value : to == values ? Set.<Value>of() : values) {
-      hasGrown |=
-          !to.contains(value) && to.add(to.size() < EXACT_VALUES_MAX ? value : blurred(value));
+      if (!to.contains(value) && to.add(to.size() < EXACT_VALUES_MAX ? value : blurred(value))) {
+        noteGrowth(to);
+      }
     }
+  }
+
+  void noteGrowth(Object grown) {
+    hasGrown = true;
+    agenda.wake(grown);
   }
 
   private static Value blurred(Value value) {

@@ -6,6 +6,7 @@ import static tollgate.prover.lower.Lowering.invalid;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
@@ -85,7 +86,12 @@ final class Processes {
       case Send send -> {
         Expr timeMs = send.time() == null ? null : value(send.time(), scope);
         List<Expr> arguments = lowering.expressions.lowerAll(send.data(), scope);
-        yield send(at, send.channel(), arguments, send.persistent(), timeMs, scope);
+        boolean isPlain = timeMs == null && scope.place() != Scope.Place.QUOTED;
+        yield Spelling.of(
+            at,
+            arguments,
+            isPlain ? lowering.rewrites.spelt(at) : Map.of(),
+            fields -> send(at, send.channel(), fields, send.persistent(), timeMs, scope));
       }
       case SyncSend send -> synchronous(send, scope);
       case Receive receive -> lowering.receives.lower(receive, scope);

@@ -1,10 +1,12 @@
 package tollgate.prover.lower;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import tollgate.kernel.Data;
 
 /**
  * Changes of form that keep a program's meaning and make its bound linear. Names, variables, quotes
@@ -19,6 +21,20 @@ public final class Rewrites {
   private final Set<Integer> exposed = new TreeSet<>();
   private final Set<Integer> data = new TreeSet<>();
   private final Map<Integer, SortedSet<Integer>> arities = new TreeMap<>();
+
+  private final Map<Integer, Map<Integer, List<Data>>> spelt = new TreeMap<>();
+
+  /**
+   * Makes a send branch on the literals that one of its fields can be, and send the literal, whose
+   * size the checker knows.
+   */
+  public void spell(int send, int field, List<Data> literals) {
+    spelt.computeIfAbsent(send, _ -> new TreeMap<>()).put(field, literals);
+  }
+
+  Map<Integer, List<Data>> spelt(int send) {
+    return spelt.getOrDefault(send, Map.of());
+  }
 
   /**
    * Passes a captured variable to a private contract as one more field, where a toll can see it.

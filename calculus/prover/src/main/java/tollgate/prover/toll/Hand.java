@@ -74,6 +74,9 @@ final class Hand {
           && measure.high() != NONE
           && payment.operand(measure.high()).isCollection()) {
         term = pay(rate, payment.below(Size.of(Limits.ITEMS_MAX), measure), payment.facts());
+        needs.slack.add(new Needs.Slack(payment, rate));
+      } else if (bound != null && strides(bound)) {
+        needs.slack.add(new Needs.Slack(payment, rate));
       }
       if (term == null) {
         needs.program.require(
@@ -84,6 +87,14 @@ final class Hand {
     }
     needs.paid.put(payment, paid);
     return paid;
+  }
+
+  /** A coefficient is whole, so a counter that moves by more than 1 may free more than it needs. */
+  private boolean strides(Size next) {
+    return measures.stream()
+        .anyMatch(
+            now ->
+                next.spans().equals(List.of(Span.of(now))) && now.offset() - next.constant() > 1);
   }
 
   /**

@@ -28,6 +28,11 @@ final class Needs {
   final IdentityHashMap<Charge.Payment, Form> paid = new IdentityHashMap<>();
   final IdentityHashMap<Proc.Eval, Cost> runs = new IdentityHashMap<>();
 
+  /** Payments that may be far above what is used, each with the rate that is to blame. */
+  final List<Slack> slack = new ArrayList<>();
+
+  record Slack(Charge.Payment payment, Cost rate) {}
+
   private final Billing billing;
   private final Cycles cycles;
   private final Measures measures;
@@ -101,7 +106,7 @@ final class Needs {
   Form toll(Route route) {
     Form toll = tolls.get(route);
     if (toll == null) {
-      List<Cost> needs = new ArrayList<>();
+      List<Cost> needs = new ArrayList<>(List.of(Cost.of(route.allowance())));
       for (Proc.Receive receive : route.receives()) {
         if (receive.persistent()) {
           needs.add(totals(billing.of(receive)).getFirst().constant());

@@ -1,6 +1,7 @@
 package tollgate.prover.toll;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +22,9 @@ import tollgate.prover.flow.Routes;
 public final class Tolls {
   /** A contract on a name would like to count with a variable that it captures. */
   public record Capture(int name, int variable) {}
+
+  /** A field of the send at a position. */
+  public record Field(int send, int index) {}
 
   public sealed interface Result {}
 
@@ -49,6 +53,35 @@ public final class Tolls {
 
   public Set<Capture> captures() {
     return measures.captures;
+  }
+
+  /**
+   * The fields in which a literal would tell more than what is written: those that start a loop,
+   * and those whose size a toll wants and nothing gives.
+   */
+  public Set<Field> vagueFields() {
+    Set<Field> fields = new LinkedHashSet<>();
+    for (Activation activation : billing.activations) {
+      for (Charge.Payment payment : activation.payments) {
+        if (payment instanceof Charge.Toll toll && isLoop(toll.route())) {
+          for (int i = 0; i < toll.arguments().size(); i++) {
+            if (!cycles.repeats(activation, toll) || isWantedInVain(toll, i)) {
+              fields.add(new Field(toll.at(), i));
+            }
+          }
+        }
+      }
+    }
+    return fields;
+  }
+
+  private boolean isLoop(Route route) {
+    return cycles.isCyclic(route) || !measures.of(route).isEmpty();
+  }
+
+  private boolean isWantedInVain(Charge.Toll toll, int field) {
+    return toll.operand(field).size() == null
+        && measures.of(toll).stream().anyMatch(it -> it.high() == field || it.low() == field);
   }
 
   public Result solve() {
@@ -100,6 +133,17 @@ public final class Tolls {
         }
       }
       return route.sort(field);
+    }
+
+    /** The routes whose sends may pay far more than is used. */
+    public List<Route> looseRoutes() {
+      List<Route> loose = new ArrayList<>();
+      for (Needs.Slack slack : needs.slack) {
+        if (slack.payment() instanceof Charge.Toll toll && slack.rate().at(values) > 0) {
+          loose.add(toll.route());
+        }
+      }
+      return loose;
     }
 
     public Linear fuel() {

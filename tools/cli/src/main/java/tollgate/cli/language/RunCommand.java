@@ -64,6 +64,7 @@ final class RunCommand implements Action {
   /** The purses of the genesis. */
   private final List<Hash> funded = new ArrayList<>(List.of(Cast.address("dev:0")));
 
+  private final Foresight foresight = new Foresight();
   private final List<String> extraUsers = new ArrayList<>();
   private final Set<String> usedOptions = new LinkedHashSet<>();
 
@@ -100,16 +101,33 @@ final class RunCommand implements Action {
     return isClean ? OK : BAD_RESULT;
   }
 
-  /** Returns nothing if it had to add to the genesis. */
-  private Optional<Receipt> deploy(SourceFile source, int number, Sandbox sandbox)
-      throws IOException {
+  /** Returns nothing if the files before it must prepay its contracts on open names. */
+  private Optional<Proof> prove(SourceFile source, Sandbox sandbox) {
     Imports imports =
         Imports.NONE
             .orLookup(
                 spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
-            .withOpenNames(sandbox::openName)
             .withRegistry(sandbox::registered);
-    Proof proof = source.prove(options.with(imports));
+    Imports settled =
+        imports.withOpenNames(name -> foresight.openName(name, sandbox.openShapes(name)));
+    try {
+      return Optional.of(source.prove(options.with(settled)));
+    } catch (Failure failure) {
+      if (files.size() > 1
+          && foresight.learn(source.prove(options.with(imports)).program().program().header())) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns nothing if the run must start again. */
+  private Optional<Receipt> deploy(SourceFile source, int number, Sandbox sandbox)
+      throws IOException {
+    Proof proof = prove(source, sandbox).orElse(null);
+    if (proof == null) {
+      return Optional.empty();
+    }
     Header header = proof.program().program().header();
     Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);
     List<Purse> purses =

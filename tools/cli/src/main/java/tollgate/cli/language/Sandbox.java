@@ -12,6 +12,7 @@ import tollgate.crypto.Domain;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
+import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
@@ -111,8 +112,8 @@ final class Sandbox {
     return published.reversed();
   }
 
-  Optional<ChannelType> openName(Data name) {
-    return Optional.of(new ChannelType(ledger.openShapes(name)));
+  List<Shape> openShapes(Data name) {
+    return ledger.openShapes(name);
   }
 
   Optional<ChannelType> registered(Data.Uri uri) {

@@ -10,6 +10,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.cli.Call;
 import tollgate.schema.JsonValue;
 
@@ -81,7 +83,36 @@ class LanguageCommandsTest {
     Call call = Call.of("run", server, client, "--json");
     assertThat(outputs(call, "receipts")).containsExactly(List.of(), List.of("42"));
     assertThat(Call.of("run", server, client, "--json").out()).isEqualTo(call.out());
-    assertThat(Call.of("run", client, server, "--json").errorCode()).isEqualTo("toll-settled");
+    assertThat(outputs(Call.of("run", client, server, "--json"), "receipts"))
+        .containsExactly(List.of(), List.of("42"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          contract @"sum"(@xs, @s, r) = { match xs { [] => r!(s) [h ...t] => @"sum"!(t, s + h, *r) } } # @"sum"!([1, 2, 3], 0, *out)
+          contract @"make"(r) = { new six in { r!(*six) | contract six(k) = { k!(6) } } } # new r in { @"make"!(*r) | for (it <- r) { it!(*out) } }
+          contract @"apply"(f, @x, r) = { f!(x, *r) } # new f in { contract f(@x, r) = { r!(2 * x) } | @"apply"!(*f, 3, *out) }
+          for (code <- @"code") { *code } # @"code"!(out!(6))
+          """)
+  void twoFilesMeetInEitherOrder(String one, String other) throws IOException {
+    Path first = file("a.rho", one);
+    Path second = file("b.rho", "new out(`rho:io:stdout`) in { " + other + " }");
+    for (Call call :
+        List.of(Call.of("run", first, second, "--json"), Call.of("run", second, first, "--json"))) {
+      assertThat(call.exitCode()).as(call.out()).isZero();
+      assertThat(outputs(call, "receipts")).containsExactly(List.of(), List.of("6"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "101, 1"})
+  void anotherFilesCodeMayCostUpToTheAllowance(int steps, int exitCode) throws IOException {
+    Path runner = file("a.rho", "for (code <- @\"code\") { *code }");
+    Path sender = file("b.rho", "@\"code\"!(" + "@1!(1) | ".repeat(steps) + "Nil)");
+    assertThat(Call.of("run", runner, sender).exitCode()).isEqualTo(exitCode);
   }
 
   @Test
