@@ -48,3 +48,10 @@ would let a liar spoil our proofs.
 
 At 12,500 a second, waits passed the clients' patience, and each resend looked its id up in history. The cache held 2,000 receipts, which
 was less than one cut, so each look-up decoded a whole cut and took a third of a core in all. The cache now keeps at least eight cuts.
+
+## Ready means all retained receipts
+
+At first a validator was ready once it held the last ten minutes of receipts, the longest that a client retries, and fetched
+the rest at leisure. But operators replace the next disk as soon as the last is ready, so a quick round of replacements could
+have erased older receipts everywhere, and only a field that the API did not show said when to wait. Now it is ready only with all
+that it should retain. That delays its answers by the time that the backfill takes, and does not delay its votes.

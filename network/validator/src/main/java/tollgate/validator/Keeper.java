@@ -57,9 +57,12 @@ final class Keeper {
             _ -> metrics.count(Count.SNAPSHOTS_WRITTEN));
   }
 
-  /** Whether history reaches from what clients may still retry to past a height, with no gap. */
+  /**
+   * Whether history reaches from as far back as it is kept to past a height, with no gap. Operators
+   * replace the next disk once we are ready, so anything less could lose receipts everywhere.
+   */
   boolean hasReceiptsPast(long height) {
-    return history.span().high() > height && backfill.hasRecentReceipts();
+    return history.span().high() > height && backfill.isDone();
   }
 
   void keep(Certified certified) {

@@ -164,7 +164,6 @@ public final class Validator implements Network.Receiver {
         freshness.ageMs(),
         isConsensusStarted ? consensus.status() : null,
         keeper.history.span(),
-        keeper.backfill.isDone(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack());

@@ -14,7 +14,6 @@ import tollgate.validator.history.Span;
  * @param ageMs how old that checkpoint's cut is, by this machine's clock
  * @param consensus absent while the validator loads its snapshot
  * @param history the receipts that it can answer for
- * @param isHistoryComplete false while older receipts are still being fetched
  * @param mempool how many admitted deployments await a receipt
  */
 public record ValidatorStatus(
@@ -25,7 +24,6 @@ public record ValidatorStatus(
     long ageMs,
     @Nullable Status consensus,
     Span history,
-    boolean isHistoryComplete,
     long snapshotHeight,
     int mempool,
     List<Integer> heldBackLanes) {

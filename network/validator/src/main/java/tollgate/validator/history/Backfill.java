@@ -14,7 +14,6 @@ import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.host.Loop;
-import tollgate.protocol.Window;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
@@ -30,9 +29,6 @@ public final class Backfill {
   static final int BATCH_BYTES_MAX = 64 << 20;
   private static final long TIMEOUT_MICROS = 2_000_000;
   private static final int SERVERS_IN_TURN = 8;
-
-  /** Once a client's longest window is covered, the rest comes at a pace that nobody notices. */
-  private static final long UNHURRIED_PAUSE_MICROS = 100_000;
 
   /** A batch on its way, whose top record must have the hash {@code wanted}. */
   private record Fetch(int server, long top, Hash wanted, Encoder received, long deadlineMicros) {}
@@ -61,11 +57,6 @@ public final class Backfill {
         || (!history.span().isEmpty()
             && lackedHeight == history.span().low() - 1
             && lacking.cardinality() >= peers.committee().quorum() - 1);
-  }
-
-  /** Whether the receipts are here that a client may still be retrying for. */
-  public boolean hasRecentReceipts() {
-    return isDone() || history.span().lengthMs() >= Window.LENGTH_MS_MAX + Window.GRACE_MS;
   }
 
   public void tick() {
@@ -139,9 +130,7 @@ public final class Backfill {
             return;
           }
           metrics.count(Count.HEIGHTS_BACKFILLED, checked.get().size());
-          history.add(
-              checked.get(),
-              () -> loop.after(hasRecentReceipts() ? UNHURRIED_PAUSE_MICROS : 0, this::resume));
+          history.add(checked.get(), this::resume);
         });
   }
 

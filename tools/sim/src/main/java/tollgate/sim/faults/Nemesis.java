@@ -216,9 +216,7 @@ public final class Nemesis {
   }
 
   private static boolean isSoundAgain(Member member) {
-    return member.isReady()
-        && member.validator().status().isHistoryComplete()
-        && !member.isTampered();
+    return member.isReady() && !member.isTampered();
   }
 
   private static void revive(Member member) {

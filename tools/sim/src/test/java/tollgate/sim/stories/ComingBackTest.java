@@ -105,6 +105,17 @@ class ComingBackTest {
   }
 
   @Test
+  void aWipedValidatorIsNotReadyWhileItLacksAnyRetainedReceipt() {
+    Rig rig = new Rig(3, 4, Settings.STANDARD);
+    rig.payFor(1);
+    rig.world.runFor(20 * 60 * SECOND);
+    rig.wipe(1);
+    rig.awaitReady(1);
+    assertThat(rig.at(1).status().history().low()).isZero();
+    rig.assertHasAllSaved(1);
+  }
+
+  @Test
   void aDiskOlderThanThePeersCutsFetchesASnapshotAndFillsTheGap() {
     Rig rig = new Rig(4);
     rig.payFor(6);
