@@ -14,7 +14,7 @@ stalling. A rollback restores a copy taken while the validator ran, file by file
 | 3 | 16, four regions | 300, 180 | all | 12 | 15.4 | 0 | 0 |
 | 4 | 4, four regions, 2 million purses | 833, 240 | wipe, rollback, kill | 15 | 28.3 | 0 | 0 |
 
-None of these found a bug. In the last, three wiped validators whose logs were read fetched a snapshot in 3 to 5 s, voted
+None of these found a bug, though plain overload did fail an audit: see `peers.md`. In the last, three wiped validators whose logs were read fetched a snapshot in 3 to 5 s, voted
 10 to 11 s after they started, and served after 14 to 27 s.
 
 Two things were checked apart. On a full disk (a 1 MB tmpfs) a validator halted with the file's name and the cause, and

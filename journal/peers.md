@@ -1,0 +1,75 @@
+# Against BFT-SMaRt
+
+**The target** is twice BFT-SMaRt's rate with 4 and with 16 replicas, on the same cores and with signed requests. **It was
+not shown.** The machine was too busy for a fair race, and the CPU spent on each request says that it is probably missed
+at both sizes.
+
+## Method
+
+- One 32-core virtual machine, loopback, JDK 25. All replicas shared the same 12 cores, and clients had 16 others.
+- **Other work ran on all those cores throughout.** The load average is in each row. Rates are therefore lower bounds for
+  both systems. The scheduler also shares cores by session, and each Tollgate validator has its own while BFT-SMaRt's
+  replicas and clients had one between them, so a busy machine favours Tollgate's rate. Compare the CPU column instead.
+- BFT-SMaRt at 681cec8c, its own `ThroughputLatencyServer` and client: 300-byte requests, 64-byte replies, ECDSA from Bouncy
+  Castle, batches of up to 1,024, no disk, no execution, clients in a closed loop. Flow control and the request timeout were
+  raised, and tracing was off. "Stand-in" is its mode 2, in which clients do not sign and replicas verify a fixed signature.
+- Tollgate: `devnet up --purses 200000` with no delays, and the freight workload on a schedule, executed, synced and
+  certified. The rate rose in two steps over 25 s and was held for 10 s before the measured part.
+- Each row is one run, measured over its last 20 s. Below the first rows of each table, the two systems took turns.
+  Tollgate's p99 is that of the worst second, so the columns are not quite alike.
+
+## Four replicas
+
+| | Offered | Served a second | p99, ms | Replica cores used | CPU µs a request | Load average | Audit |
+|---|---|---|---|---|---|---|---|
+| BFT-SMaRt, stand-in | 200 clients | 2,768 | 148 | 3.9 | 1,398 | 82 | |
+| BFT-SMaRt | 800 clients | **5,106** | 328 | 5.4 | 1,055 | 86 | |
+| BFT-SMaRt, stand-in | 800 clients | 3,691 | 474 | 3.9 | 1,061 | 80 | |
+| Tollgate | 6,000 | **5,984** | 179 | 4.7 | 783 | 38 | clean |
+| Tollgate | 10,000 | 10,361, catching up | 12,997 | 7.8 | 753 | 82 | clean |
+| BFT-SMaRt | 1,600 clients | 4,483 | 1,057 | 4.5 | 1,003 | 125 | |
+| Tollgate | 9,000 | 8,213 | 23,024 | 7.0 | 852 | 95 | clean, 47 unserved |
+| BFT-SMaRt, stand-in | 1,600 clients | 781 | 4,383 | 1.4 | 1,799 | 122 | |
+| Tollgate | 8,000 | 5,168 | 25,432 | 5.2 | 1,006 | 79 | **2,262 violations** |
+| BFT-SMaRt | 800 clients | 1,872 | 1,025 | 2.6 | 1,374 | 92 | |
+
+## Sixteen replicas
+
+| | Offered | Served a second | p99, ms | Replica cores used | CPU µs a request | Load average | Audit |
+|---|---|---|---|---|---|---|---|
+| Tollgate | 2,500 | overloaded, 1,550 unserved | | | | over 100 | not run |
+| BFT-SMaRt | 1,000 clients | 784 | 2,951 | 4.8 | 6,140 | 273 | |
+| Tollgate | 2,000 | 1,999 | 304 | 10.5 | 5,260 | 104 | clean |
+| BFT-SMaRt | 1,000 clients | **1,621** | 1,150 | 7.7 | 4,771 | 178 | |
+| Tollgate | 2,400 | 2,420 | 607 | 10.2 | 4,234 | 136 | clean |
+| BFT-SMaRt, stand-in | 1,600 clients | 312 | 7,188 | 5.0 | 15,839 | 253 | |
+| Tollgate | 2,800 | **2,815** | 842 | 10.8 | 3,854 | 100 | clean |
+| BFT-SMaRt | 1,000 clients | 377 | 5,429 | 4.2 | 11,109 | 216 | |
+
+Best against best, with p99 under 2 s, the rates are 1.2× and 1.7×. By CPU a request, Tollgate does 1.3× and 1.2× as much.
+Neither system's limit was found on idle cores, so this needs repeating on a quiet machine.
+
+## Where Tollgate's time goes
+
+| Share of one validator's CPU, by `perf` | 4 validators at 6,000 | 16 at 2,500, overloaded |
+|---|---|---|
+| Ed25519, in native code | 27% | 14% |
+| Merge, run and state hash | 21% | 11% |
+| The loop's Java: consensus, HTTP, the door | 11% | 12% |
+| BLS votes | 8% | 15% |
+| Collecting garbage | 8% | 4% |
+| The loop's system calls | 5% | 4% |
+| The optimising compiler | 2% | 23% |
+
+In both systems every replica checks every signature, which sets a floor. At 16, each validator has three-quarters of a
+core and its loop takes about a quarter of a core whatever the rate, so the cost of a request falls as the rate rises. Slower
+cuts under load, and checking each signature on fewer validators, are the two ways left to gain a factor of two.
+
+## What overload showed
+
+- One collector thread paused validators for 41% of the time at 13,000 a second. Fixed: see `jvm-options.md`.
+- Once waits pass the client's patience, resent deployments are looked up in the history. Each lookup decoded a whole cut,
+  which took a third of a core and deepened the overload.
+- In the worst run the audit found 2,262 refusals unjustified, among 54,987. All 50 that it listed were "too many deployments
+  are waiting". The likely story is bids that came before their auction's opening and filled the merge's waiting room.
+  Whether the merge or the audit's rule is at fault was not established.
