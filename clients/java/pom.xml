@@ -13,11 +13,6 @@
   <dependencies>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-machine</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tollgate</groupId>
       <artifactId>tollgate-schema</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -3,8 +3,8 @@ package tollgate.client;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.machine.Publication;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -22,8 +22,7 @@ public record Subject(String path, Hash topic) {
   public static Subject name(Name name) {
     String label = URLEncoder.encode(name.label(), StandardCharsets.UTF_8).replace("+", "%20");
     return new Subject(
-        "/v1/names/" + name.publisher() + "/" + label,
-        Publication.topic(name.publisher(), name.label()));
+        "/v1/names/" + name.publisher() + "/" + label, name.encode(new Encoder()).digest());
   }
 
   /** A true receipt about something else would still be a lie in this subject's history. */

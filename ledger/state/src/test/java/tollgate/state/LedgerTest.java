@@ -363,9 +363,10 @@ class LedgerTest {
         new loop, own, insert(`rho:registry:insertArbitrary`) in {
           %s | contract loop(@i) = { if (i > 0) { loop!(i - 1) } } | loop!(n)
         }
-        """;
+        """
+            .formatted(term);
     return exchange.deploy(
-        random.nextInt(Exchange.USERS), source.formatted(term), new Data.Int(random.nextInt(30)));
+        random.nextInt(Exchange.USERS), source, new Data.Int(random.nextInt(30)));
   }
 
   private Cut.Entry randomEntry(Random random, List<Cut.Entry> auctions, List<Cut.Entry> sent) {
