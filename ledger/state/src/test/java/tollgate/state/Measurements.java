@@ -20,6 +20,7 @@ import tollgate.machine.value.Value;
  * -Dtollgate.root} and the serial collector. {@code heap} compares what hogs really keep with what
  * is counted; {@code programs} does so for code; {@code bursts} times the cuts that are not sliced.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // After an exception there is nothing left to measure.
 final class Measurements {
   private static final String HOG =
       """
