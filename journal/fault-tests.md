@@ -31,6 +31,12 @@ height 13 s old, because buffered certificates looked like news. A cut-off one a
 was cut off. Only balances were guarded. None of the three now says ready or latest then. A validator whose clock is over 10 s fast therefore
 reports `stale`, but its door stays open.
 
+**After a blackout, the past was certified again and taken for the present.** Checkpoint votes are not logged, so validators that all
+restart sign heights again as they replay. A validator counted itself caught up at the first certificate after its consensus was
+ready. With 8 validators, two did so at height 4,800, although clients had been shown 4,822. The restart had taken over 10 s, so the
+clock rule above made them say `stale`, but for 0.7 s they admitted deployments and served look-ups from the past. The present now starts no lower than what
+had been executed by then.
+
 ## Faults found by reading
 
 **Damage could be forgotten.** Opening a log cut off its damaged part and synced that. The mark that says "intact" was deleted
@@ -50,6 +56,19 @@ that, and the operators who got its file did not. So the founder could list a ke
 | blst | In its source, `core_verify` checks the group of both key and signature, and the C++ constructor checks a point's length against its flag. 485 short or infinite signatures certified nothing |
 | AWS-LC | Its header says that it recomputes the encoded R, which is the cofactorless rule of `vectors/ed25519.txt`. 4,000 random keys, about half off the curve, were refused without an exception, and left the verifier usable |
 | Voting | No way was found around one vote for each view, skip against finalize, votes that run ahead across a term, or the fence after a skip |
+
+## Coming back with an empty disk
+
+At 833 a second with 2 million purses and the four regions' delays, on one shared machine at a load average of about 100.
+Validators were not pinned to a core. Times are from the start of the process.
+
+| Validators | Load so far | Voting | Ready |
+|---|---|---|---|
+| 8, two wiped | 2 minutes | not noted | 24 s, 25 s |
+| 4, one wiped | 10 minutes | 8 s, 9 s | 62 s, 66 s |
+
+The snapshot takes 5 s. The rest is the last ten minutes' receipts, which come 512 KiB to a round trip, from near and far peers in
+turn. So a short test flatters this figure. Nearer peers, or several batches in flight, should cut it, and were not tried.
 
 ## The checker's own mistakes
 

@@ -17,7 +17,10 @@ final class Freshness {
   private @Nullable CertifiedCheckpoint latest;
   private long latestMicros;
 
-  /** The first height that was certified after consensus became ready. Below it lies the past. */
+  /**
+   * The height reached at the first certificate since consensus became ready. Below it lies the
+   * past.
+   */
   private long presentHeight = Long.MAX_VALUE;
 
   private long networkHeight;
@@ -30,10 +33,14 @@ final class Freshness {
     return Optional.ofNullable(latest);
   }
 
-  void onNetworkCertified(long height, boolean isConsensusReady) {
+  /**
+   * After a restart of all, old heights are certified again, so a new certificate need not be news.
+   * But once consensus is ready, what we have executed covers all that any client has been shown.
+   */
+  void onNetworkCertified(long height, boolean isConsensusReady, long executedHeight) {
     networkHeight = Math.max(networkHeight, height);
     if (isConsensusReady) {
-      presentHeight = Math.min(presentHeight, height);
+      presentHeight = Math.min(presentHeight, Math.max(height, executedHeight));
     }
   }
 

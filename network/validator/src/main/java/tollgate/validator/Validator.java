@@ -251,7 +251,8 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onCheckpoint(Certificate certificate) {
-      freshness.onNetworkCertified(certificate.ballot().number(), consensus.isReady());
+      freshness.onNetworkCertified(
+          certificate.ballot().number(), consensus.isReady(), executor.executedHeight());
       certifier.onCertificate(certificate);
     }
 
