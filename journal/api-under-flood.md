@@ -38,9 +38,36 @@ build with `Limits.DEFAULT`'s `wastePercent` at 10,000. The last column is that 
 I had expected small junk to be the danger, for its system calls. It doubled the loop's time and hardly moved the wait. Bytes
 did the harm.
 
-**What is not bounded** is accepting connections: about 35 µs each, or a third of a core at 10,000 a second. Pacing accepts
-would queue honest newcomers behind the flood in the kernel's backlog, where they cannot be told apart, so it was not built.
-That is a firewall's job.
+## A new connection for each request
+
+The last two rows were a hole. Each connection came with a little credit, so a flood that reconnected was never held, and
+nothing paced accepting. Two things close it:
+
+- **The opening credit is a gift from a budget**, charged when a connection leaves with it spent. A flood that waits for its
+  answers is then held like any other. Useful requests need no credit, so honest newcomers notice nothing. Simply giving no
+  credit was rejected unbuilt: an honest newcomer's first `needs-program` would wait behind any flood at all.
+- **Accepting has a share of the core**, for a flood that hangs up at once. Past it honest newcomers wait in the kernel's
+  backlog with the flood, since nothing tells them apart there. So the only question was where to put it.
+
+Four validators on the shared machine (load average 80 to 250), one run of 7 s for each cell, 300-byte junk from 512 senders.
+A cell gives the loop's share of a core, then the p50 and p99 in ms of an honest `GET` on a new connection.
+
+| Flood offered, a second | Before | At most 8,000 a second | At most 13,000 (kept) |
+|---|---|---|---|
+| None | 32%; 2, 14 | 27%; 3, 21 | 28%; 4, 23 |
+| 10,000, waiting for answers | 74%; 2, 56 | 34%; 1, 12 | 32%; 1, 13 |
+| 10,000, hanging up | 62%; 1, 11 | 46%; 511, 3,050 | 54%; 3, 51 |
+| 40,000, hanging up | 93%; 191, 2,356 | 41%; 1,534, 5,657 | 50%; 1,325, 5,423 |
+
+The waiting flood got 10,078 answers a second before and 247 after. The lower ceiling ("Bound floods that reconnect, at 8,000
+connections a second", 09697b7) locked newcomers out under a flood that the validator could bear. So a connection is now
+charged what the first column shows it to cost, 30 µs. Past the ceiling, newcomers fare worse than with none, and the
+validator keeps half of its core to vote with. That is the trade, and only a firewall that knows addresses avoids it.
+Honest deployments on open connections were all served in every run, with a p50 of 54 to 72 ms. Their p99 ranged from 95 to
+581 ms, highest under the floods that hang up, and the machine was too noisy to compare the columns by it.
+
+A TLS handshake with a P-256 certificate took the loop 2.2 ms cold and 1.1 ms after 1,400 of them, so under a thousand a
+second would have filled it. It is charged 2 ms.
 
 ## Mistakes
 
