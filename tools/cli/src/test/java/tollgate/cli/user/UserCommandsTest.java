@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,7 +61,8 @@ class UserCommandsTest {
   @Test
   void theManualsJavaProgramCompilesAndPays() throws IOException, InterruptedException {
     Files.writeString(folder.resolve("Pay.java"), Desk.blocks("clients.md", "java").getFirst());
-    Files.createSymbolicLink(folder.resolve("examples"), Desk.ROOT.resolve("examples"));
+    Files.createDirectory(folder.resolve("examples"));
+    Files.copy(Desk.ROOT.resolve("examples/transfer.rho"), folder.resolve("examples/transfer.rho"));
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     Process process =
         new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), "Pay.java")
@@ -82,6 +84,46 @@ class UserCommandsTest {
     assertThat(List.of(second, found)).allMatch(each -> each.get("height").nat() == height);
     assertThat(desk.run("balance dev:21 --json --min-height " + height).json().get("balance").nat())
         .isEqualTo(1_000_000_077);
+  }
+
+  @Test
+  void historyGoesOnFromItsCursor() {
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      Call sent = desk.run("transfer 1 --from dev:30 --to dev:31 --validator 0 --json");
+      ids.addFirst(sent.json().get("id").text());
+    }
+    String history = "history dev:31 --validator 0 --limit 1 --json";
+    Call first = desk.run(history);
+    Call second = desk.run(history + " --cursor " + first.json().get("cursor").text());
+    assertThat(first.out()).contains(ids.getFirst()).doesNotContain(ids.getLast());
+    assertThat(second.out()).contains(ids.getLast()).doesNotContain(ids.getFirst());
+  }
+
+  @Test
+  void aPurseForOneProgramIsClosedToOthers() {
+    desk.run("purse new bids.purse --owner dev:32 --label bids --only-program examples/bid.rho");
+    assertThat(desk.run("transfer 100 --from dev:32 --to bids.purse").exitCode()).isZero();
+    Call call = desk.run("transfer 1 --from bids.purse --key dev:32 --to dev:33 --json");
+    assertThat(call.exitCode()).isEqualTo(1);
+    assertThat(call.json().get("error").get("reason").text()).isEqualTo("program-forbidden");
+  }
+
+  @Test
+  void aFileThatIsNotValidYetDoesNotRun() {
+    desk.run("transfer 1 --to dev:34 --out later.json --valid-from 2100-01-01T00:00Z");
+    assertThat(desk.run("submit later.json --json").json().get("error").get("reason").text())
+        .isEqualTo("too-early");
+  }
+
+  @Test
+  void anArgumentComesFromAFileAsWindowsSavesIt() throws IOException {
+    Files.writeString(folder.resolve("rows.json"), "\uFEFF[\"Zoë\",\r\n 2]\r\n");
+    JsonValue receipt =
+        deploy(
+            "param rows: List\nnew out(`rho:io:stdout`) in { out!(rows) }",
+            "--arg-file rows=rows.json");
+    assertThat(receipt.get("output").list(JsonValue::text)).containsExactly("[\"Zoë\", 2]");
   }
 
   @Test
