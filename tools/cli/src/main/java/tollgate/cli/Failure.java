@@ -37,6 +37,13 @@ public final class Failure extends RuntimeException {
     return new Failure(Action.BAD_CALL, "usage", message);
   }
 
+  /** Ends the command as a bad call, unless an option's value is in its range. */
+  public static void checkRange(String option, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw usage(option + " must be from " + min + " to " + max + ", not " + value);
+    }
+  }
+
   /** Names the place in a source file, counting from 1. */
   public Failure at(Object file, int line, int column) {
     text = file + ":" + line + ":" + column + ": " + text;

@@ -6,6 +6,7 @@ import picocli.CommandLine.Option;
 import tollgate.bench.check.CheckBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.kernel.Limits;
 import tollgate.kernel.hostile.Family;
 
@@ -19,7 +20,7 @@ final class CheckCommand implements Action {
 
   @Override
   public int run(Console console) {
-    BenchCommand.requireBetween("--bytes", bytes, Family.BYTES_MIN, Limits.PROGRAM_BYTES_MAX);
+    Failure.checkRange("--bytes", bytes, Family.BYTES_MIN, Limits.PROGRAM_BYTES_MAX);
     CheckBench.Report report = CheckBench.run(bytes);
     StringBuilder text = new StringBuilder();
     for (CheckBench.Row row : report.families()) {

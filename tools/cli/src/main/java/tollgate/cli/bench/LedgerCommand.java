@@ -1,13 +1,12 @@
 package tollgate.cli.bench;
 
-import static tollgate.cli.bench.BenchCommand.requireBetween;
-
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tollgate.bench.ledger.LedgerBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
@@ -40,9 +39,10 @@ final class LedgerCommand implements Action {
 
   @Override
   public int run(Console console) {
-    requireBetween("--rate", rate, 1, Schedule.RATE_MAX);
-    requireBetween("--seconds", seconds, 1, Schedule.SECONDS_MAX);
-    requireBetween("--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
+    Failure.checkRange("--rate", rate, 1, Schedule.RATE_MAX);
+    Failure.checkRange("--seconds", seconds, 1, Schedule.SECONDS_MAX);
+    Failure.checkRange(
+        "--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
     Plan plan = new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS));
     LedgerBench.Report report = LedgerBench.run(plan, console::progress);
     console.result(report, describe(report));

@@ -1,7 +1,5 @@
 package tollgate.cli.bench;
 
-import static tollgate.cli.bench.BenchCommand.requireBetween;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +12,7 @@ import tollgate.bench.merge.GrowthPlot;
 import tollgate.bench.merge.MergeBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.crypto.Committee;
 
 @Command(
@@ -44,9 +43,9 @@ final class MergeCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    requireBetween("--blocks", blocks, 1, Committee.SIZE_MAX);
-    requireBetween("--per-block", perBlock, 1, DEPLOYMENTS_MAX / blocks);
-    requireBetween("--purses", purses, 1, PURSES_MAX);
+    Failure.checkRange("--blocks", blocks, 1, Committee.SIZE_MAX);
+    Failure.checkRange("--per-block", perBlock, 1, DEPLOYMENTS_MAX / blocks);
+    Failure.checkRange("--purses", purses, 1, PURSES_MAX);
     console.progress("funding " + purses + " purses");
     MergeBench bench = new MergeBench(purses, seed);
     console.progress("merging");

@@ -65,8 +65,7 @@ final class ChaosCommand implements Action {
   @Override
   public int run(Console console) throws IOException, InterruptedException {
     Shape shape = shapeOptions.or(Shape.SMALL);
-    ShapeOptions.checkRange(
-        "--validators", shape.validators(), VALIDATORS_MIN, Devnet.VALIDATORS_MAX);
+    Failure.checkRange("--validators", shape.validators(), VALIDATORS_MIN, Devnet.VALIDATORS_MAX);
     if (Devnet.exists(dir)) {
       throw Failure.of("exists", dir + " holds a network. Chaos wipes disks, so it makes its own.");
     }

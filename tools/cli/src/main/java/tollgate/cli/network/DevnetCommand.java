@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.node.launch.Devnet;
 import tollgate.node.launch.Devnet.Shape;
 import tollgate.schema.Json;
@@ -80,7 +81,7 @@ final class DevnetCommand {
     public int run(Console console) throws IOException {
       Devnet devnet = Devnet.open(dir);
       int last = devnet.shape().validators() - 1;
-      side.forEach(index -> ShapeOptions.checkRange("--side", index, 0, last));
+      side.forEach(index -> Failure.checkRange("--side", index, 0, last));
       devnet.partition(side);
       console.result(Json.object("side", side), "Validators " + side + " are cut off.");
       return OK;

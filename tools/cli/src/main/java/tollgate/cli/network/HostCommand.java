@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.node.launch.Fleet;
 import tollgate.node.launch.HostFolder;
 
@@ -72,7 +73,7 @@ final class HostCommand {
 
     @Override
     public int run(Console console) throws IOException, InterruptedException {
-      ShapeOptions.checkRange("--cores", cores, 0, Runtime.getRuntime().availableProcessors());
+      Failure.checkRange("--cores", cores, 0, Runtime.getRuntime().availableProcessors());
       Fleet fleet =
           new HostFolder(dir)
               .start(logs, new HostFolder.Options(data, listen, cores, archive, regionDelays));

@@ -8,6 +8,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.crypto.Committee;
 import tollgate.node.launch.Inventory;
 import tollgate.protocol.Genesis;
@@ -38,7 +39,7 @@ final class InventoryCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    ShapeOptions.checkRange("--per-host", perHost, 1, Committee.SIZE_MAX);
+    Failure.checkRange("--per-host", perHost, 1, Committee.SIZE_MAX);
     Genesis genesis = funding.genesis();
     Inventory inventory = Inventory.read(file, perHost);
     FundingOptions.report(console, out, inventory.write(out, basePort, genesis), genesis);

@@ -33,18 +33,12 @@ final class ShapeOptions {
             validators == null ? usual.validators() : validators,
             purses == null ? usual.purses() : purses,
             regions == null ? usual.fourRegions() : regions == Regions.FOUR);
-    checkRange("--validators", shape.validators(), 1, Devnet.VALIDATORS_MAX);
+    Failure.checkRange("--validators", shape.validators(), 1, Devnet.VALIDATORS_MAX);
     checkPurses(shape.purses());
     return shape;
   }
 
   static void checkPurses(int count) {
-    checkRange("--purses", count, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
-  }
-
-  static void checkRange(String option, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw Failure.usage(option + " must be from " + min + " to " + max + ", not " + value);
-    }
+    Failure.checkRange("--purses", count, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
   }
 }

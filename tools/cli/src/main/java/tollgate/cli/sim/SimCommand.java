@@ -85,12 +85,10 @@ final class SimCommand implements Action {
     if (last < first) {
       throw Failure.usage("--seeds must not end before it starts");
     }
-    if (validators != null && (validators < 1 || validators > VALIDATORS_MAX)) {
-      throw Failure.usage("--validators must be from 1 to " + VALIDATORS_MAX);
+    if (validators != null) {
+      Failure.checkRange("--validators", validators, 1, VALIDATORS_MAX);
     }
-    if (threads < 1 || threads > THREADS_MAX) {
-      throw Failure.usage("--threads must be from 1 to " + THREADS_MAX);
-    }
+    Failure.checkRange("--threads", threads, 1, THREADS_MAX);
   }
 
   private void report(Outcome outcome, boolean isAlone, Console console) {

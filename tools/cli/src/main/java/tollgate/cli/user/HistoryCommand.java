@@ -30,9 +30,7 @@ final class HistoryCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    if (limit < 1 || limit > LIMIT_MAX) {
-      throw Failure.usage("--limit goes from 1 to " + LIMIT_MAX);
-    }
+    Failure.checkRange("--limit", limit, 1, LIMIT_MAX);
     Hash address = about.address();
     try (var _ = target) {
       History all = gather(target.session(), about.subject(address));

@@ -1,0 +1,2 @@
+/** The commands that time one part of a validator on one core. */
+package tollgate.cli.bench;

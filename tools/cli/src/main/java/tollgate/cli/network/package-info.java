@@ -1,0 +1,2 @@
+/** The commands of someone who founds or operates a network. */
+package tollgate.cli.network;
