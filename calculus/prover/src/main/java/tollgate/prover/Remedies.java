@@ -19,13 +19,17 @@ import tollgate.prover.toll.Tolls;
 final class Remedies {
   private Remedies() {}
 
-  /** Spelling out some fields, unrolling the contracts on some routes, and both, in that order. */
+  /**
+   * Spelling out some fields, unrolling the contracts on some routes, both, and both with literals
+   * that grow.
+   */
   static List<Rewrites> of(Flow flow, List<Route> routes, Set<Tolls.Field> fields) {
     Map<Tolls.Field, List<Data>> literals = literals(flow, fields);
     Rewrites unrolled = unroll(new Rewrites(), flow, routes);
+    Rewrites growing = unroll(spell(literals), flow, routes).growingLiterals();
     return literals.isEmpty()
-        ? List.of(unrolled)
-        : List.of(spell(literals), unrolled, unroll(spell(literals), flow, routes));
+        ? List.of(unrolled, growing)
+        : List.of(spell(literals), unrolled, unroll(spell(literals), flow, routes), growing);
   }
 
   /** One send in the source may be several in the draft, and all of them count. */

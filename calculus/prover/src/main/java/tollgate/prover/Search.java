@@ -44,6 +44,9 @@ final class Search {
   /** A deployment has room for its arguments and signatures beside a program of this size. */
   private static final int BYTES_WITH_SOURCE_MAX = Limits.PROGRAM_BYTES_MAX / 2;
 
+  /** Each loop that turns out too long to unroll costs a lowering of the whole source. */
+  private static final int LOOSE_ROUTES_MAX = 4;
+
   private final Source source;
   private final String text;
   private final Options options;
@@ -102,8 +105,10 @@ final class Search {
       }
       return remedied(Routes.of(flow, false).all(), null).orElseThrow(() -> objection);
     }
-    List<Route> loose = plain.solution().looseRoutes();
-    return loose.isEmpty() ? plain : remedied(loose, plain).orElse(plain);
+    List<Route> loose = plain.solution().looseRoutes().stream().distinct().toList();
+    return loose.isEmpty() || loose.size() > LOOSE_ROUTES_MAX
+        ? plain
+        : remedied(loose, plain).orElse(plain);
   }
 
   private Found asWritten() {
@@ -118,6 +123,9 @@ final class Search {
   private Optional<Found> remedied(List<Route> routes, @Nullable Found plain) {
     Found best = plain;
     for (Rewrites remedy : Remedies.of(flow, routes, vagueFields.get())) {
+      if (best != null && remedy.growsLiterals()) {
+        break;
+      }
       try {
         rewrites = remedy;
         flow = lower();

@@ -136,6 +136,18 @@ class ProverTest {
   }
 
   @Test
+  void aListKeepsItsSizeAlongAChainWrittenLastToFirst() {
+    StringBuilder source =
+        new StringBuilder("contract @500(@xs) = { match xs { [_ ...rest] => @500!(rest) } }");
+    for (int i = 499; i >= 0; i--) {
+      source.append(" | contract @%s(@xs) = { @%s!(xs) }".formatted(i, i + 1));
+    }
+    Proof proof = Prover.prove(source + " | @0!([1, 2, 3])").orThrow();
+    assertThat(proof.program().program().fuel().constant())
+        .isEqualTo(501 + 1 + 2 * 500 + 2 + 3 * 3);
+  }
+
+  @Test
   void literalsReadBackAsTheyArePrinted() {
     Data data = Literals.parse("[(-1,), Set(true, Nil), {\"é\": `u`}, \"00ff\".hexToBytes()]");
     assertThat(data.children().getLast()).isEqualTo(new Data.Blob(Bytes.fromHex("00ff")));

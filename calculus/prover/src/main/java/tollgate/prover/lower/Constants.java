@@ -3,6 +3,7 @@ package tollgate.prover.lower;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -21,18 +22,27 @@ final class Constants {
   private Constants() {}
 
   static Expr fold(int at, Op op, List<Expr> operands) {
+    return fold(at, op, operands, values -> compute(op, values));
+  }
+
+  private static Expr fold(
+      int at, Op op, List<Expr> operands, Function<List<Data>, @Nullable Data> primitive) {
     List<Data> values = new ArrayList<>();
     for (Expr operand : operands) {
       if (operand instanceof Expr.Const constant) {
         values.add(constant.value());
       }
     }
-    Data result = values.size() == operands.size() ? compute(op, values) : null;
+    Data result = values.size() == operands.size() ? primitive.apply(values) : null;
     return result == null ? new Expr.Apply(at, op, operands) : new Expr.Const(result);
   }
 
-  /** Also takes a constant apart, where no index is out of range. An unrolled loop needs that. */
-  static Expr foldParts(int at, Op op, List<Expr> operands) {
+  /**
+   * Also takes a constant apart, where no index is out of range. An unrolled loop needs that.
+   *
+   * @param mayGrow whether to build longer constants too
+   */
+  static Expr foldParts(int at, Op op, List<Expr> operands, boolean mayGrow) {
     if (!operands.isEmpty() && operands.getFirst() instanceof Expr.Const(Data whole)) {
       long from = index(operands, 1, whole);
       long until = index(operands, 2, whole);
@@ -53,8 +63,18 @@ final class Constants {
           return new Expr.Const(new Data.Text(text.substring((int) from, (int) until)));
         }
       }
+      return fold(at, op, operands, values -> computeAny(op, values, mayGrow));
     }
     return fold(at, op, operands);
+  }
+
+  private static @Nullable Data computeAny(Op op, List<Data> values, boolean mayGrow) {
+    Data found = Lookups.read(op, values);
+    if (found != null) {
+      return found;
+    }
+    Data grown = mayGrow ? Lookups.grow(op, values) : null;
+    return grown == null ? compute(op, values) : ifWithinLimits(grown);
   }
 
   /** An operand that is a constant from 0 to the whole's size, or else a negative number. */
@@ -102,6 +122,10 @@ final class Constants {
             yield new Data.MapOf(entries);
           }
         };
+    return ifWithinLimits(result);
+  }
+
+  private static @Nullable Data ifWithinLimits(Data result) {
     boolean fits =
         result.weightBytes() <= Limits.VALUE_BYTES_MAX && depth(result) <= Limits.VALUE_DEPTH_MAX;
     return fits ? result : null;

@@ -111,7 +111,7 @@ final class Expressions {
   private Expr apply(Proc whole, Op op, List<Proc> operands, Scope scope) {
     List<Expr> lowered = lowerAll(operands, scope);
     return scope.isUnrolling()
-        ? Constants.foldParts(at(whole), op, lowered)
+        ? Constants.foldParts(at(whole), op, lowered, lowering.rewrites.growsLiterals())
         : Constants.fold(at(whole), op, lowered);
   }
 

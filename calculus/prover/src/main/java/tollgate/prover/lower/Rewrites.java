@@ -23,6 +23,7 @@ public final class Rewrites {
   private final Map<Integer, SortedSet<Integer>> arities = new TreeMap<>();
 
   private final Map<Integer, Map<Integer, List<Data>>> spelt = new TreeMap<>();
+  private boolean growsLiterals;
 
   /**
    * Makes a send branch on the literals that one of its fields can be, and send the literal, whose
@@ -50,6 +51,19 @@ public final class Rewrites {
     if (!exposed.contains(name)) {
       unrolled.add(name);
     }
+  }
+
+  /**
+   * Lets unrolled contracts work out {@code ++}, {@code set} and {@code add}. Every value of an
+   * accumulator then needs a copy, so this loses loops that unroll without it.
+   */
+  public Rewrites growingLiterals() {
+    growsLiterals = true;
+    return this;
+  }
+
+  public boolean growsLiterals() {
+    return growsLiterals;
   }
 
   /** Gives up on a rewrite that lowering could not carry out. */

@@ -81,7 +81,7 @@ final class Diagnosis {
     return new Objection(
         "unbounded",
         reason.payment().at(),
-        "this starts a counter past the value that its loop stops at" + cycle(),
+        "this starts a counter where it will miss the value that its loop stops at" + cycle(),
         "Stop the loop with `<=` or `>=`, not with an equality.");
   }
 

@@ -30,6 +30,11 @@ record Facts(List<Fact> all) {
             new Fact(span.reversed(), size.constant(), true)));
   }
 
+  /** Whether they are what one {@code !=} shows, which is a fact in each direction. */
+  boolean isOneInequality() {
+    return all.size() == 2 && all.stream().allMatch(Fact::isExclusion);
+  }
+
   Facts and(Facts later) {
     List<Fact> both = new ArrayList<>(all);
     both.addAll(later.all);

@@ -43,21 +43,15 @@ final class Hand {
         }
         yield sum;
       }
-      case Charge.OneOf one -> dearest(one.alternatives().stream().map(this::total).toList());
+      case Charge.OneOf one ->
+          needs.dearest(one.alternatives().stream().map(this::total).toList(), measures);
       case Charge.Attempt attempt -> {
         Form afterFault = total(attempt.otherwise()).plus(Cost.of(ownSteps(attempt.attempt())));
-        yield dearest(List.of(total(attempt.attempt()), afterFault));
+        yield needs.dearest(List.of(total(attempt.attempt()), afterFault), measures);
       }
       case Charge.Run run -> Form.of(needs.run(run), measures);
       case Charge.Payment payment -> pay(payment, needs.asked(payment));
     };
-  }
-
-  private Form dearest(List<Form> forms) {
-    return Form.of(
-        needs.program.max(forms.stream().map(Form::constant).toList()),
-        measures,
-        i -> needs.program.max(forms.stream().map(form -> form.coefficient(i)).toList()));
   }
 
   private Form pay(Charge.Payment payment, Form asked) {
@@ -66,7 +60,7 @@ final class Hand {
       Measure measure = asked.measures().get(i);
       Cost rate = asked.coefficient(i);
       Size bound = payment.bound(measure);
-      if (measure.natural() && bound != null && bound.isConstant() && bound.constant() < 0) {
+      if (measure.natural() && bound != null && bound.isConstant() && misses(payment, i, bound)) {
         needs.program.require(Cost.ZERO, rate, new Reason.Overshoot(payment));
       }
       Form term = pay(rate, bound, payment.facts());
@@ -87,6 +81,14 @@ final class Hand {
     }
     needs.paid.put(payment, paid);
     return paid;
+  }
+
+  /** Whether a counter starts past the value that its loop stops at, or will step over it. */
+  private boolean misses(Charge.Payment payment, int measure, Size start) {
+    return start.constant() < 0
+        || (payment instanceof Charge.Toll toll
+            && start.exact()
+            && start.constant() % needs.measures.onlyStride(toll.route(), measure) != 0);
   }
 
   /** A coefficient is whole, so a counter that moves by more than 1 may free more than it needs. */

@@ -44,9 +44,12 @@ final class Measures {
 
   private void choose() {
     billing.activations.forEach(this::guess);
+    // Turning round after each pass suits a chain of contracts whichever way it is written.
+    List<Activation> order = billing.activations;
     do {
       hasGrown = false;
-      billing.activations.reversed().forEach(this::carryBack);
+      order = order.reversed();
+      order.forEach(this::carryBack);
     } while (hasGrown);
   }
 
@@ -143,6 +146,30 @@ final class Measures {
         ofSpans.merge(Span.of(now), Math.max(1, now.offset() - next.constant()), Math::max);
       }
     }
+  }
+
+  /**
+   * How far each turn brings down one of a route's measures, if its only contract calls itself in
+   * one place and under one test. Otherwise 1.
+   */
+  long onlyStride(Route route, int measure) {
+    if (route.receives().size() != 1 || route.receives().getFirst().binds().size() != 1) {
+      return 1;
+    }
+    Activation contract = billing.of(route.receives().getFirst());
+    List<Charge.Payment> turns =
+        contract.payments.stream().filter(payment -> cycles.repeats(contract, payment)).toList();
+    if (contract.kind != Activation.Kind.CONTRACT
+        || turns.size() != 1
+        || !(turns.getFirst() instanceof Charge.Toll turn && turn.route().equals(route))
+        || !turn.facts().isOneInequality()) {
+      return 1;
+    }
+    Measure now = inHand(contract).get(measure);
+    Size next = turn.bound(of(route).get(measure));
+    return next != null && next.exact() && next.spans().equals(List.of(Span.of(now)))
+        ? Math.max(1, now.offset() - next.constant())
+        : 1;
   }
 
   /** Whoever pays for a measure needs the measures that it is made of. */

@@ -35,7 +35,7 @@ final class Needs {
 
   private final Billing billing;
   private final Cycles cycles;
-  private final Measures measures;
+  final Measures measures;
   private final Map<Route, Form> tolls = new HashMap<>();
   private final Map<Activation, Form> funds = new HashMap<>();
 
@@ -68,7 +68,8 @@ final class Needs {
   private boolean needsUnknowns(Route route) {
     return route.given() != null
         || cycles.isCyclic(route)
-        || !measures.of(route).isEmpty()
+        || (!measures.of(route).isEmpty()
+            && !route.receives().stream().allMatch(Proc.Receive::persistent))
         || route.receives().stream()
             .anyMatch(
                 it -> it.persistent() ? it.binds().size() > 1 : cycles.repeats(billing.of(it)));
@@ -106,16 +107,25 @@ final class Needs {
   Form toll(Route route) {
     Form toll = tolls.get(route);
     if (toll == null) {
-      List<Cost> needs = new ArrayList<>(List.of(Cost.of(route.allowance())));
+      List<Measure> sizes = measures.of(route);
+      List<Form> needs = new ArrayList<>(List.of(Form.of(Cost.of(route.allowance()), sizes)));
       for (Proc.Receive receive : route.receives()) {
         if (receive.persistent()) {
-          needs.add(totals(billing.of(receive)).getFirst().constant());
+          needs.add(totals(billing.of(receive)).getFirst());
         }
       }
-      toll = Form.of(program.max(needs), List.of());
+      toll = dearest(needs, sizes);
       tolls.put(route, toll);
     }
     return toll;
+  }
+
+  /** At least each of some forms over the same measures, term by term. */
+  Form dearest(List<Form> forms, List<Measure> over) {
+    return Form.of(
+        program.max(forms.stream().map(Form::constant).toList()),
+        over,
+        i -> program.max(forms.stream().map(form -> form.coefficient(i)).toList()));
   }
 
   private void constrain(Activation activation) {
