@@ -34,20 +34,23 @@ is a run-time test of funds that the author did not write.
 
 ## The count
 
-`rchain/rchain` at 25e523580 has 88 `.rho` files under `rholang/examples` and `rholang/src/test/resources`. 50 are left out:
+`rchain/rchain` at 25e523580 has 88 `.rho` files under `rholang/examples` and `rholang/src/test/resources`. 49 are left out, each checked twice:
 
 | Files | Why |
 |---|---|
 | 33 in `examples/linking` | They are input for the `export`/`import` preprocessor `link.scala`, and not in the grammar |
-| 12 in `examples/old` | They predate the grammar: calls without `!`, `match ... with`, free names |
-| 3 in `examples/vault_demo`, and `bond/bond.rho` | They need the vault or staking contracts |
+| 12 in `examples/old` | Ten predate the grammar (calls without `!`, `match ... with`). Two parse, but have a free name at the top, which RChain refuses too |
+| 2 in `examples/vault_demo`, and `bond/bond.rho` | They look up the vault or staking contract |
 | `failure_tests/unbound_name_test.rho` | It must be refused, and is, at the misspelt name |
 
-**All of the other 38 prove and run unedited, with no fault, and 37 give the result that their authors meant.** The results were read against
+None is left out for never ending. The first count left out `1.know_ones_revaddress.rho` too and claimed 38 of 38. That file needs
+`rho:rev:address`, which serves the vault but is not its contract, so it counts, as a failure.
+
+**Of the other 39, 38 prove and run unedited, with no fault, and 37 (95%) give the result that their authors meant.** The results were read against
 each file's comments and RChain's interpreter source; no RChain node was run. The ten that report on `testResult` were also run with that
 name printed, and all gave `true`.
 
-The one is `tut-philosophers.rho`. It was written when `;` meant a join. In the current grammar `;` receives in turn, each
+The one that runs to another result is `tut-philosophers.rho`. It was written when `;` meant a join. In the current grammar `;` receives in turn, each
 philosopher takes one utensil, and they deadlock: a legal outcome, and with oldest-first pairing the certain one. Reading `;` as a
 join would print the meal, but would leave a message in place that Rholang consumes, so it was not done. Fresh names, registry URIs and
 the hash in `tut-hash-functions.rho` differ from RChain's in value, and one quoted `for` in `tut-sets-methods.rho` prints as `Code(…)`.
@@ -65,10 +68,33 @@ RChain's own `ListOps.rho` is refused too: its functions take the caller's code 
 ## How tight
 
 Of the 44 programs, 32 have a bound within 1% of what they use. Loops that count by one are exact. Slack comes from bulk primitives, which reserve two steps and
-mostly use one, and from taking the dearer branch on every turn (1.59 for insertion sort). Two kinds stay loose:
+mostly use one, and from taking the dearer branch on every turn (1.59 for insertion sort). Two kinds stayed loose, and still do where literals do not help:
 
 - A coefficient is a whole number, so a counter that strides by 10 with 5 steps a turn reserves twice its use, and by 100, twenty times.
 - A list taken out of a tuple or map has no known length, and is reserved for at 8,192 items.
+
+## A second pair of eyes
+
+110 further programs were written without looking at the prover's tests, with 7 pairs of files run in both orders. Seven never end and are
+refused, and two had mistakes of their own. No program printed a wrong value. Of the other 101, 81 ran at first and 89 do now; of the 14 runs of pairs,
+4 worked and all do now.
+
+| Failure | Remedy | Before | After |
+|---|---|---|---|
+| A list or count taken out of a literal tuple, map or list | Flow knows the few literals that it can be, so the send branches on them (`Spelling`) | refused, or 32,781 reserved for 25 | 26 for 26 |
+| A loop steered by `get`, `contains`, or a growing literal | Unrolling works those out. Growth comes last, since each value of an accumulator takes a copy | refused | exact |
+| Counting to 1,000 by 10 | A loose proof is also tried unrolled, and the cheaper one kept | 1,019 for 510 | 423 for 423 |
+| `if (n != 0) loop!(n - 2)` from 5 | The literal is tested against the stride | proved, then faulted | refused |
+| Calling an object, or running code, that another deployment handed over | It offers 100 tokens, and the rest goes home | faulted | runs |
+| A send on an open name before its contract | `run` proves the later file alone and starts again with its tolls | refused | runs; a network still refuses |
+
+An allowance on every send to a stranger was rejected: each answer of a server would carry it, and a call that uses 18 tokens would reserve 118. So
+only a send that brings a name has one, and an answer to another deployment's *contract* still faults. Trying every loose loop unrolled took a
+program of 40 loops from 1.1 s to 1.9 s for no gain, so it is done only if there are at most four.
+
+The 12 that are still refused: one uses `BigInt`; two recurse on an open name, where any caller must be priced; Collatz from 871 takes over 160 calls; and in eight
+what comes back on a channel steers the recursion (quicksort, merge sort, Ackermann, a sieve, a drained iterator, a generic `while`, a factorial of a factorial, a
+composition of compositions). Counting by 100 for 1,000 turns still reserves 20 times its use, and by 2 to an equality twice: both need a divisor in the checker's measures.
 
 ## The solver
 
@@ -84,13 +110,15 @@ directly, so most programs never load a solver.
 The first version (60b47f4) solved one linear program for the whole source. With a hundred loops that stop at an equality, or one bad loop among
 a hundred, it had not finished after 60 s, because finding the conflict solves it again many times. Solving each connected block alone
 (db49289) takes 0.8 s and 1.7 s. The same commit caps each set of values at 16, which took 1,200 receives on one name from over 60 s to 1.7 s. A chain of 1,000
-contracts written last to first still takes 13 s, since flow makes one pass over the program for each link. All these were measured on a shared machine at load averages of 50 or more.
+contracts written last to first took 13 to 25 s, since flow made one pass over the program for each link. With an agenda that repeats only what has
+read a set that grew, chains of 250, 500 and 1,000 prove and run in 0.07, 0.18 and 0.47 s in a warm JVM. A chain that carried a list was worse than quadratic in the
+solver (0.6 s for 250, 2.2 s for 500), until tolls that depend on a size but touch no cycle were also worked out directly (0.15 s, 0.29 s). All these were measured on a shared machine at load averages of 50 or more.
 
 ## Start to finish
 
 `./tollgate prove` on a generated program of 201 lines and 40 loops, JVM start included, on two cores of a shared machine at a load average
 of 44: a median of 0.92 s (0.86 to 1.10), against 0.61 s for `transfer.rho`. With `-XX:TieredStopAtLevel=1` it was 0.64 s against 0.52 s. At load
-averages over 100 the medians were 1.1 to 1.5 s, with or without that option. No quiet machine was measured. Most of the time is the start:
+averages over 100 the medians were 1.1 to 1.5 s, with or without that option. The launcher now sets it for `prove`, and medians of 7 at a load average of 40, on all cores, were 0.68 s for 40 loops and 0.51 s for a one-line program. No quiet machine was measured. Most of the time is the start:
 picocli's classes are loaded from their jar, not from the start cache.
 
 ## Bugs that tests found
