@@ -35,7 +35,7 @@ reports `stale`, but its door stays open.
 restart sign heights again as they replay. A validator counted itself caught up at the first certificate after its consensus was
 ready. With 8 validators, two did so at height 4,800, although clients had been shown 4,822. The restart had taken over 10 s, so the
 clock rule above made them say `stale`, but for 0.7 s they admitted deployments and served look-ups from the past. The present now starts no lower than what
-had been executed by then.
+had been executed by then. A second seed showed the same before the fix.
 
 ## Faults found by reading
 
@@ -56,6 +56,13 @@ that, and the operators who got its file did not. So the founder could list a ke
 | blst | In its source, `core_verify` checks the group of both key and signature, and the C++ constructor checks a point's length against its flag. 485 short or infinite signatures certified nothing |
 | AWS-LC | Its header says that it recomputes the encoded R, which is the cofactorless rule of `vectors/ed25519.txt`. 4,000 random keys, about half off the curve, were refused without an exception, and left the verifier usable |
 | Voting | No way was found around one vote for each view, skip against finalize, votes that run ahead across a term, or the fence after a skip |
+
+## After the fixes
+
+One run of `tools/witness/run faults --seed 1`, on one shared machine, was clean: 305,135 deployments, 5,656 heights and 59,439
+answers, in 535 s. Within the limit, a new deployment had its receipt at most 1.1 s after each fault began. The victims were random, so
+they need not have included the leader. Past the limit, receipts came again 2 s after a pause, 4 s after a split, and 12 s after
+all were restarted. With three old disks among eight, the network halted in this run and went on in two earlier ones. That round broke no promise in any of them.
 
 ## Coming back with an empty disk
 
