@@ -55,6 +55,7 @@ final class Exchange {
 
   private final Budget budget;
   private final Map<Hash, Receipt> answers = new HashMap<>();
+  private final Map<String, VerifiedProgram> pinned = new HashMap<>();
   private long nonce;
   private boolean isChecked = true;
 
@@ -72,6 +73,11 @@ final class Exchange {
   Exchange withoutChecks() {
     isChecked = false;
     return this;
+  }
+
+  /** Has a program stand in for one of the examples. */
+  void pin(String file, VerifiedProgram program) {
+    pinned.put(example(file), program);
   }
 
   static Purse main(int user) {
@@ -105,7 +111,7 @@ final class Exchange {
 
   /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
   Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
-    VerifiedProgram program = prove(source);
+    VerifiedProgram program = pinned.containsKey(source) ? pinned.get(source) : prove(source);
     Intent.Builder builder =
         Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
     builder.signer(key(user).publicKey()).purse(main(user));
