@@ -38,7 +38,7 @@ and a cap of 512 KiB on what one activation makes, brought that to 543 KiB. That
 tokens still buy 400 MiB. We considered a ceiling on all large values, past which making one faults. It would let anyone make
 other people's proved contracts fault for good, for a few thousand tokens, and the attacker would move on to wide messages at
 4 KB a token. The cure is a price: a smaller chunk, or a deposit for each stored byte. Either changes the calculus, and the
-first loosens the bounds of loops.
+first loosens the bounds of loops. [room.md](room.md) tells how the total was bounded later, without a price.
 
 ## An activation that does not fit its slice
 

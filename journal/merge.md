@@ -46,7 +46,10 @@ two. Reaching it would take a second, flat index of balances, at 30 MB or more i
   shelved by closing time and a shelf is dropped whole: no deletion from a hash table, and one record per shelf per cut under the state root in place of a Merkle path per id.
 - **Waiting is free, so it is bounded twice.** Anyone can pin a deployment that never comes. Such claims have their own half of the queue and cannot crowd out those that wait
   for funds. Reading the first version as an attacker would showed a second hole: 4,096 waiting claims with 32 purses and 32 imports each would be looked up again in every cut, each missing
-  import on up to 150 shelves. Lookups now take room in the queue, and the shelves are searched after 1, 2, 4, 8… cuts (9845e63). Still open: a full half refuses honest calls that overtake their publisher.
+  import on up to 150 shelves. Lookups now take room in the queue, and the shelves are searched after 1, 2, 4, 8… cuts (9845e63).
+- **No room to wait is no verdict.** A full half used to refuse an honest call that overtook its publisher, and an overload run seems to have met that with no flood at all (`peers.md`).
+  Our first fix ranked all waiters by payer and age and refused the losers, and taught the audit to accept that (f466aa5). It still ended honest bids, so both parts were undone.
+  A newcomer with no room is now dropped unjudged and comes again. Those that wait already stay, since no lane would bring them back, and the second half is for payers with nothing waiting.
 - **A full program table evicts nothing.** With least-recently-used eviction, 64 large programs would flush the ones in use, and each deployment sent by hash would lose a round.
 
 ## Do the tests notice?

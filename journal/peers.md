@@ -72,4 +72,5 @@ cuts under load, and checking each signature on fewer validators, are the two wa
   which took a third of a core and deepened the overload.
 - In the worst run the audit found 2,262 refusals unjustified, among 54,987. All 50 that it listed were "too many deployments
   are waiting". The likely story is bids that came before their auction's opening and filled the merge's waiting room.
-  Whether the merge or the audit's rule is at fault was not established.
+  That run was not repeated, but `MergeCasesTest` shows that the merge did refuse such bids for good. It now leaves them
+  unjudged, and their lane brings them again: see `merge.md`. The audit's rule is unchanged.

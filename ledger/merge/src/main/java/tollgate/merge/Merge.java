@@ -7,7 +7,6 @@ import static tollgate.merge.Ruling.Plain.DUPLICATE;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import tollgate.protocol.Refusal;
 
 /** One application of the rule that this package describes. */
@@ -40,7 +39,7 @@ public final class Merge<C extends Claim> {
   private final BitSet held = new BitSet();
   private final short[] delayedCounts;
   private final Room waitingForFunds = new Room();
-  private final FairWaiting waitingForLedger = new FairWaiting();
+  private final Room waitingForLedger = new Room();
 
   private Merge(List<C> order, long timeMs, Standing<C> standing) {
     this.order = order;
@@ -92,13 +91,12 @@ public final class Merge<C extends Claim> {
       }
       if (rulings[position] == null) {
         C claim = order.get(position);
-        rulings[position] = rule(claim, position);
+        rulings[position] = rule(claim, tensor.firstPart(position), tensor.firstPart(position + 1));
         if (rulings[position] == ACCEPT) {
           standing.onAccepted(claim);
         }
       }
     }
-    waitingForLedger.turnAway((refusal, position) -> rulings[position] = refusal);
     return Arrays.asList(rulings);
   }
 
@@ -106,9 +104,7 @@ public final class Merge<C extends Claim> {
     return Math.min(start + Lookahead.BATCH, rulings.length);
   }
 
-  private Ruling rule(C claim, int position) {
-    int firstPart = tensor.firstPart(position);
-    int endPart = tensor.firstPart(position + 1);
+  private Ruling rule(C claim, int firstPart, int endPart) {
     Ruling examined = standing.examine(claim);
     if (examined instanceof Ruling.Refuse
         || (examined == ACCEPT && !isContended(firstPart, endPart))) {
@@ -129,14 +125,12 @@ public final class Merge<C extends Claim> {
       }
     }
     if (examined == DELAY) {
-      return delay(tensor.purse(firstPart), () -> waitingForLedger.add(position, claim));
+      return waitForLedger(claim, tensor.purse(firstPart));
     }
     if (shortPurse != NONE) {
       return delayHoldingPlace(claim, shortPurse);
     }
-    return heldPurse != NONE
-        ? delay(heldPurse, () -> waitingForFunds.take(claim))
-        : reserve(firstPart, endPart);
+    return heldPurse != NONE ? waitForFunds(claim, heldPurse) : reserve(firstPart, endPart);
   }
 
   private boolean isContended(int firstPart, int endPart) {
@@ -168,7 +162,7 @@ public final class Merge<C extends Claim> {
   }
 
   private Ruling delayHoldingPlace(C claim, int purse) {
-    Ruling ruling = delay(purse, () -> waitingForFunds.take(claim));
+    Ruling ruling = waitForFunds(claim, purse);
     if (ruling == DELAY && !awaited.get(purse)) {
       awaited.set(purse);
       if (claim.cutsWaited() < HOLD_CUTS) {
@@ -178,8 +172,16 @@ public final class Merge<C extends Claim> {
     return ruling;
   }
 
-  private Ruling delay(int purse, BooleanSupplier takesRoom) {
-    if (delayedCounts[purse] == DELAYED_PER_PURSE_MAX || !takesRoom.getAsBoolean()) {
+  private Ruling waitForLedger(C claim, int payer) {
+    if (!waitingForLedger.takeFairly(claim, delayedCounts[payer])) {
+      return Ruling.Plain.CROWDED_OUT;
+    }
+    delayedCounts[payer]++;
+    return DELAY;
+  }
+
+  private Ruling waitForFunds(C claim, int purse) {
+    if (delayedCounts[purse] >= DELAYED_PER_PURSE_MAX || !waitingForFunds.take(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(tensor.purses().get(purse)));
     }
     delayedCounts[purse]++;

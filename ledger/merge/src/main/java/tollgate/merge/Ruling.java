@@ -8,7 +8,9 @@ public sealed interface Ruling {
     ACCEPT,
     DELAY,
     /** The id was judged before, or comes earlier in this cut. */
-    DUPLICATE
+    DUPLICATE,
+    /** It is new and must wait for the ledger, but there is no room. It may come again. */
+    CROWDED_OUT
   }
 
   record Refuse(Refusal refusal) implements Ruling {}

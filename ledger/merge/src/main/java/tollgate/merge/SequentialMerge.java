@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Refusal;
@@ -26,7 +25,7 @@ public final class SequentialMerge<C extends Claim> {
   private final Map<Hash, C> oldestShort = new HashMap<>();
   private final Map<Hash, Integer> delayedOn = new HashMap<>();
   private final Room waitingForFunds = new Room();
-  private final FairWaiting waitingForLedger = new FairWaiting();
+  private final Room waitingForLedger = new Room();
 
   private SequentialMerge(Standing<C> standing) {
     this.standing = standing;
@@ -37,13 +36,12 @@ public final class SequentialMerge<C extends Claim> {
     SequentialMerge<C> walk = new SequentialMerge<>(standing);
     List<Ruling> rulings = new ArrayList<>();
     for (C claim : order) {
-      rulings.add(walk.rule(claim, rulings.size(), timeMs));
+      rulings.add(walk.rule(claim, timeMs));
     }
-    walk.waitingForLedger.turnAway((refusal, position) -> rulings.set(position, refusal));
     return rulings;
   }
 
-  private Ruling rule(C claim, int position, long timeMs) {
+  private Ruling rule(C claim, long timeMs) {
     if (!seen.add(claim.id()) || standing.isJudged(claim)) {
       return DUPLICATE;
     }
@@ -64,14 +62,14 @@ public final class SequentialMerge<C extends Claim> {
       }
     }
     return examined == DELAY
-        ? delay(demand.getFirst().purse(), () -> waitingForLedger.add(position, claim))
+        ? waitForLedger(claim, demand.getFirst().purse())
         : reserveOrWait(claim, demand);
   }
 
   private Ruling reserveOrWait(C claim, List<Amount> demand) {
     for (Amount part : demand) {
       if (part.tokens() > available(part.purse())) {
-        Ruling ruling = delay(part.purse(), () -> waitingForFunds.take(claim));
+        Ruling ruling = waitForFunds(claim, part.purse());
         if (ruling == DELAY) {
           oldestShort.putIfAbsent(part.purse(), claim);
         }
@@ -81,7 +79,7 @@ public final class SequentialMerge<C extends Claim> {
     for (Amount part : demand) {
       C oldest = oldestShort.get(part.purse());
       if (oldest != null && oldest.cutsWaited() < Merge.HOLD_CUTS) {
-        return delay(part.purse(), () -> waitingForFunds.take(claim));
+        return waitForFunds(claim, part.purse());
       }
     }
     demand.forEach(part -> reserved.merge(part.purse(), part.tokens(), Long::sum));
@@ -93,9 +91,17 @@ public final class SequentialMerge<C extends Claim> {
     return standing.balances(List.of(purse))[0] - reserved.getOrDefault(purse, 0L);
   }
 
-  private Ruling delay(Hash purse, BooleanSupplier takesRoom) {
+  private Ruling waitForLedger(C claim, Hash payer) {
+    if (!waitingForLedger.takeFairly(claim, delayedOn.getOrDefault(payer, 0))) {
+      return Ruling.Plain.CROWDED_OUT;
+    }
+    delayedOn.merge(payer, 1, Integer::sum);
+    return DELAY;
+  }
+
+  private Ruling waitForFunds(C claim, Hash purse) {
     if (delayedOn.getOrDefault(purse, 0) >= Merge.DELAYED_PER_PURSE_MAX
-        || !takesRoom.getAsBoolean()) {
+        || !waitingForFunds.take(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(purse));
     }
     delayedOn.merge(purse, 1, Integer::sum);

@@ -2,6 +2,7 @@ package tollgate.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.merge.Ruling.Plain.ACCEPT;
+import static tollgate.merge.Ruling.Plain.CROWDED_OUT;
 import static tollgate.merge.Ruling.Plain.DELAY;
 import static tollgate.merge.Ruling.Plain.DUPLICATE;
 
@@ -188,36 +189,20 @@ class MergeTest {
       order.add(bid(hash(i), 1).examinedAs(DELAY, 1));
     }
     order.addAll(List.of(bid(A, 10), bid(A, 10)));
-    assertThat(judge(order))
-        .startsWith(refused(new Refusal.QueueFull(A)), DELAY)
-        .endsWith(DELAY, ACCEPT, DELAY);
+    assertThat(judge(order)).endsWith(DELAY, CROWDED_OUT, ACCEPT, DELAY);
   }
 
   @ParameterizedTest
-  @CsvSource({"17, 4096", "17, 65536", "5000, 4096", "5000, 65536"})
+  @CsvSource({"1, 4096", "17, 4096", "17, 1000000", "1000, 4096"})
   void aFloodThatWaitsForImportsLeavesRoomForAnotherPayer(int payers, int bytes) {
     List<Bid> order = new ArrayList<>();
     for (int i = 0; i < 5000; i++) {
       books.balances.put(hash(2 + i % payers), 10L);
-      order.add(bid(hash(2 + i % payers), 1).examinedAs(DELAY, bytes).waited(20));
+      order.add(bid(hash(2 + i % payers), 1).examinedAs(DELAY, bytes));
     }
     books.balances.put(A, 10L);
     order.add(bid(A, 1).examinedAs(DELAY, 8000));
-    List<Ruling> rulings = judge(order);
-    assertThat(rulings).endsWith(DELAY);
-    assertThat(rulings.stream().filter(DELAY::equals).count() * bytes)
-        .isBetween(Merge.DELAYED_BYTES_MAX - 2L * bytes, (long) Merge.DELAYED_BYTES_MAX + bytes);
-  }
-
-  @Test
-  void aNewerFloodFromAFewPayersDoesNotPushOutAnotherPayer() {
-    books.balances.put(A, 10L);
-    List<Bid> order = new ArrayList<>(List.of(bid(A, 1).examinedAs(DELAY, 8000)));
-    for (int i = 0; i < 10_000; i++) {
-      books.balances.put(hash(2 + i % 400), 10L);
-      order.add(bid(hash(2 + i % 400), 1).examinedAs(DELAY, 4096));
-    }
-    assertThat(judge(order)).startsWith(DELAY).anyMatch(Ruling.Refuse.class::isInstance);
+    assertThat(judge(order)).containsOnly(DELAY, CROWDED_OUT).endsWith(CROWDED_OUT, DELAY);
   }
 
   @Test
@@ -228,7 +213,7 @@ class MergeTest {
                 List.of(
                     bid(A, 1).examinedAs(DELAY, Merge.DELAYED_BYTES_MAX),
                     bid(A, 1).examinedAs(DELAY, 1))))
-        .containsExactly(refused(new Refusal.QueueFull(A)), DELAY);
+        .containsExactly(DELAY, CROWDED_OUT);
   }
 
   @Test
@@ -255,7 +240,7 @@ class MergeTest {
           .forEach(part -> left.merge(part.purse(), -part.tokens(), Long::sum));
       assertThat(left.values()).as("seed %d", seed).allMatch(balance -> balance >= 0);
     }
-    assertThat(kinds).hasSize(7);
+    assertThat(kinds).hasSize(8);
   }
 
   private Bid randomBid(Random random, int purses) {
@@ -275,7 +260,7 @@ class MergeTest {
         Demand.of(amounts),
         NOW_MS - 1 + random.nextInt(30),
         random.nextInt(12),
-        random.nextInt(1 << 18),
+        random.nextInt(examined == DELAY ? 1 << 21 : 1 << 18),
         examined);
   }
 }

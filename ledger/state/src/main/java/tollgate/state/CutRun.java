@@ -125,7 +125,7 @@ final class CutRun {
 
   private void enact(Ruling ruling, Candidate candidate, int position) {
     Candidate.Origin origin = candidate.origin();
-    if (ruling != Ruling.Plain.DUPLICATE) {
+    if (ruling != Ruling.Plain.DUPLICATE && ruling != Ruling.Plain.CROWDED_OUT) {
       books.programs().noteUse(candidate.call().program(), cut.timeMs());
     }
     switch (ruling) {
@@ -143,6 +143,10 @@ final class CutRun {
         if (origin != null) {
           books.delayed().add(candidate, cut.height(), position);
         }
+      }
+      case Ruling.Plain.CROWDED_OUT -> {
+        Objects.requireNonNull(origin, "one that waits already keeps its place");
+        dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.CROWDED_OUT));
       }
       case Ruling.Plain.DUPLICATE -> {
         Objects.requireNonNull(origin, "a delayed id is not judged, and comes first");

@@ -100,6 +100,23 @@ class MergeCasesTest {
   }
 
   @Test
+  void bidsThatOvertakeTheirAuctionAndFindNoRoomToWaitMayComeAgain() {
+    Cut.Entry auction = exchange.auction("lot", 10_000);
+    List<Cut.Entry> bids =
+        IntStream.range(0, 900).mapToObj(i -> exchange.bid(1 + i % 3, "lot", auction, 1)).toList();
+    Applied early = exchange.cutOf(List.of(bids));
+    assertThat(early.receipts()).isEmpty();
+    assertThat(early.dropped())
+        .extracting(Dropped::reason)
+        .containsOnly(Dropped.Reason.CROWDED_OUT);
+
+    exchange.cut(auction);
+    exchange.cutOf(List.of(bids));
+    exchange.settle();
+    assertThat(bids).extracting(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
   void oneDeploymentInEveryLaneIsJudgedOnce() {
     Cut.Entry transfer = exchange.transfer(1, 2, 1);
     Applied applied =

@@ -27,8 +27,8 @@ public final class Lane {
   static final int PROPOSALS_MAX = 3;
 
   /**
-   * How long another lane's copy gets. It is counted in cuts, so that clients who fail over while
-   * the network stalls do not fill every lane with copies.
+   * How long another lane's copy, or an import that is late, gets. It is counted in cuts, so that
+   * clients who fail over while the network stalls do not fill every lane with copies.
    */
   static final int DEFERRED_CUTS = 12;
 
@@ -181,6 +181,11 @@ public final class Lane {
       metrics.count(Count.PROPOSED_AGAIN);
       throttle.onAttachedAgain(pending.program.bytes().length);
       mempool.queue(pending);
+      return;
+    }
+    if (reason == Dropped.Reason.CROWDED_OUT && pending.proposals < PROPOSALS_MAX) {
+      metrics.count(Count.PROPOSED_AGAIN);
+      mempool.defer(pending, executor.executedHeight() + DEFERRED_CUTS);
       return;
     }
     mempool.remove(pending);

@@ -26,7 +26,7 @@ final class Mempool {
   /** A payload, and the entries that a check of it would yield. */
   record Proposal(List<byte[]> encoded, List<Entry> entries) {}
 
-  /** A deployment that waits to see whether another lane's copy of it is judged. */
+  /** A deployment that waits to see whether another lane's copy of it is judged, or for room. */
   private record Deferred(Pending pending, long untilHeight) {}
 
   private final Loop loop;
@@ -87,6 +87,7 @@ final class Mempool {
   }
 
   void defer(Pending pending, long untilHeight) {
+    carriers.remove(pending.program.hash(), pending.id());
     deferred.add(new Deferred(pending, untilHeight));
   }
 

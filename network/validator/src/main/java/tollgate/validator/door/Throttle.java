@@ -123,6 +123,9 @@ final class Throttle {
         conduct.charge(dropped.lane(), Cost.TYPICAL);
         sourceOf.apply(id).ifPresent(source -> sources.charge(source, 4 * Cost.TYPICAL, now()));
       }
+      if (dropped.reason() == Dropped.Reason.CROWDED_OUT) {
+        payers.charge(dropped.entry().payer(), Cost.TYPICAL, now());
+      }
     }
   }
 

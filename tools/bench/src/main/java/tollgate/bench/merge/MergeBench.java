@@ -140,6 +140,7 @@ public final class MergeBench {
             case Ruling.Plain.ACCEPT -> "accepted";
             case Ruling.Plain.DELAY -> "delayed";
             case Ruling.Plain.DUPLICATE -> "duplicate";
+            case Ruling.Plain.CROWDED_OUT -> "crowded-out";
             case Ruling.Refuse refuse -> refuse.refusal().code();
           };
       counts.merge(fate, 1, Integer::sum);

@@ -3,7 +3,6 @@ package tollgate.load.audit;
 import java.util.List;
 import java.util.OptionalLong;
 import tollgate.codec.Hash;
-import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.Movements;
@@ -60,21 +59,13 @@ final class RefusalCheck implements Check {
     return switch (refusal) {
       // One that fits the balance by itself may be delayed, but not refused.
       case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0);
-      case Refusal.QueueFull(Hash purse) ->
-          overtookItsOpening(sent) || exceeds(demand, purse, debited(purse, cut));
+      case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut));
       case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
       case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
       case Refusal.ImportMissing it -> !escrows.isOpen(it.wanted().pin());
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;
     };
-  }
-
-  /** Such a call has to wait, and a flood can fill the room for that. */
-  private boolean overtookItsOpening(Line.Sent sent) {
-    Hash opening =
-        sent.planned().action() instanceof Action.Call call ? subject.opening(call) : null;
-    return opening != null && !escrows.isOpen(opening);
   }
 
   private boolean exceeds(Net demand, Hash purse, long taken) {

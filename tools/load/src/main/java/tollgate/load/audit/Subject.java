@@ -20,7 +20,6 @@ final class Subject {
   private final Run run;
   private final Population population;
   private final Map<Hash, Line.Sent> sentById = new HashMap<>();
-  private final Map<Long, Hash> openingsBySequence = new HashMap<>();
   private final Set<Hash> fuelPurses;
   private final List<Line.Sent> answered;
   private long lastAnswerHeight;
@@ -36,7 +35,6 @@ final class Subject {
         lastAnswerHeight = Math.max(lastAnswerHeight, sent.answer().height());
       }
       if (sent.planned().action() instanceof Action.Opening opening) {
-        openingsBySequence.put(sent.planned().sequence(), sent.id());
         lastTimerMs = Math.max(lastTimerMs, run.header().startMs() + opening.closesAtMs());
       }
     }
@@ -74,11 +72,6 @@ final class Subject {
 
   Line.@Nullable Sent sent(Hash id) {
     return sentById.get(id);
-  }
-
-  /** The id of the auction or lane that a call goes to, if the record has it. */
-  @Nullable Hash opening(Action.Call call) {
-    return openingsBySequence.get(call.opening());
   }
 
   Hash address(int purse) {
