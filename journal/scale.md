@@ -1,0 +1,47 @@
+# Three hundred validators
+
+## The problem
+
+Each validator has one core for 833 deployments a second, 20 cuts a second with three certificates each, and its share of
+relaying. Whether that fits, and what queueing adds to the wire time, cannot be seen on one machine: 64 validators already
+starve 32 cores while their compilers warm up.
+
+## A forecast first
+
+No machines could be had at first, so we charged each piece of work its measured time on a simulated core, under the real
+consensus code (`tools/forecast`; the prices are in `Costs.java`). Execution is a cost alone, a collection pauses each core for 14 ms
+about once a second, and a few validators get most of the traffic. 300 validators, 833 a second, one run and seed a cell:
+
+| Design | p50 / p99 ms | Core used, median / most | With cores half as fast |
+|---|---|---|---|
+| **Pipelined leader, relayed votes, bundles** | **408 / 515** | 29% / 31% | 468 / 591, at 56% / 58% |
+| A new leader every view | 487 / 639 | 21% / 23% | 548 / 705, at 40% / 45% |
+| Blocks sent to everyone | 398 / 503 | 36% / 69% | 490 / 630, at 64% / 98% |
+| Votes and blocks sent to everyone | 689 / 809 | 97% / 100% | not run |
+
+Direct blocks win by 12 ms on fast cores and lose by 39 on slow ones, where the busiest lanes' owners saturate. So bundles
+stay. The losers remain as values of `Tuning`, since small committees send directly and the simulator needs short terms.
+
+The paces turned out to be flat. Against 412 / 519 ms: cuts every 35 or 70 ms gave 404 / 510 and 424 / 535; bundles every 10 ms
+gave 406 / 510 for a quarter more frames; letting votes run 8 views ahead changed nothing; and relays that linger 2 or 10 ms
+in place of 5 gave 404 / 515 and 423 / 531. Only the last was changed, to 3 ms.
+
+| Other forecasts | Result |
+|---|---|
+| 1,000 validators | 449 / 572 ms, a third of a core |
+| 2,500 and 8,333 a second, at half the cost to stand for two cores | 413 / 536 and 518 / 651 ms |
+| The leader's region and 24 more killed | finality resumes in 0.9 s; then 590 / 647 ms |
+| The same, going silent with their links up, three seeds | resumes in 1.9 to 2.0 s; then a p99 of 804, 1,095 and 1,221 ms |
+
+## Fallbacks that fed an overload
+
+On a starved machine with 64 validators, every vote was later than its 500 ms, so every validator sent its votes to everyone,
+the leader resent 319 proposals to everyone, and lanes resent their blocks to everyone. Each fallback was meant for dead
+relays, and made slow ones slower. Now votes and proposals go to everyone only when certificates have *stopped*, and late
+blocks go to the leader and the bundler alone.
+
+## Warm-up
+
+The compiler needs about 12 CPU-seconds, and on one core it takes them from the validator. An ahead-of-time cache trained on a
+loaded validator cut the CPU of the first 30 s from 27.6 s to 24.0 and the cold p99 from 296 ms to 173 (two validators, no
+delays, one run each). It needs a training run under load at every build, and was not kept.
