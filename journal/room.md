@@ -49,7 +49,27 @@ The freight workload at 8,333 a second, for 630 s of cut time, counted at most 1
 lacked room; a 30 s run peaked at 117 MB and ended on the same state hash as before. It would have kept 200,000 retirements, so
 only the last 32,768 are remembered.
 
-Still open: purses. Each deposit to a new address takes about 50 bytes, and nothing bounds their number.
+## Purses
+
+Each deposit to a new address took about 50 bytes for ever, and nothing bounded their number. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| A least balance, or a fee for opening | The real cure, since it prices a place. It changes what a transfer costs, and every refund could fall below it |
+| Refuse in the merge | Addresses are computed as the program runs |
+| Count only balances | Empty a purse into escrow, give its place away, and drop the tokens: either the ceiling breaks or they cannot get home |
+| Send a deposit that has no room home, and go on | A contract would hand over goods that were never paid for |
+| **Count balances and the homes of held tokens, and fault the activation** | Chosen. Both numbers follow from the stored state, so no format changed |
+
+An address that is both counts twice, which errs on the safe side and needs no look-up. Nor is a payee looked up while the cut's
+payees would fit even if all were new, so far from the ceiling a deposit costs only an entry in a list.
+
+The first guess was 4 million. The store's tree, grown a purse at a time, took 101 MiB at 2 million, 157 at
+3 and 230 at 4. With 256 MiB of room, 4 million would leave about 50 MiB below the 70% of the heap where marking starts, for
+everything else. So it is 3 million. No validator has been run with both ceilings reached.
+
+Still open: a place costs one token, so one user can take them all. An auction whose proceeds have no purse then faults as it
+closes, and keeps its leading bid; `PurseCeilingTest` pins that. A contract cannot catch the fault.
 
 ## Bursts
 

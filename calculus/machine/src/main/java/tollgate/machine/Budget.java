@@ -11,6 +11,7 @@ package tollgate.machine;
  * @param timersMax how many timers fire in one cut; the rest fire in the next
  * @param carriedMax the length of the carry queue above which acceptance is delayed
  * @param roomBytes the most memory that programs may keep, in all
+ * @param pursesMax how many purses and homes of held tokens there may be before no more are opened
  */
 public record Budget(
     int sliceWorkMin,
@@ -19,8 +20,10 @@ public record Budget(
     int carryWork,
     int timersMax,
     int carriedMax,
-    long roomBytes) {
+    long roomBytes,
+    long pursesMax) {
   private static final long ROOM_BYTES = 256 << 20;
+  private static final long PURSES_MAX = 3_000_000;
 
   public static final Budget DEFAULT = new Budget(500, 10_000, 100_000, 50_000, 1_000, 100_000);
 
@@ -40,12 +43,25 @@ public record Budget(
       int carryWork,
       int timersMax,
       int carriedMax) {
-    this(sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, ROOM_BYTES);
+    this(
+        sliceWorkMin,
+        sliceWorkMax,
+        sharedWork,
+        carryWork,
+        timersMax,
+        carriedMax,
+        ROOM_BYTES,
+        PURSES_MAX);
   }
 
   public Budget withRoom(long bytes) {
     return new Budget(
-        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, bytes);
+        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, bytes, pursesMax);
+  }
+
+  public Budget withPursesMax(long count) {
+    return new Budget(
+        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, roomBytes, count);
   }
 
   /**

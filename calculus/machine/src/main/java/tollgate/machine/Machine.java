@@ -55,9 +55,9 @@ public final class Machine {
   }
 
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
-  public Outcome run(long height, long timeMs, List<Accepted> accepted) {
+  public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
     Cut cut = new Cut(state, height, timeMs);
-    Scheduler scheduler = new Scheduler(cut, budget);
+    Scheduler scheduler = scheduler(cut, purses);
     scheduler.begin(accepted.size());
     for (Accepted deployment : accepted) {
       launcher.launch(deployment, cut);
@@ -71,11 +71,11 @@ public final class Machine {
    * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
    * not be that of one which has run.
    */
-  public Progress dryRun(long height, long timeMs, Accepted deployment) {
+  public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
     try {
       Cut cut = new Cut(state, height, timeMs);
       launcher.launch(deployment, cut);
-      new Scheduler(cut, budget).serveAlone();
+      scheduler(cut, purses).serveAlone();
       return cut.books().progress().getFirst();
     } finally {
       state.undo();
@@ -180,6 +180,10 @@ public final class Machine {
   /** Counts everything again, in time linear in the state. */
   public Census census() {
     return Census.of(state.terms());
+  }
+
+  private Scheduler scheduler(Cut cut, Purses purses) {
+    return new Scheduler(cut, budget, new Homes(purses, heldByPurse.keySet(), budget.pursesMax()));
   }
 
   private Outcome commit(Books books) {

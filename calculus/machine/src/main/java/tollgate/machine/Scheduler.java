@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.List;
+import tollgate.codec.Hash;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
@@ -24,15 +25,17 @@ final class Scheduler {
   private final Publisher publisher;
   private final Leftovers leftovers;
   private final Room room;
+  private final Homes homes;
   private long sharedTicksLeft;
   private int newcomersLeft;
 
-  Scheduler(Cut cut, Budget budget) {
+  Scheduler(Cut cut, Budget budget, Homes homes) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();
     this.budget = budget;
     this.room = new Room(state, budget);
+    this.homes = homes;
     this.leftovers = new Leftovers(cut);
     this.rendezvous = new Rendezvous(cut, leftovers);
     this.publisher = new Publisher(cut, rendezvous, leftovers);
@@ -146,10 +149,15 @@ final class Scheduler {
       fault = Room.fault();
     }
     state.remove(task);
+    List<Hash> payees = activation.payees();
+    if (fault == null && !homes.haveRoomFor(payees)) {
+      fault = Homes.fault();
+    }
     Room.Grant grant = fault == null ? room.grant(activation, task.work()) : Room.Grant.NONE;
     if (grant == Room.Grant.NONE) {
       publisher.unwind(activation, task.work(), fault == null ? Room.fault() : fault);
     } else {
+      homes.open(payees);
       publisher.publish(activation, grant);
     }
     leftovers.noteRan(activation.author(), run);

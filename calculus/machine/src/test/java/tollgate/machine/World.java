@@ -110,7 +110,7 @@ final class World {
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
     long startNanos = Measurements.cpuNanos();
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending));
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), Purses.NONE);
     lastCutNanos = Measurements.cpuNanos() - startNanos;
     pending.clear();
     Encoder seen = new Encoder().hash(trace).hash(outcome.pairings()).text("" + outcome.progress());

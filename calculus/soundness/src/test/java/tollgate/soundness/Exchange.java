@@ -21,6 +21,7 @@ import tollgate.machine.Notice;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Publication;
+import tollgate.machine.Purses;
 import tollgate.machine.value.Fault;
 
 /**
@@ -98,7 +99,7 @@ final class Exchange {
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted));
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted), Purses.NONE);
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

@@ -7,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
+import tollgate.machine.Purses;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
@@ -31,6 +32,21 @@ record Books(
         new DelayedQueue(store),
         new CarriedRuns(store),
         new ProgramTable(store));
+  }
+
+  /** A cut's balances are written after the machine has run it, so these are from before it. */
+  Purses purses() {
+    return new Purses() {
+      @Override
+      public long count() {
+        return store.purseCount();
+      }
+
+      @Override
+      public boolean contains(Hash address) {
+        return store.balance(address) > 0;
+      }
+    };
   }
 
   Optional<Publication> published(Name name) {

@@ -58,7 +58,7 @@ final class CutRun {
     for (int position = 0; position < order.size(); position++) {
       enact(rulings.get(position), order.get(position), position);
     }
-    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted);
+    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, books.purses());
     List<Receipt> receipts = receipts(outcome.progress());
     writeDown(receipts, outcome.changes());
     ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts);

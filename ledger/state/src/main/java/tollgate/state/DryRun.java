@@ -37,7 +37,8 @@ final class DryRun {
       }
     }
     Accepted accepted = books.toAccepted(unusedId(call), call);
-    return writer.started(call, books.machine().dryRun(writer.height(), timeMs, accepted));
+    return writer.started(
+        call, books.machine().dryRun(writer.height(), timeMs, accepted, books.purses()));
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

@@ -28,10 +28,16 @@ public final class Store {
   // Views are closed on any thread, and their memory is taken back on this one.
   private final Queue<Long> closedPins = new ConcurrentLinkedQueue<>();
   private long purseTotal;
+  private long purseCount;
 
   /** The sum of all balances, kept up from the values that the tree really held. */
   public long purseTotal() {
     return purseTotal;
+  }
+
+  /** How many purses have a balance. */
+  public long purseCount() {
+    return purseCount;
   }
 
   /** The memory that the tree takes, without the bytes of records. */
@@ -138,6 +144,7 @@ public final class Store {
     nodes.arena.setWord(value, Math.addExact(before - debit, credit));
     long after = nodes.arena.word(value);
     purseTotal = Math.addExact(purseTotal, after - before);
+    purseCount += Long.signum(after) - Long.signum(before);
     if (after == 0) {
       tree.remove(PURSES, key);
     }
