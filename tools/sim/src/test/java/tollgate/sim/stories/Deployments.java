@@ -14,6 +14,7 @@ import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Sort;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Window;
 import tollgate.sim.world.Cluster;
@@ -72,6 +73,11 @@ final class Deployments {
   /** Runs a program that takes one purse and no arguments. */
   Deployment run(Bytes program, int user, Window window) {
     return sign(intent(program, user, window), program, user);
+  }
+
+  /** Runs a program that takes one purse and one import. */
+  Deployment call(Bytes program, int user, Import callee, Window window) {
+    return sign(intent(program, user, window).importing(callee), program, user);
   }
 
   private Intent.Builder intent(Bytes program, int user, Window window) {
