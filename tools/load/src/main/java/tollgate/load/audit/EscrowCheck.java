@@ -4,10 +4,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
+import tollgate.load.workload.Example;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 
@@ -81,8 +83,10 @@ final class EscrowCheck implements Check {
 
   /** An opening that finds no room publishes nothing, like one that the merge refused. */
   private boolean isTurnedDown(Receipt receipt) {
-    Line.Sent sent = subject.sent(receipt.id());
-    boolean isOpening = sent != null && sent.planned().action() instanceof Action.Opening;
+    // By its program, since another process of the run may have sent it.
+    boolean isOpening =
+        Stream.of(Example.AUCTION, Example.LANE)
+            .anyMatch(opening -> opening.program().hash().equals(receipt.program()));
     return receipt.refusal() != null
         || (isOpening
             && receipt.status() == Receipt.Status.FAULTED
