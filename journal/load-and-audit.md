@@ -82,3 +82,15 @@ The auction first closed with a join, `for (<- ended & winner, best <- leading)`
 and the oldest continuation takes a message. If a bid's work were carried to the next cut while a higher bid waited for the
 state, the close would overtake the waiting bid. No run showed it, since it needs the auction's slice to run out between two
 small steps. With `;` in place of `&`, the close queues behind every bid that came before it.
+
+## An opening that found no room
+
+On 300 validators under a flood, an auction's opening faulted with `no-room`. Other processes' bids on it were refused
+`import-retired`, and the audits of their records called that unjustified. The audit was wrong: the root activation is undone
+whole, so nothing is published, but the receipt still lists the names, and the audit excused only openings in its own record.
+
+The first fix knew an opening by its program, and trusted any `no-room` fault in its final receipt. That was too lax: a fault
+can come later in a run that did publish, and such an auction would have excused every refusal and never had its winner judged.
+It also still blamed an opening that was carried over before it was undone. These cases were found by reading, and are planted
+in `AuditTest`; no run showed them. Now an opening counts as undone only if it holds no tokens, and only while no call or timer
+has run on its names.

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Amount;
@@ -20,10 +21,30 @@ final class Escrow {
   private long closedAtHeight = OPEN;
   private long closedAtMs;
   private boolean wasAskedToClose;
+  private boolean wasUnwound;
+  private boolean hasRun;
 
   private record Offer(Amount amount, long height) {}
 
+  /**
+   * Whether an opening found no room and was undone, though its receipt lists its names. One that
+   * did open holds the fuel for its close. It is known by its program, since another process of the
+   * run may have sent it.
+   */
+  static boolean isUnwoundOpening(Receipt receipt) {
+    return receipt.status() == Receipt.Status.FAULTED
+        && RefusalCheck.foundNoRoom(receipt)
+        && receipt.charge().held() == 0
+        && Stream.of(Example.AUCTION, Example.LANE)
+            .anyMatch(opening -> opening.program().hash().equals(receipt.program()));
+  }
+
   void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
+    if (isUnwoundOpening(receipt)) {
+      wasUnwound = true;
+    } else if (receipt.status() != Receipt.Status.RUNNING) {
+      hasRun = true;
+    }
     money.move(moneyDebits, moneyCredits);
     moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
     wasAskedToClose |= receipt.program().equals(Example.CLOSE.program().hash());
@@ -31,6 +52,11 @@ final class Escrow {
       closedAtHeight = receipt.height();
       closedAtMs = receipt.timeMs();
     }
+  }
+
+  /** A call that ran, or a timer that fired, shows that it opened whatever its receipt said. */
+  boolean neverOpened() {
+    return wasUnwound && !hasRun;
   }
 
   boolean isClosed() {

@@ -4,12 +4,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
-import tollgate.load.workload.Example;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 
@@ -35,14 +33,14 @@ final class EscrowCheck implements Check {
 
   boolean isOpen(Hash opening) {
     Escrow escrow = byDeployment.get(opening);
-    return escrow != null && !escrow.isClosed();
+    return escrow != null && !escrow.isClosed() && !escrow.neverOpened();
   }
 
-  /** Whether a program closed before a cut, or was refused by then. */
+  /** Whether a program closed before a cut, or was refused or found no room by then. */
   boolean isOver(Hash opening, Witness.Cut cut) {
     Escrow escrow = byDeployment.get(opening);
     return escrow != null
-        ? escrow.isClosed()
+        ? escrow.isClosed() || escrow.neverOpened()
         : refused.contains(opening)
             || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && isTurnedDown(r));
   }
@@ -51,7 +49,7 @@ final class EscrowCheck implements Check {
   public void onCut(Witness.Cut cut) {
     timeMs = cut.checkpoint().timeMs();
     for (Receipt receipt : cut.receipts()) {
-      if (isTurnedDown(receipt)) {
+      if (receipt.refusal() != null) {
         refused.add(receipt.id());
         continue;
       }
@@ -71,7 +69,9 @@ final class EscrowCheck implements Check {
       if (sent.planned().action() instanceof Action.Opening opening) {
         Escrow escrow = byDeployment.get(sent.id());
         if (escrow != null) {
-          judge(subject.describe(sent.id()), opening, escrow);
+          if (!escrow.neverOpened()) {
+            judge(subject.describe(sent.id()), opening, escrow);
+          }
         } else if (sent.answer() != null
             && !sent.answer().refused()
             && !refused.contains(sent.id())) {
@@ -81,16 +81,8 @@ final class EscrowCheck implements Check {
     }
   }
 
-  /** An opening that finds no room publishes nothing, like one that the merge refused. */
-  private boolean isTurnedDown(Receipt receipt) {
-    // By its program, since another process of the run may have sent it.
-    boolean isOpening =
-        Stream.of(Example.AUCTION, Example.LANE)
-            .anyMatch(opening -> opening.program().hash().equals(receipt.program()));
-    return receipt.refusal() != null
-        || (isOpening
-            && receipt.status() == Receipt.Status.FAULTED
-            && RefusalCheck.foundNoRoom(receipt));
+  private static boolean isTurnedDown(Receipt receipt) {
+    return receipt.refusal() != null || Escrow.isUnwoundOpening(receipt);
   }
 
   /** The first receipt with a name is its publisher's. A deployment's later ones go with it. */

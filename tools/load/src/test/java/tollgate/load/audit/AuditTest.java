@@ -22,6 +22,7 @@ import tollgate.load.record.Line;
 import tollgate.load.record.Run;
 import tollgate.load.record.Share;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
@@ -35,6 +36,8 @@ class AuditTest {
   private static final Run RECORD = TRUE.record(Share.ALL);
   private static final Receipt TRANSFER = executed(Action.Transfer.class);
   private static final Hash THIEF = Hash.ofText("thief");
+  private static final Effects.Fault NO_ROOM =
+      new Effects.Fault(Effects.Fault.Kind.FAULT, "no-room", "", Hash.ZERO, 1, 1);
 
   @Test
   void theTrueHistoryIsCleanAndLeavesNothingHeld() throws IOException {
@@ -159,8 +162,7 @@ class AuditTest {
 
   @Test
   void aPaymentThatFoundNoRoomMayMoveNothingButItsFuel() throws IOException {
-    var fault = new Effects.Fault(Effects.Fault.Kind.FAULT, "no-room", "", Hash.ZERO, 1, 1);
-    Effects effects = with(TRANSFER.effects(), "faults", List.of(fault));
+    Effects effects = with(TRANSFER.effects(), "faults", List.of(NO_ROOM));
     Receipt paidAnyway = with(TRANSFER, "effects", effects);
     assertThat(broken(TRUE.replacing(TRANSFER, paidAnyway))).containsOnly(Promise.BALANCES_MATCH);
 
@@ -172,6 +174,28 @@ class AuditTest {
     AuditResult result = audit(turnedDown.record(Share.ALL), turnedDown);
     assertThat(result.violations()).noneMatch(found -> found.toString().contains(" moved "));
     assertThat(result.checked()).containsEntry("foundNoRoom", 1L);
+  }
+
+  @Test
+  void anothersOpeningJustifiesARefusalOnlyIfItPublishedNothing() throws IOException {
+    Receipt opening = openingOf(executed(Action.Bid.class));
+    Receipt unwound = holdingNothing(findingNoRoom(opening));
+    Receipt carried = with(opening, "status", Receipt.Status.RUNNING);
+    assertThat(refusingItsBids(opening, unwound)).doesNotContain(Promise.REFUSAL_JUSTIFIED);
+    assertThat(refusingItsBids(opening, carried, unwound))
+        .doesNotContain(Promise.REFUSAL_JUSTIFIED);
+    assertThat(refusingItsBids(opening, findingNoRoom(opening)))
+        .contains(Promise.REFUSAL_JUSTIFIED);
+  }
+
+  @Test
+  void anAuctionThatTookBidsIsJudgedWhateverItsOpeningSays() throws IOException {
+    Receipt sale = saying("(\"sold\"");
+    Receipt opening = first(it -> it.id().equals(sale.id()) || sharesAName(it, sale));
+    Rehearsed robbed =
+        TRUE.replacing(opening, holdingNothing(findingNoRoom(opening)))
+            .replacing(sale, payingTheThief(sale));
+    assertThat(broken(robbed)).contains(Promise.RIGHT_WINNER);
   }
 
   @Test
@@ -242,6 +266,38 @@ class AuditTest {
 
   private static AuditResult audit(Run run, Witness... witnesses) throws IOException {
     return new Audit(run, List.of(witnesses), Duration.ZERO, _ -> {}).run();
+  }
+
+  /** What a record of the callers alone finds, if every call of an auction is told it retired. */
+  private static Stream<Promise> refusingItsBids(Receipt opening, Receipt... instead)
+      throws IOException {
+    var retired =
+        new Refusal.ImportRetired(new Import(opening.effects().names().getFirst(), opening.id()));
+    Receipt refused = with(first(it -> it.refusal() != null), "refusal", retired);
+    Rehearsed network = TRUE.replacing(opening, instead);
+    for (Receipt call : TRUE.receipts().filter(it -> sharesAName(it, opening)).toList()) {
+      if (!call.id().equals(opening.id())) {
+        network = network.replacing(call, with(refused, "id", call.id()));
+      }
+    }
+    Run all = network.record(Share.ALL);
+    var others = all.sent().stream().filter(sent -> !sent.id().equals(opening.id())).toList();
+    return broken(with(with(all, "sent", others), "openings", List.of()), network);
+  }
+
+  private static boolean sharesAName(Receipt one, Receipt other) {
+    return one.effects().names().stream().anyMatch(other.effects().names()::contains);
+  }
+
+  private static Receipt findingNoRoom(Receipt receipt) {
+    Effects effects = with(receipt.effects(), "faults", List.of(NO_ROOM));
+    return with(with(receipt, "status", Receipt.Status.FAULTED), "effects", effects);
+  }
+
+  private static Receipt holdingNothing(Receipt receipt) {
+    Charge was = receipt.charge();
+    return with(
+        receipt, "charge", new Charge(was.spent(), 0, was.returned() + was.held(), was.paid()));
   }
 
   private static Rehearsed changingCheckpoint(long height, String field, Object value) {
