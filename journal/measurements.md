@@ -49,3 +49,27 @@ unserved deployment and a clean audit.
   runs, and for 5, 82 and 292 s during the others. The worst cold start and the worst burst are in the two worst of those runs.
 - **These are short loads, and the validators were not pinned.** They show neither ten minutes at peak load nor a validator
   held to one core.
+
+## Rate, an empty disk and 64 validators, at `6ccfd7f`
+
+The baseline was not run for these. Every load in the table had no unserved deployment and a clean audit.
+
+| Command | Load | p50 | p99 | Worst region's p99 | Cores a validator | Peak MiB so far |
+|---|---|---|---|---|---|---|
+| `tools/measure rate` | Ramp from cold, 16 s | 391, 394, 400 | 646, 618, 693 | 680, 658, 743 | 1.41, 1.37, 1.48 | 348, 354, 352 |
+| | 2,500 a second, 12 s | 389, 377, 391 | 499, 483, 500 | 518, 497, 519 | 1.09, 0.92, 1.07 | 390, 387, 401 |
+| | 5,000 a second, 12 s | 438, 468, 440 | 559, 600, 578 | 579, 626, 602 | 1.31, 1.43, 1.33 | 393, 415, 411 |
+| | 8,333 a second, 12 s | 503, 558, 581 | 687, 795, 904 | 717, 824, 965 | 1.63, 1.72, 1.73 | 535, 512, 534 |
+| `tools/measure wipe` | Cold, 10 s | 470, 425, 487 | 988, 817, 1108 | 1039, 852, 1198 | 1.42, 1.31, 1.46 | 438, 326, 328 |
+| | 22 s, one wiped at 5 s | 410, 400, 423 | 642, 607, 588 | 991, 637, 607 | 0.82, 0.70, 0.89 | 445, 369, 421 |
+| `tools/measure wide` | Ramp from cold to 833, 45 s | 1817, 2414, 1876 | 3821, 4545, 3586 | 4155, 4797, 3959 | 0.49, 0.49, 0.49 | 448, 356, 338 |
+
+- **Rate.** Eight validators, pinned to two cores each, with the generator on the other 16. They carried 8,333 a second,
+  the highest step tried. Twelve seconds do not show that they can keep it up, and eight validators say little about 300.
+- **An empty disk.** One of 16 was voting 6.0, 5.4 and 7.0 s after the kill, and ready after 6.7, 6.0 and 7.5 s. Voting
+  means that a vote of its own was followed by that ballot's notarization. It was not pinned, and the network had only
+  about 15 s of load in its history.
+- **64 validators miss the target here.** At 0.49 of a core each they fill the machine, with half the core that the
+  target gives them, and they were still compiling. The warm load after the ramp has no figure and no audit: all
+  three runs reached the limit of about two minutes that they were given before it was reported.
+- The third `rate` run also reached its time limit, after its last audit and report.
