@@ -1,10 +1,27 @@
 # Against BFT-SMaRt
 
-**The target** is twice BFT-SMaRt's rate with 4 and with 16 replicas, on the same cores and with signed requests. **It was
-not shown.** The machine was too busy for a fair race, and the CPU spent on each request says that it is probably missed
-at both sizes.
+**The target** is twice BFT-SMaRt's rate with 4 and with 16 replicas, on the same cores and with signed requests. **It is
+missed at both sizes.** A first race on a busy machine, described below, flattered Tollgate. This is the second, at `97f15b8`, by the same method
+with little else running, the systems taking turns, and the last 15 to 20 s measured:
 
-## Method
+| Replicas | System | Offered | Served a second | p99, ms | Replica cores | CPU µs a request |
+|---|---|---|---|---|---|---|
+| 4 | BFT-SMaRt | 800 clients | **15,213** | 95 | 11.0 | 722 |
+| 4 | BFT-SMaRt | 1,600 clients | 13,070 | 253 | 11.2 | 858 |
+| 4 | Tollgate | 12,000 | **11,990** | 142 | 6.2 | 517 |
+| 4 | Tollgate | 16,000 | 16,550, catching up | 2,785 | 9.2 | 576 |
+| 4 | Tollgate | 19,000 | 17,524 | 15,115 | 11.1 | 586 |
+| 16 | BFT-SMaRt | 1,000 clients | **3,227** | 623 | 12.0 | 3,705 |
+| 16 | BFT-SMaRt | 2,000 clients | 2,456 | 1,617 | 12.0 | 4,887 |
+| 16 | Tollgate | 3,600 | **3,607** | 284 | 10.5 | 2,914 |
+| 16 | Tollgate | 4,400 | 1,983, with 6,670 unserved | | 12.2 | |
+| 16 | Tollgate | 6,600 | 3,139, with 18,922 unserved | | 12.2 | |
+
+Every Tollgate run had a clean audit. The two are about level, although Tollgate also executes, syncs and certifies. With 16
+validators on 12 cores, a rate past the limit while the compilers are still warming up does not level off but collapses:
+the door admits more than the network can run, and waits pass the deployments' lifetime.
+
+## The first race: method
 
 - One 32-core virtual machine, loopback, JDK 25. All replicas shared the same 12 cores, and clients had 16 others.
 - **Other work ran on all those cores throughout.** The load average is in each row. Rates are therefore lower bounds for
@@ -47,7 +64,7 @@ at both sizes.
 | BFT-SMaRt | 1,000 clients | 377 | 5,429 | 4.2 | 11,109 | 216 | |
 
 Best against best, with p99 under 2 s, the rates are 1.2× and 1.7×. By CPU a request, Tollgate does 1.3× and 1.2× as much.
-Neither system's limit was found on idle cores, so this needs repeating on a quiet machine.
+Neither system's limit was found on idle cores, hence the second race.
 
 ## Where Tollgate's time goes
 
