@@ -87,3 +87,15 @@ turn. So a short test flatters this figure. Nearer peers, or several batches in 
 - It took a status of 200 for "ready". When the API began to give a stalled validator's status with 200 and `"ready": false`,
   it reported old state. It now reads the field.
 - Its validators first shared one session, and so one share of Linux's scheduler. That made the starvation above worse.
+
+## On 300 validators and real machines
+
+`run faults` on one machine was clean again at `6ccfd7f`, the last commit to change a validator: 294,364 deployments.
+
+On real machines, a first round (two partitions, and a power cut everywhere with 24 wipes, under the peak load) was checked
+only by `audit`, which was clean; the witness failed to start. In a second round the witness ran but the load did not, so its own 1,963
+deployments were the only traffic. Fourteen of its checks held. **`progress-resumes` failed**: no receipt while Asia was cut off. The
+record shows why. The witness first asks each validator in turn whether it is ready, which takes a minute over 300, and the
+partition came before it had finished, so it sent nothing until the partition healed. In the first round the majority did go on
+through the same partition. That is an explanation and not a clean run: the witness has yet to watch real machines under load, with
+the faults begun after its first probe. Its opening and closing should ask validators in parallel; closing took six minutes.

@@ -33,6 +33,26 @@ in place of 5 gave 404 / 515 and 423 / 531. Only the last was changed, to 3 ms.
 | The leader's region and 24 more killed | finality resumes in 0.9 s; then 590 / 647 ms |
 | The same, going silent with their links up, three seeds | resumes in 1.9 to 2.0 s; then a p99 of 804, 1,095 and 1,221 ms |
 
+## Then real machines
+
+The figures are in [the performance page](../docs/performance.md). The forecast for slow cores, 468 / 591 ms at 56% of a core,
+turned out close to the real 451 / 572 at about half a core, and nothing needed changing to go from 64 validators to 300. The four
+designs were compared only in the forecast. It was wrong about three things.
+
+- **With 99 killed** it gave a median of 590 to 740 ms, and the real one was 1,106. When every vote is needed, each round waits for the
+  slowest of 201 processes on shared cores, and the forecast's cores are all alike.
+- **The flood** was not in it. The door's rules were tuned on 8 and 16 validators, where each door sees enough of a flood to stop
+  reading it: 14% got through. At 300, 94% did, and the honest p99 was 12 s, falling to 2 s after 25 s. Per-lane allowances have a
+  floor that lets one large deployment in, so their sum grows with the committee. A budget that the leader enforces for the
+  whole cut is the next thing to try. Leaders were also timed out eight times while the cores were full, which cost seconds
+  each; the timeout shrinks back after one finalization, and should probably do so slowly.
+- **A thousand validators** on 280 cores never got as far as voting. After two minutes each had about 550 of its 999 links, the
+  number had stopped rising, and new links kept failing with "no hello came". We did not find out whether the starved cores, the machines'
+  tunnels or our dialling is to blame.
+
+One audit of the flood reported eight unjustified refusals. The audit was at fault: see [load-and-audit.md](load-and-audit.md).
+The same unchanged audit over all four records was clean.
+
 ## Fallbacks that fed an overload
 
 On a starved machine with 64 validators, every vote was later than its 500 ms, so every validator sent its votes to everyone,
