@@ -42,7 +42,8 @@ designs were compared only in the forecast. It was wrong about three things.
 - **With 99 killed** it gave a median of 590 to 740 ms, and the real one was 1,106. When every vote is needed, each round waits for the
   slowest of 201 processes on shared cores, and the forecast's cores are all alike.
 - **The flood** was not in it. The door's rules were tuned on 8 and 16 validators, where each door sees enough of a flood to stop
-  reading it: 14% got through. At 300, 94% did, and the honest p99 was 12 s, falling to 2 s after 25 s. Per-lane allowances have a
+  reading it: 14% got through. At 300, 94% did, and the honest p99 was 12 s, falling to 2 s after 25 s. That flood shared the honest users' addresses;
+  from machines of its own it gave 7.6 s. Per-lane allowances have a
   floor that lets one large deployment in, so their sum grows with the committee. A budget that the leader enforces for the
   whole cut is the next thing to try. Leaders were also timed out eight times while the cores were full, which cost seconds
   each; the timeout shrinks back after one finalization, and should probably do so slowly.
