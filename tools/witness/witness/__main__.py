@@ -2,25 +2,28 @@
 
 import argparse
 import json
+import resource
 import signal
-import subprocess
 import sys
 import tempfile
+import threading
 import time
 from base64 import b64decode
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
+from subprocess import CalledProcessError
 
-from witness import record
-from witness.closing import Closer, StalledError, await_ready
+from witness import diary, record
+from witness.closing import Closer, StalledError, await_ready, await_receipt
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence, read_load
 from witness.nemesis import ROUNDS, Nemesis
 from witness.network import Api, Network
 from witness.probes import Probes
-from witness.record import Header, Recorder
+from witness.record import Header, Recorder, now_ms
 from witness.report import Report
+from witness.wire import BadProofError
 
 _AFTERMATH_S = 5
 _LOAD_S_MAX = 3_600
@@ -33,19 +36,21 @@ def run_faults(options: argparse.Namespace) -> bool:
     devnet = Devnet(folder.resolve() / "net", options.validators, options.purses)
     has_finished = False
     try:
-        with _recording(devnet.folder, folder / "record.jsonl", options.seed) as (api, probes):
+        recording = _recording(devnet.folder, None, folder / "record.jsonl", options.seed)
+        with recording as (api, probes):
             devnet.start(range(api.size))
-            closer = Closer(api, await_ready(api, range(api.size)))
+            closer = Closer(api, await_ready(api))
             nemesis = Nemesis(devnet, api, probes, options.seed)
             with probes.running(), _load(devnet, options.rate, options.seed):
                 time.sleep(options.warm_up)
                 for name in options.rounds or ROUNDS:
                     nemesis.do(name)
                 time.sleep(_AFTERMATH_S)
-            closer.close(probes)
+            closer.close(probes.purses, probes.confirmed)
             if not options.rounds:
                 with probes.running():
                     nemesis.do_the_worst()
+                    time.sleep(_AFTERMATH_S)
             if devnet.exited():
                 raise StalledError(f"validators {devnet.exited()} exited by themselves")
             has_finished = True
@@ -57,11 +62,29 @@ def run_faults(options: argparse.Namespace) -> bool:
 
 
 def run_record(options: argparse.Namespace) -> bool:
-    with _recording(options.network, options.out, options.seed) as (api, probes):
-        closer = Closer(api, await_ready(api, range(api.size)))
+    is_over = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: is_over.set())
+    _say("opening")
+    with _recording(options.network, options.program, options.out, options.seed) as (api, probes):
+        closer = Closer(api, await_ready(api))
         with probes.running():
-            time.sleep(options.seconds)
-        closer.close(probes)
+            await_receipt(probes.confirmed, since_ms=0)
+            _say("probing")
+            is_over.wait(options.seconds)
+        _say("closing")
+        closer.close(probes.purses, probes.confirmed)
+    _say("closed")
+    return True
+
+
+def run_begin(options: argparse.Namespace) -> bool:
+    network = Network.read(options.network)
+    diary.begin(options.faults, network, options.name, options.victims, options.dead, now_ms())
+    return True
+
+
+def run_end(options: argparse.Namespace) -> bool:
+    diary.end(options.faults, now_ms())
     return True
 
 
@@ -76,15 +99,26 @@ def _judge(records: list[Path], loads: list[Path]) -> bool:
     return report.is_clean()
 
 
+def _say(stage: str) -> None:
+    print(stage, "at", now_ms(), flush=True)
+
+
+def _transfer_program(built: Path | None) -> bytes:
+    with tempfile.TemporaryDirectory() as scratch:
+        if built is None:
+            built = Path(scratch) / "transfer.json"
+            tollgate("build", ROOT / "examples" / "transfer.rho", "--out", built)
+        return b64decode(json.loads(built.read_bytes())["program"])
+
+
 @contextmanager
-def _recording(network_file: Path, out: Path, seed: int) -> Iterator[tuple[Api, Probes]]:
+def _recording(
+    network_file: Path, program_file: Path | None, out: Path, seed: int
+) -> Iterator[tuple[Api, Probes]]:
     network = Network.read(network_file)
     if network.users < 2:
         raise ValueError(f"{network_file} has no development purses for the probes to spend")
-    with tempfile.TemporaryDirectory() as scratch:
-        built = Path(scratch) / "transfer.json"
-        tollgate("build", ROOT / "examples" / "transfer.rho", "--out", built)
-        program = b64decode(json.loads(built.read_bytes())["program"])
+    program = _transfer_program(program_file)
     with closing(Recorder(out)) as recorder:
         recorder.write(Header(len(network.apis)))
         api = Api(network, recorder)
@@ -120,11 +154,22 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--rounds", nargs="+", choices=ROUNDS, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")
     recording.set_defaults(run=run_record)
-    recording.add_argument("--network", type=Path, required=True, help="its file or folder")
-    recording.add_argument("--seconds", type=int, required=True, help="the faults must end sooner")
+    recording.add_argument("--program", type=Path, help="examples/transfer.rho, already built")
+    recording.add_argument("--seconds", type=int, required=True, help="or until a SIGUSR1")
     recording.add_argument("--out", type=Path, required=True, help="a new file for the record")
     for command in (faults, recording):
         command.add_argument("--seed", type=int, default=int(time.time()))
+    begin = commands.add_parser("begin", help="note that a fault is now wholly in force")
+    begin.set_defaults(run=run_begin)
+    begin.add_argument("name", help="of the fault, for the report")
+    begin.add_argument("victims", nargs="+", help="regions, hosts, or numbers such as 7 or 0-23")
+    begin.add_argument("--dead", action="store_true", help="they are not just paused or cut off")
+    end = commands.add_parser("end", help="note that the last fault is about to be undone")
+    end.set_defaults(run=run_end)
+    for command in (recording, begin):
+        command.add_argument("--network", type=Path, required=True, help="its file or folder")
+    for command in (begin, end):
+        command.add_argument("--faults", type=Path, required=True, help="the file of faults")
     check = commands.add_parser("check", help="hold a record to the promises")
     check.set_defaults(run=run_check)
     check.add_argument("records", type=Path, nargs="+", help="a record, and any files of faults")
@@ -137,9 +182,12 @@ def main() -> int:
     # Leaving by an exception stops the validators.
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda caught, _: sys.exit(128 + caught))
+    # A few connections to each validator pass the usual soft limit, and would look like silence.
+    _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     try:
         return 0 if options.run(options) else 1
-    except (OSError, ValueError, StalledError, subprocess.CalledProcessError) as problem:
+    except (OSError, ValueError, BadProofError, StalledError, CalledProcessError) as problem:
         print(f"witness: {problem}", file=sys.stderr)
         return 1
 

@@ -1,19 +1,29 @@
-"""Reads, once the faults are over, the history and balances that the record is held against."""
+"""Reads, once the faults are over, the history and balances that the record is held against.
+
+A round trip can take a quarter of a second, so every step asks many validators at once.
+"""
 
 import json
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+from typing import TypeVar
 
 from witness import wire
 from witness.network import Api
-from witness.probes import Probes
+from witness.probes import Signed
 from witness.record import Closing, Exchange, now_ms
 
+T = TypeVar("T")
+R = TypeVar("R")
+
 PATIENCE_S = 120
+_THREADS = 100
+_HEIGHTS_A_READ = 50
 _PURSES_MAX = 10_000
-_PURSES_A_READ = 500
+_PURSES_A_READ = 250
 _LOOKUPS = 1_000
 
 
@@ -21,21 +31,15 @@ class StalledError(Exception):
     """The network did not come to serve in time."""
 
 
-def await_ready(api: Api, validators: Iterable[int]) -> int:
-    """Returns the highest height that they reported."""
-    deadline, heights = time.monotonic() + PATIENCE_S, [0]
-    for validator in validators:
-        while not (status := api.status(validator)).says_ready():
-            if time.monotonic() > deadline:
-                raise StalledError(f"validator {validator} is not ready: {status.body!r}")
-            time.sleep(0.1)
-        heights.append(json.loads(status.body)["height"])
-    return max(heights)
+def await_ready(api: Api) -> int:
+    """Returns the highest height that the validators reported."""
+    statuses = _insist(api.status, range(api.size), Exchange.says_ready)
+    return max(int(json.loads(status.body)["height"]) for status in statuses)
 
 
-def await_receipt(probes: Probes, since_ms: int) -> None:
+def await_receipt(confirmed: list[Signed], since_ms: int) -> None:
     deadline = time.monotonic() + PATIENCE_S
-    while not any(signed.signed_ms >= since_ms for signed in probes.confirmed):
+    while not any(signed.signed_ms >= since_ms for signed in confirmed):
         if time.monotonic() > deadline:
             raise StalledError("no new deployment is confirmed")
         time.sleep(0.1)
@@ -48,37 +52,69 @@ class Closer:
         self._api = api
         self._next_height = opening_height + 1
         self._turns = count()
-        self._uses: Counter[bytes] = Counter()
 
-    def close(self, probes: Probes) -> None:
-        api, everyone = self._api, range(self._api.size)
+    def close(self, own_purses: list[bytes], confirmed: list[Signed]) -> None:
+        api = self._api
         api.recorder.write(Closing(now_ms()))
-        self._read_history(await_ready(api, everyone))
-        purses = probes.purses + [purse for purse, _ in self._uses.most_common(_PURSES_MAX)]
-        for start in range(0, len(purses), _PURSES_A_READ):
-            self._read_balances(purses[start : start + _PURSES_A_READ])
-        sample = probes.confirmed[:: 1 + len(probes.confirmed) // _LOOKUPS]
-        for turn, signed in enumerate(sample):
-            api.lookup(turn % api.size, signed.id)
-        for validator in everyone:
-            api.latest(validator)
-        self._read_history(await_ready(api, everyone))
+        uses = self._read_history(await_ready(api))
+        purses = own_purses + [purse for purse, _ in uses.most_common(_PURSES_MAX)]
+        starts = range(0, len(purses), _PURSES_A_READ)
+        _insist(lambda at: api.balances(self._turn(), purses[at : at + _PURSES_A_READ], 0), starts)
+        self._look_up(confirmed)
+        _insist(api.latest, range(api.size))
+        self._read_history(await_ready(api))
 
-    def _read_balances(self, purses: list[bytes]) -> None:
-        self._from_any(lambda validator: self._api.balances(validator, purses, 0))
+    def _look_up(self, confirmed: list[Signed]) -> None:
+        """Each validator has to say whether it holds its share. A denial is an answer."""
+        turns = max(_LOOKUPS, self._api.size) if confirmed else 0
 
-    def _read_history(self, last_height: int) -> None:
-        while self._next_height <= last_height:
-            page = self._from_any(lambda validator: self._api.cuts(validator, self._next_height))
-            cuts, chain = wire.read_cuts(wire.Reader(page.body), self._api.size)
-            self._next_height = chain[0].height + len(cuts) + 1
+        def ask(turn: int) -> Exchange:
+            signed = confirmed[turn * len(confirmed) // turns]
+            return self._api.lookup(turn % self._api.size, signed.id)
+
+        _insist(ask, range(turns), lambda answer: answer.code in (200, 404, 410))
+
+    def _read_history(self, last_height: int) -> Counter[bytes]:
+        """Returns how often each purse was used."""
+        heights = range(self._next_height, last_height + 1)
+        self._next_height += len(heights)
+        spans = [heights[at:][:_HEIGHTS_A_READ] for at in range(0, len(heights), _HEIGHTS_A_READ)]
+        return Counter(purse for used in _together(self._read_span, spans) for purse in used)
+
+    def _read_span(self, heights: range) -> list[bytes]:
+        used: list[bytes] = []
+        while heights:
+            (page,) = _insist(lambda span: self._api.cuts(self._turn(), span), [heights])
+            cuts, _ = wire.read_cuts(wire.Reader(page.body), self._api.size)
+            wire.require(bool(cuts), f"validator {page.validator} gave a page with no cut")
+            heights = heights[len(cuts) :]
             for receipt in (receipt for cut in cuts for receipt in cut):
-                self._uses.update(purse for purse, _ in receipt.debits + receipt.credits)
+                used += (purse for purse, _ in receipt.debits + receipt.credits)
+        return used
 
-    def _from_any(self, ask: Callable[[int], Exchange]) -> Exchange:
-        deadline = time.monotonic() + PATIENCE_S
-        while (answer := ask(next(self._turns) % self._api.size)).code != 200:
+    def _turn(self) -> int:
+        return next(self._turns) % self._api.size
+
+
+def _insist(
+    ask: Callable[[T], Exchange],
+    subjects: Iterable[T],
+    will_do: Callable[[Exchange], bool] = lambda answer: answer.code == 200,
+) -> list[Exchange]:
+    """Asks about all the subjects at once, and about each until its answer will do."""
+    deadline = time.monotonic() + PATIENCE_S
+
+    def repeat(subject: T) -> Exchange:
+        while not will_do(answer := ask(subject)):
             if time.monotonic() > deadline:
-                raise StalledError(f"no validator serves {answer.kind}: {answer.body!r}")
+                said = f"{answer.code} {answer.body[:300]!r}"
+                raise StalledError(f"validator {answer.validator}'s {answer.kind} is still {said}")
             time.sleep(0.1)
         return answer
+
+    return _together(repeat, subjects)
+
+
+def _together(work: Callable[[T], R], subjects: Iterable[T]) -> list[R]:
+    with ThreadPoolExecutor(_THREADS) as pool:
+        return list(pool.map(work, subjects))

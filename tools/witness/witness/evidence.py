@@ -96,6 +96,7 @@ class Evidence:
                     evidence._take(line)
                 case Exchange() if line.code >= 400:
                     evidence.denied.append(line)
+        evidence.history.sort(key=lambda cut: cut.checkpoint.height)
         return evidence
 
     @cached_property
@@ -105,6 +106,11 @@ class Evidence:
         for receipt in (receipt for cut in self.history for receipt in cut.receipts):
             by_id[receipt.id].append(receipt)
         return dict(by_id)
+
+    def watched(self, fault: Fault) -> bool:
+        """Whether the probes ran from before the fault until after it."""
+        times_ms = [payment.signed_ms for payment in self.payments.values()]
+        return bool(times_ms) and min(times_ms) <= fault.from_ms < fault.until_ms <= max(times_ms)
 
     def is_before_closing(self, exchange: Exchange) -> bool:
         return self.closing_ms is None or exchange.got_ms <= self.closing_ms

@@ -12,7 +12,7 @@ from witness.closing import StalledError, await_ready, await_receipt
 from witness.devnet import Devnet
 from witness.network import Api
 from witness.probes import Probes
-from witness.record import Fault, now_ms
+from witness.record import Fault, fault_limit, isolated_by, now_ms
 
 # Longer than a validator may take to see that it is stale, and than it may show an old balance.
 _HOLD_S = 13
@@ -44,7 +44,7 @@ class Nemesis:
         self._probes = probes
         self._random = random.Random(seed)
         self._everyone = list(range(api.size))
-        self._limit = (api.size - 1) // 3
+        self._limit = fault_limit(api.size)
 
     def do(self, name: str) -> None:
         """Does one round, and waits until every validator is ready and receipts come again."""
@@ -73,8 +73,8 @@ class Nemesis:
         fault = rounds[name](name)
         self._api.recorder.write(fault)
         try:
-            await_ready(self._api, self._everyone)
-            await_receipt(self._probes, fault.until_ms)
+            await_ready(self._api)
+            await_receipt(self._probes.confirmed, fault.until_ms)
         except StalledError as stalled:
             raise StalledError(f"after {name}, {stalled}; exited: {net.exited()}") from stalled
         print(f"{name}: recovered after {now_ms() - fault.until_ms} ms", file=sys.stderr)
@@ -98,7 +98,7 @@ class Nemesis:
         for victim in victims:
             harm(victim)
         time.sleep(_HOLD_S if self._limit < len(victims) < self._api.size else _DOWN_S)
-        fault = Fault(name, from_ms, now_ms(), self._isolated_by(victims), victims)
+        fault = Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size), victims)
         self._devnet.start(victims)
         return fault
 
@@ -128,10 +128,7 @@ class Nemesis:
     def _hold(self, name: str, victims: list[int]) -> Fault:
         from_ms = now_ms()
         time.sleep(_HOLD_S)
-        return Fault(name, from_ms, now_ms(), self._isolated_by(victims))
-
-    def _isolated_by(self, victims: list[int]) -> list[int]:
-        return victims if len(victims) <= self._limit else self._everyone
+        return Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size))
 
     def _some(self, count: int) -> list[int]:
         return sorted(self._random.sample(self._everyone, count))

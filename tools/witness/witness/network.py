@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import re
 import secrets
-import threading
+from collections import deque
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -23,6 +25,7 @@ class Network:
     domain: bytes
     """The network's id and epoch, as they are signed."""
     apis: list[str]
+    regions: list[str]
     users: int
 
     @staticmethod
@@ -31,8 +34,22 @@ class Network:
         return Network(
             bytes.fromhex(file["networkId"]) + nat(file["epoch"]),
             [seat["api"] for seat in file["validators"]],
+            [seat["region"] for seat in file["validators"]],
             min(_USERS_MAX, file["funding"].get("developmentPurses", 0) // 2),
         )
+
+    def named(self, name: str) -> list[int]:
+        """The validators of a region or a host, or those with numbers such as 7 or 0-23."""
+        everyone = range(len(self.apis))
+        if numbers := re.fullmatch(r"(\d+)(?:-(\d+))?", name):
+            first, last = int(numbers[1]), int(numbers[2] or numbers[1])
+            found = list(range(first, last + 1)) if last in everyone else []
+        else:
+            hosts = [urlsplit(api).hostname for api in self.apis]
+            found = [each for each in everyone if name in (self.regions[each], hosts[each])]
+        if not found:
+            raise ValueError(f"{name} names no region, host or validators of this network")
+        return found
 
     def quiet_user(self, rank: int) -> Key:
         """One of the funded users whom the freight workload uses least."""
@@ -67,13 +84,13 @@ class Cashier:
 
 
 class Api:
-    """Sends one request at a time from each thread, and records it with whatever came back."""
+    """Sends requests from any thread, and records each with whatever came back."""
 
     def __init__(self, network: Network, recorder: Recorder) -> None:
         self.size = len(network.apis)
         self.recorder = recorder
         self._urls = [urlsplit(api) for api in network.apis]
-        self._local = threading.local()
+        self._idle = [deque[http.client.HTTPConnection]() for _ in network.apis]
 
     def status(self, validator: int) -> Exchange:
         return self._ask("status", validator, "/v1/status")
@@ -87,8 +104,8 @@ class Api:
     def lookup(self, validator: int, id_: str) -> Exchange:
         return self._ask("lookup", validator, f"/v1/deployments/{id_}", id_)
 
-    def cuts(self, validator: int, height: int) -> Exchange:
-        return self._ask("cuts", validator, f"/v1/cuts?from={height}&limit=200")
+    def cuts(self, validator: int, heights: range) -> Exchange:
+        return self._ask("cuts", validator, f"/v1/cuts?from={heights.start}&limit={len(heights)}")
 
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
         body = b"\1" + nat(len(addresses)) + b"".join(addresses)
@@ -105,18 +122,26 @@ class Api:
             connection.request("POST" if body else "GET", path, body, headers)
             response = connection.getresponse()
             code, answer = response.status, response.read()
+            self._idle[validator].append(connection)
         except (OSError, http.client.HTTPException):
             connection.close()
+            # Whatever broke this one has probably broken the others.
+            self._hang_up(validator)
             code, answer = 0, b""
         exchange = Exchange(kind, validator, subject, sent_ms, now_ms(), code, answer)
         self.recorder.write(exchange)
         return exchange
 
     def _connection(self, validator: int) -> http.client.HTTPConnection:
-        own: dict[str, http.client.HTTPConnection] = vars(self._local)
-        url = self._urls[validator]
-        if url.netloc not in own:
+        try:
+            return self._idle[validator].pop()
+        except IndexError:
+            url = self._urls[validator]
             is_tls = url.scheme == "https"
             kind = http.client.HTTPSConnection if is_tls else http.client.HTTPConnection
-            own[url.netloc] = kind(url.netloc, timeout=TIMEOUT_S)
-        return own[url.netloc]
+            return kind(url.netloc, timeout=TIMEOUT_S)
+
+    def _hang_up(self, validator: int) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle[validator].pop().close()

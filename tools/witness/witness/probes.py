@@ -15,7 +15,7 @@ from witness.record import now_ms
 
 _LIFETIME_MS = 4_000
 _GRACE_MS = 10_000
-_POLLERS_MAX = 16
+_POLLS_A_SECOND = 80
 _SENDERS = 96
 _RACERS_MAX = 8
 
@@ -51,13 +51,16 @@ class Probes:
         stop = threading.Event()
 
         def repeat(period_s: float, step: Callable[[], None]) -> None:
-            while not stop.wait(period_s):
+            wait_s = self._random.uniform(0, period_s)
+            while not stop.wait(wait_s):
                 step()
+                wait_s = period_s
 
-        everyone, pollers = range(self._api.size), min(self._api.size, _POLLERS_MAX)
+        # Each validator has its own poller, so that one that hangs hides no other.
+        poll_s = self._api.size / _POLLS_A_SECOND
         steps: list[tuple[float, Callable[[], None]]]
         steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late)]
-        steps += [(0.1, partial(self._poll, everyone[i::pollers])) for i in range(pollers)]
+        steps += [(poll_s, partial(self._poll, each)) for each in range(self._api.size)]
         with ThreadPoolExecutor(len(steps)) as pool:
             loops = [pool.submit(repeat, *step) for step in steps]
             try:
@@ -91,18 +94,17 @@ class Probes:
             signed = self._random.choice((old[-1], self._random.choice(old)))
             self._send(self._some(1)[0], signed)
 
-    def _poll(self, validators: range) -> None:
+    def _poll(self, validator: int) -> None:
         """Asks for everything whatever the status says, since a refusal is what is under test."""
-        for validator in validators:
-            status = self._api.status(validator)
-            if status.code == 0:
-                continue
-            if status.code == 200:
-                self.height = max(self.height, json.loads(status.body)["height"])
-            self._api.latest(validator)
-            self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
-            if self._signed:
-                self._api.lookup(validator, self._random.choice(self._signed).id)
+        status = self._api.status(validator)
+        if status.code == 0:
+            return
+        if status.code == 200:
+            self.height = max(self.height, json.loads(status.body)["height"])
+        self._api.latest(validator)
+        self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
+        if self._signed:
+            self._api.lookup(validator, self._random.choice(self._signed).id)
 
     def _some(self, count: int) -> list[int]:
         return self._random.sample(range(self._api.size), min(count, self._api.size))

@@ -70,6 +70,15 @@ class Fault:
     """Whether the network may stay stopped afterwards."""
 
 
+def fault_limit(validators: int) -> int:
+    return (validators - 1) // 3
+
+
+def isolated_by(victims: list[int], validators: int) -> list[int]:
+    """Who cannot reach a quorum while these are dead, paused or cut off from the rest."""
+    return victims if len(victims) <= fault_limit(validators) else list(range(validators))
+
+
 @dataclass(frozen=True)
 class Closing:
     """The faults are over and the probes have stopped. The history is read after this."""
@@ -81,16 +90,20 @@ Line = Header | Payment | Exchange | Fault | Closing
 _KINDS = {kind.__name__: kind for kind in (Header, Payment, Exchange, Fault, Closing)}
 
 
+def to_text(line: Line) -> str:
+    fields = {"line": type(line).__name__} | vars(line)
+    return json.dumps(fields, default=lambda body: b64encode(body).decode()) + "\n"
+
+
 class Recorder:
     def __init__(self, path: Path) -> None:
         self._file = path.open("x", encoding="utf-8")
         self._lock = threading.Lock()
 
     def write(self, line: Line) -> None:
-        fields = {"line": type(line).__name__} | vars(line)
-        text = json.dumps(fields, default=lambda body: b64encode(body).decode())
+        text = to_text(line)
         with self._lock:
-            self._file.write(text + "\n")
+            self._file.write(text)
 
     def close(self) -> None:
         self._file.close()

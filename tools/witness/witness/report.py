@@ -40,7 +40,9 @@ class Report:
         return {name for name, findings in self.findings.items() if any(findings)}
 
     def is_clean(self) -> bool:
-        return bool(self._evidence.history) and not self.broken()
+        evidence = self._evidence
+        is_whole = bool(evidence.history) and all(map(evidence.watched, evidence.faults))
+        return is_whole and not self.broken()
 
     def text(self) -> str:
         evidence = self._evidence
@@ -57,7 +59,8 @@ class Report:
                 )
             )
             lasted = fault.until_ms - fault.from_ms
-            lines.append(f"{fault.name:24}{lasted:>8}{start:>20}{end:>10}{ready:>8}")
+            note = "" if evidence.watched(fault) else "  not watched from start to end"
+            lines.append(f"{fault.name:24}{lasted:>8}{start:>20}{end:>10}{ready:>8}{note}")
         lines += ["", f"{'promise':28}{'checked':>10}{'broken':>8}"]
         for name, findings in self.findings.items():
             problems = [finding for finding in findings if finding]
@@ -66,4 +69,5 @@ class Report:
             lines += [f"    {problem}" for problem in problems[:_EXAMPLES]]
         sizes = len(evidence.history), len(evidence.receipts), len(evidence.shown)
         lines += ["", "{} heights, {} deployments, {} answers".format(*sizes)]
+        lines += [f"{len(evidence.load)} of the load's answers were held to that history"]
         return "\n".join([*lines, "clean" if self.is_clean() else "NOT CLEAN"])
