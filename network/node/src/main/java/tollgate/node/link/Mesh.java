@@ -20,12 +20,11 @@ import tollgate.node.host.ThreadLoop;
 
 /** One validator's links to all the others. They close with the loop. */
 public final class Mesh implements Network {
-  static final int DIALED_HANDSHAKES_MAX = 64;
-
   /** Strangers who fill these cannot cut a validator off, because its own dials count apart. */
   static final int ACCEPTED_HANDSHAKES_MAX = 256;
 
-  private static final long HANDSHAKE_MICROS_MAX = 15_000_000;
+  /** Generous, since a starved validator that gave up would only have the same work to do again. */
+  private static final long HANDSHAKE_MICROS_MAX = 60_000_000;
 
   /** A link crossed with another if it opened no later than this after the other came up. */
   private static final long CROSSING_MICROS = 3_000_000;
@@ -54,10 +53,11 @@ public final class Mesh implements Network {
     links = new Link[committee.size()];
     linkedMicros = new long[committee.size()];
     retired = new Link[committee.size()];
-    sockets = new Sockets(loop);
+    SplittableRandom random = new SplittableRandom();
+    sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
     report = new LinkReport(loop, this, self, committee.size());
     Events events = new Events();
-    dialer = new Dialer(loop, new SplittableRandom(), events, self, committee.size());
+    dialer = new Dialer(loop, random, events, self, roster.addresses().size());
     Tls tls = new Tls();
     Bytes hello = Bytes.wrap(Hello.sign(roster, signer, tls.certificate()).toBytes());
     shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());
@@ -160,11 +160,6 @@ public final class Mesh implements Network {
     @Override
     public boolean isLinked(int peer) {
       return Mesh.this.isLinked(peer);
-    }
-
-    @Override
-    public boolean canDial() {
-      return dialedHandshakes.size() < DIALED_HANDSHAKES_MAX;
     }
 
     @Override

@@ -61,7 +61,7 @@ public final class PartitionedNetwork implements Network {
   public boolean isLinked(int peer) {
     return wire.isLinked(peer)
         && !(isAcross(peer)
-            && loop.nowMicros() - changedMicros > Sockets.SILENCE_MILLIS_MAX * 1_000L);
+            && loop.nowMicros() - changedMicros > Deadlines.SILENCE_MILLIS_MIN * 1_000L);
   }
 
   private boolean isAcross(int peer) {

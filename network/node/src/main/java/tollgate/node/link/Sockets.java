@@ -18,26 +18,23 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import tollgate.host.Loop;
 import tollgate.node.config.Addresses;
 import tollgate.node.host.ThreadLoop;
 
 /** Opens TCP connections, with the settings that make the kernel notice a dead one. */
 final class Sockets {
-  /** A link breaks when bytes go unacknowledged for this long. */
-  static final int SILENCE_MILLIS_MAX = 5_000;
-
   /** Time for the first SYN and two more. The kernel's later retries would be too far apart. */
   private static final int CONNECT_MILLIS_MAX = 3_500;
-
-  /** The kernel probes only a link on which nothing has arrived for this long. */
-  private static final int IDLE_SECONDS = 20;
 
   private static final int RESOLVERS_MAX = 4;
   private static final int READ_BYTES_MAX = 32 << 10;
 
   private final Loop loop;
   private final EventLoop eventLoop;
+  private final Deadlines deadlines;
+  private final RandomGenerator random;
 
   /** Looking up a name can block, so it has threads of its own, which end when idle. */
   private final ThreadPoolExecutor resolvers =
@@ -49,9 +46,11 @@ final class Sockets {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("resolver", /* daemon= */ true));
 
-  Sockets(ThreadLoop loop) {
+  Sockets(ThreadLoop loop, Deadlines deadlines, RandomGenerator random) {
     this.loop = loop;
     this.eventLoop = loop.eventLoop();
+    this.deadlines = deadlines;
+    this.random = random;
     resolvers.allowCoreThreadTimeOut(true);
   }
 
@@ -93,7 +92,7 @@ final class Sockets {
         });
   }
 
-  private static ChannelInitializer<EpollSocketChannel> configuring(Consumer<Channel> then) {
+  private ChannelInitializer<EpollSocketChannel> configuring(Consumer<Channel> then) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(EpollSocketChannel channel) {
@@ -103,12 +102,14 @@ final class Sockets {
     };
   }
 
-  private static void configure(EpollSocketChannelConfig config) {
+  private void configure(EpollSocketChannelConfig config) {
     config.setTcpNoDelay(true);
-    config.setTcpUserTimeout(SILENCE_MILLIS_MAX);
+    config.setTcpUserTimeout(deadlines.silenceMillis());
     config.setKeepAlive(true);
-    config.setTcpKeepIdle(IDLE_SECONDS);
-    config.setTcpKeepIntvl(SILENCE_MILLIS_MAX / 1_000);
+    // Links that came up together must not all be probed together.
+    config.setTcpKeepIdle(
+        random.nextInt(deadlines.idleSecondsMax() / 2, deadlines.idleSecondsMax()));
+    config.setTcpKeepIntvl(deadlines.silenceMillis() / 1_000);
     config.setWriteBufferWaterMark(new WriteBufferWaterMark(16 << 10, 48 << 10));
     // A peer that floods gets one read a turn, like everyone else.
     config.setRecvByteBufAllocator(

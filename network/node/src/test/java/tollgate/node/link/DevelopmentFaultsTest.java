@@ -44,7 +44,7 @@ class DevelopmentFaultsTest implements Network {
     PartitionedNetwork.write(file, Set.of(2, 3));
     assertThat(reached(network)).containsExactly(1);
     assertThat(network.isLinked(2)).isTrue();
-    world.runFor(Sockets.SILENCE_MILLIS_MAX * 1_000L + 1);
+    world.runFor(Deadlines.SILENCE_MILLIS_MIN * 1_000L + 1);
     assertThat(network.isLinked(2)).isFalse();
 
     Files.writeString(file, "half a fi");

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
 
@@ -19,7 +22,7 @@ class DialerTest implements Dialer.Links {
   private final BitSet linked = new BitSet();
   private final BitSet down = new BitSet();
   private final List<Integer> dials = new ArrayList<>();
-  private boolean busy;
+  private long handshakeMicros = 1_000;
 
   @Test
   void eachPairHasOneCallerAndTheWorkIsShared() {
@@ -41,31 +44,41 @@ class DialerTest implements Dialer.Links {
   }
 
   @Test
-  void waitsForRoom() {
-    busy = true;
+  void slowHandshakesSlowTheDialingAndNoneIsRepeated() {
+    handshakeMicros = 30 * SECOND;
     dialer.start();
-    world.runFor(SECOND);
-    assertThat(dials).isEmpty();
-    busy = false;
-    world.runFor(2 * SECOND);
+    world.runFor(Dialer.YOUNG_MICROS);
+    assertThat(dials).hasSize(Dialer.YOUNG_DIALS_MAX);
+    world.runFor(50 * SECOND);
     assertThat(linked.cardinality()).isEqualTo(SIZE - 1);
+    assertThat(dials).doesNotHaveDuplicates();
   }
 
-  @Test
-  void backsOffFromDeadPeersAndFindsThemSoonAfterTheyReturn() {
-    down.set(1, 334);
+  @ParameterizedTest
+  @ValueSource(ints = {99, 333, 999})
+  void theRateOfDialsDoesNotGrowWithThePeersThatAreDown(int count) {
+    down.set(1, count + 1);
     dialer.start();
     world.runFor(60 * SECOND);
     dials.clear();
-    world.runFor(10 * SECOND);
-    assertThat(dials.size()).isBetween(333, 10 * 333);
-    down.clear();
+    world.runFor(100 * SECOND);
+    assertThat(dials.size()).isLessThanOrEqualTo(100 * Dialer.RETRIES_PER_SECOND + 1);
+    assertThat(Set.copyOf(dials)).hasSize(count);
+  }
+
+  @Test
+  void findsAllSoonAfterAPartitionHealsThoughOthersStayDown() {
+    down.set(1, 501);
+    dialer.start();
+    world.runFor(60 * SECOND);
+    down.clear(1, 334);
     world.runFor(Dialer.RETRY_MICROS_MAX + Dialer.DEFERENCE_MICROS + SECOND);
-    assertThat(linked.cardinality()).isEqualTo(SIZE - 1);
+    assertThat(linked.cardinality()).isEqualTo(SIZE - 1 - down.cardinality());
   }
 
   @Test
   void theCallerRedialsALostLinkAtOnceAndTheOtherSideLater() {
+    down.set(500, SIZE);
     dialer.start();
     world.runFor(10 * SECOND);
     for (int peer : List.of(1, 2)) {
@@ -84,15 +97,10 @@ class DialerTest implements Dialer.Links {
   }
 
   @Override
-  public boolean canDial() {
-    return !busy;
-  }
-
-  @Override
   public void dial(int peer) {
     dials.add(peer);
     world.after(
-        1_000,
+        handshakeMicros,
         () -> {
           linked.set(peer, !down.get(peer));
           dialer.onDialEnded(peer);
