@@ -11,7 +11,7 @@ from witness.report import Report
 from witness.wire import Status, digest, nat, sized
 
 PAYER, SHARED, PAYEE = (bytes([i]) * 32 for i in (1, 2, 3))
-PAID, REFUSED, LATER, UNSENT = (bytes([i]) * 32 for i in (4, 5, 6, 7))
+PAID, REFUSED, LATER, UNSENT, FORGED = (bytes([i]) * 32 for i in (4, 5, 6, 7, 8))
 GENESIS = {PAYER: 1_000_000_000, SHARED: 100_000, PAYEE: 0}
 FUEL = 3
 
@@ -29,13 +29,18 @@ class Outcome:
     reductions: int = 0
     status: Status = Status.EXECUTED
     demand: int = 0
+    fault: bytes = b""
+    unexplained: int = 0
+    """Tokens that were taken, and that the charge leaves out."""
 
     def encode(self, height: int) -> bytes:
         head = b"\1" + self.id + bytes([self.status]) + nat(height) + bytes(34)
         moves = [many([p + nat(t) for p, t in m.items()]) for m in (self.debits, self.credits)]
         refusal = b"\1\0" + SHARED + nat(self.demand) + bytes(2) if self.demand else b"\0"
-        body = nat(self.reductions) + bytes(4) + b"".join(moves) + nat(self.burnt)
-        return head + body + bytes(5) + refusal
+        charge = bytes(3) + nat(sum(self.debits.values()) - self.unexplained)
+        faults = many([b"\0" + sized(self.fault) + bytes(35)] if self.fault else [])
+        body = nat(self.reductions) + charge + b"".join(moves) + nat(self.burnt)
+        return head + body + bytes(3) + faults + b"\0" + refusal
 
 
 def transfer(id_: bytes, tokens: int) -> Outcome:
@@ -70,7 +75,8 @@ class Story:
         payments = ((PAID, 500, 60_000), (LATER, 12_500, 1), (UNSENT, 500, 1))
         purses = PAYER.hex(), SHARED.hex(), PAYEE.hex()
         lines: list[Line] = [Header(4), Fault("minority", 3_000, 12_000, [3], [3]), Closing(20_000)]
-        lines += [Payment(id_.hex(), at_ms, *purses, tokens) for id_, at_ms, tokens in payments]
+        lines += [Payment(i.hex(), ms, *purses, tokens, ms + 4_000) for i, ms, tokens in payments]
+        lines += [Payment(FORGED.hex(), 500, *purses, 1, is_forged=True)]
         lines += [self.receipt(0, 1_100, 1), self.balances(1, 2_100, 2), self.latest(3, 4_000, 2)]
         lines += [self.receipt(0, 13_100, 4), self.status(3, 14_000, 4), self.history(20_100)]
         lines += [self.balances(2, 20_200, 4), denial("submit", 15_000, UNSENT, "expired", 410)]
@@ -98,9 +104,10 @@ class Story:
         body = b"\1" + proofs + self._chain(height, height)
         return Exchange("balances", validator, str(height_min), at_ms, at_ms, 200, body)
 
-    def history(self, at_ms: int) -> Exchange:
-        cuts = many([many(self._receipts(height + 1)) for height in range(len(self.cuts))])
-        body = b"\1" + cuts + self._chain(0, len(self.cuts))
+    def history(self, at_ms: int, heights: range | None = None) -> Exchange:
+        heights = heights or range(1, len(self.cuts) + 1)
+        cuts = many([many(self._receipts(height)) for height in heights])
+        body = b"\1" + cuts + self._chain(heights[0] - 1, heights[-1])
         return Exchange("cuts", 0, "", at_ms, at_ms, 200, body)
 
     def _receipts(self, height: int) -> list[bytes]:

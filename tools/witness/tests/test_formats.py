@@ -9,8 +9,9 @@ from pathlib import Path
 from witness import record, wire
 from witness.devnet import ROOT
 from witness.ed25519 import Key
-from witness.evidence import read_load
+from witness.evidence import Evidence, read_load
 from witness.network import address_of
+from witness.report import Report
 
 VECTORS = json.loads((ROOT / "vectors" / "ledger.json").read_bytes())
 VALIDATORS = len(VECTORS["committee"])
@@ -34,6 +35,24 @@ class FormatsTest(unittest.TestCase):
             for spoiled in (data.replace(receipt.id, wire.ZERO, 1), data[:-1]):
                 with self.assertRaises(wire.BadProofError):
                     wire.read_certified_receipt(wire.Reader(spoiled), VALIDATORS)
+
+    def test_a_certificate_holds_only_for_its_own_voters_and_network(self) -> None:
+        vector, keys = VECTORS["certifiedReceipts"][0], [m["voteKey"] for m in VECTORS["committee"]]
+        domain, body = VECTORS["networkId"] + "00", bytes.fromhex(vector["bytes"])
+
+        def broken(domain: str, keys: list[str], body: bytes) -> set[str]:
+            answer = record.Exchange("lookup", 0, vector["id"], 0, 0, 200, body)
+            return Report(
+                Evidence.of([record.Header(len(keys), domain, keys), answer], [])
+            ).broken()
+
+        self.assertEqual(broken(domain, keys, body), set())
+        for spoiled in (
+            (domain[:-1] + "1", keys, body),
+            (domain, keys[:1] * len(keys), body),
+            (domain, keys, body[:-1] + bytes([body[-1] ^ 1])),
+        ):
+            self.assertEqual(broken(*spoiled), {"signed-by-a-quorum"})
 
     def test_balance_proofs_lead_to_the_state_root(self) -> None:
         vectors = [each for each in VECTORS["certifiedBalances"] if each["valid"]]

@@ -3,7 +3,7 @@
 import unittest
 from dataclasses import replace
 
-from tests.story import LATER, PAID, PAYEE, PAYER, SHARED, Story, denial, transfer
+from tests.story import FORGED, LATER, PAID, PAYEE, PAYER, SHARED, Story, denial, transfer
 from witness.devnet import ROOT
 from witness.evidence import Evidence, LoadAnswer
 from witness.record import Fault, Header
@@ -24,10 +24,19 @@ class PromisesTest(unittest.TestCase):
         self.story.load = [LoadAnswer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
         report = self.story.report()
         self.assertTrue(report.is_clean(), report.text())
-        self.assertEqual([name for name, looks in report.findings.items() if not looks], [])
+        untested = [name for name, looks in report.findings.items() if not looks]
+        self.assertEqual(untested, ["signed-by-a-quorum"], "only the vectors have real signatures")
 
     def test_a_record_with_no_history_is_not_clean(self) -> None:
         self.assertFalse(Report(Evidence.of([Header(4)], [])).is_clean())
+
+    def test_a_fault_that_the_probes_did_not_watch_is_not_clean(self) -> None:
+        for from_ms, until_ms in ((100, 600), (12_400, 12_600), (700, 700)):
+            self.story.lines = [
+                Fault("early, late or never ended", from_ms, until_ms, may_halt=True)
+            ]
+            self.assert_breaks()
+            self.assertFalse(self.story.report().is_clean())
 
     def test_the_manual_names_every_promise(self) -> None:
         manual = (ROOT / "docs" / "promises.md").read_text(encoding="utf-8")
@@ -73,6 +82,34 @@ class PromisesTest(unittest.TestCase):
     def test_expired_for_one_of_the_load_that_ran(self) -> None:
         self.story.load = [LoadAnswer(PAID, None)]
         self.assert_breaks("expired-is-true")
+
+    def test_a_cut_that_is_no_later_than_its_parent(self) -> None:
+        self.story.times_ms = (0, 1_000, 2_000, 2_000, 13_000)
+        self.assert_breaks("time-goes-forward")
+
+    def test_a_payment_that_is_accepted_after_its_window(self) -> None:
+        self.story.times_ms = (0, 1_000, 2_000, 8_000, 16_501)
+        self.assert_breaks("time-goes-forward")
+
+    def test_invalid_is_only_for_the_forged(self) -> None:
+        self.story.lines = [denial("submit", 600, FORGED, "invalid", 400)]
+        self.assert_breaks()
+        self.story.lines = [denial("submit", 600, PAID, "invalid", 400)]
+        self.assert_breaks("errors-are-true")
+
+    def test_an_internal_error(self) -> None:
+        self.story.lines = [denial("lookup", 600, PAID, "internal", 500)]
+        self.assert_breaks("errors-are-true")
+
+    def test_a_forged_payment_that_runs(self) -> None:
+        self.story.cuts[2] = [transfer(FORGED, 1)]
+        self.assert_breaks("only-owners-spend")
+
+    def test_a_program_that_runs_dry_or_whose_charge_leaves_out_a_token(self) -> None:
+        honest = transfer(OTHER, 1)
+        for spoiled in (replace(honest, fault=b"ran-dry"), replace(honest, unexplained=1)):
+            self.story.cuts[2] = [spoiled]
+            self.assert_breaks("never-runs-dry")
 
     def test_a_token_from_nothing(self) -> None:
         self.story.minted = 1

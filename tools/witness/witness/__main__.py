@@ -120,7 +120,7 @@ def _recording(
         raise ValueError(f"{network_file} has no development purses for the probes to spend")
     program = _transfer_program(program_file)
     with closing(Recorder(out)) as recorder:
-        recorder.write(Header(len(network.apis)))
+        recorder.write(Header(len(network.apis), network.domain.hex(), network.vote_keys))
         api = Api(network, recorder)
         yield api, Probes(network, api, program, seed)
 

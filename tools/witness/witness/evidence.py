@@ -71,6 +71,8 @@ def read_load(path: Path) -> Iterator[LoadAnswer]:
 class Evidence:
     load: list[LoadAnswer]
     validators: int = 0
+    domain: bytes = b""
+    vote_keys: list[bytes] = field(default_factory=list)
     closing_ms: int | None = None
     payments: dict[bytes, Payment] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
@@ -86,6 +88,8 @@ class Evidence:
             match line:
                 case Header():
                     evidence.validators = line.validators
+                    evidence.domain = bytes.fromhex(line.domain)
+                    evidence.vote_keys = [bytes.fromhex(key) for key in line.vote_keys]
                 case Payment():
                     evidence.payments[bytes.fromhex(line.id)] = line
                 case Fault():

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 from witness.ed25519 import Key
 from witness.record import Exchange, Payment, Recorder, now_ms
-from witness.wire import digest, nat, sized
+from witness.wire import digest, nat, sized, statement
 
 TIMEOUT_S = 6
 _BINARY = "application/octet-stream"
@@ -26,6 +26,7 @@ class Network:
     """The network's id and epoch, as they are signed."""
     apis: list[str]
     regions: list[str]
+    vote_keys: list[str]
     users: int
 
     @staticmethod
@@ -35,6 +36,7 @@ class Network:
             bytes.fromhex(file["networkId"]) + nat(file["epoch"]),
             [seat["api"] for seat in file["validators"]],
             [seat["region"] for seat in file["validators"]],
+            [seat["voteKey"] for seat in file["validators"]],
             min(_USERS_MAX, file["funding"].get("developmentPurses", 0) // 2),
         )
 
@@ -68,6 +70,8 @@ class Cashier:
     domain: bytes
     program: bytes
     key: Key
+    forger: Key | None = None
+    """Signs in the key's place."""
 
     def sign(self, label: str, to: bytes, tokens: int, lifetime_ms: int) -> tuple[Payment, bytes]:
         signed_ms, slack_ms = now_ms(), 10_000
@@ -77,9 +81,12 @@ class Cashier:
         call = digest(self.program) + sized(arguments) + b"\1" + self.key.public + b"\2" + purses
         intent = b"\1" + self.domain + window + secrets.token_bytes(8) + call + b"\0"
         id_ = digest(b"D" + intent)
-        signature = self.key.sign(digest(sized(b"tollgate/deployment") + self.domain + id_))
+        signature = (self.forger or self.key).sign(statement("deployment", self.domain, id_))
         payer, source = address_of(self.key).hex(), address_of(self.key, label).hex()
-        payment = Payment(id_.hex(), signed_ms, payer, source, to.hex(), tokens)
+        until_ms, is_forged = signed_ms + lifetime_ms, self.forger is not None
+        payment = Payment(
+            id_.hex(), signed_ms, payer, source, to.hex(), tokens, until_ms, is_forged
+        )
         return payment, intent + b"\1" + signature + sized(self.program)
 
 

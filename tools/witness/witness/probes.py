@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from witness.network import Api, Cashier, Network, address_of
@@ -34,6 +34,7 @@ class Probes:
         self._payer, self._racer = (
             Cashier(network.domain, program, network.quiet_user(rank)) for rank in (0, 1)
         )
+        self._thief = replace(self._payer, forger=self._racer.key)
         self._contested_label = "witness " + secrets.token_hex(8)
         self._contested = address_of(self._racer.key, self._contested_label)
         self._payee = secrets.token_bytes(32)
@@ -59,7 +60,7 @@ class Probes:
         # Each validator has its own poller, so that one that hangs hides no other.
         poll_s = self._api.size / _POLLS_A_SECOND
         steps: list[tuple[float, Callable[[], None]]]
-        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late)]
+        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (2.0, self._steal)]
         steps += [(poll_s, partial(self._poll, each)) for each in range(self._api.size)]
         with ThreadPoolExecutor(len(steps)) as pool:
             loops = [pool.submit(repeat, *step) for step in steps]
@@ -85,6 +86,9 @@ class Probes:
         ]
         for validator, signed in spends:
             self._send(validator, signed)
+
+    def _steal(self) -> None:
+        self._send(self._some(1)[0], self._sign(self._thief, "", self._payee, 1))
 
     def _send_late(self) -> None:
         """Sends a copy around or long after the time at which its id is forgotten."""

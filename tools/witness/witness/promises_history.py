@@ -3,11 +3,13 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
+from witness import bls
 from witness.evidence import Evidence, Finding, expect
-from witness.wire import Refusal, Status, digest
+from witness.wire import Refusal, Status, digest, statement
 
 # A validator that lost its disk is ready once it has the receipts of this long.
 _KEPT_MS = 10 * 60_000
+_SIGNATURES = 30
 _VERDICT = 1
 _STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
 
@@ -15,6 +17,20 @@ _STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
 def certified(evidence: Evidence) -> Iterator[Finding]:
     yield from evidence.unproved
     yield from (None for shown in evidence.shown if shown.chain)
+
+
+def signed_by_a_quorum(evidence: Evidence) -> Iterator[Finding]:
+    """An even sample. It starts at the newest, whose hash covers every checkpoint below it."""
+    proved = [shown for shown in evidence.shown if shown.chain and evidence.vote_keys]
+    proved.sort(key=lambda shown: -shown.chain[-1].height)
+    for shown in proved[:: 1 + len(proved) // _SIGNATURES]:
+        if votes := shown.chain[-1].votes:
+            keys = [
+                key for voter, key in enumerate(evidence.vote_keys) if votes.voters >> voter & 1
+            ]
+            message = statement("vote", evidence.domain, digest(votes.ballot))
+            is_signed = bls.verifies(keys, message, votes.signature)
+            yield expect(is_signed, f"{shown} was not signed by the voters that it names")
 
 
 def saved(evidence: Evidence) -> Iterator[Finding]:
@@ -65,8 +81,33 @@ def no_fork(evidence: Evidence) -> Iterator[Finding]:
         yield expect(is_joined, f"the history breaks after height {earlier.checkpoint.height}")
 
 
+def time_goes_forward(evidence: Evidence) -> Iterator[Finding]:
+    """So a window that has closed stays closed, and nothing is accepted after it."""
+    for cut in evidence.history:
+        is_later = cut.checkpoint.time_ms > cut.below.time_ms
+        yield expect(is_later, f"height {cut.checkpoint.height} is no later than its parent")
+        for receipt in cut.receipts:
+            payment = evidence.payments.get(receipt.id)
+            if payment and payment.until_ms and receipt.debits:
+                is_in_time = cut.checkpoint.time_ms <= payment.until_ms
+                yield expect(is_in_time, f"{payment.id} was accepted after its window")
+
+
 def expired_is_true(evidence: Evidence) -> Iterator[Finding]:
     ids = [bytes.fromhex(asked.subject) for asked in evidence.denied if asked.error() == "expired"]
     for id_ in ids + [answer.id for answer in evidence.load if answer.height is None]:
         never_ran = all(r.refusal == Refusal.EXPIRED for r in evidence.receipts.get(id_, []))
         yield expect(never_ran, f"{id_.hex()} was called expired, and has a receipt")
+
+
+def errors_are_true(evidence: Evidence) -> Iterator[Finding]:
+    """No request meets a bug, and what was rightly signed is never called invalid."""
+    for asked in evidence.denied:
+        payment = (
+            evidence.payments.get(bytes.fromhex(asked.subject)) if asked.kind == "submit" else None
+        )
+        is_slander = payment and not payment.is_forged and asked.error() == "invalid"
+        problem = (
+            f"validator {asked.validator}'s {asked.kind} at {asked.got_ms}: {asked.body[:200]!r}"
+        )
+        yield expect(asked.code != 500 and not is_slander, problem)

@@ -46,6 +46,22 @@ def paid_as_signed(evidence: Evidence) -> Iterator[Finding]:
             yield expect(is_right, f"{payment.id} did not pay what was signed")
 
 
+def never_runs_dry(evidence: Evidence) -> Iterator[Finding]:
+    """No accepted program lacks a token, and its charge accounts for all that was taken for it."""
+    for id_, receipts in evidence.receipts.items():
+        is_dry = any("ran-dry" in receipt.faults for receipt in receipts)
+        yield expect(not is_dry, f"{id_.hex()} ran out of tokens")
+        if demand := _sum(receipts[0].debits).total():
+            adds_up = all(sum(r.charge) == demand for r in receipts if r.status != Status.FOLLOW_UP)
+            yield expect(adds_up, f"the charge of {id_.hex()} is not its demand of {demand}")
+
+
+def only_owners_spend(evidence: Evidence) -> Iterator[Finding]:
+    for id_, payment in evidence.payments.items():
+        if payment.is_forged:
+            yield expect(id_ not in evidence.receipts, f"{payment.id} is forged, and was judged")
+
+
 def no_overdraft(evidence: Evidence) -> Iterator[Finding]:
     """All that a cut accepts fits what the purse held before it, so none goes negative."""
     for cut, before in _backwards(evidence):

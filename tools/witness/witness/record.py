@@ -18,6 +18,8 @@ def now_ms() -> int:
 @dataclass(frozen=True)
 class Header:
     validators: int
+    domain: str = ""
+    vote_keys: list[str] = field(default_factory=list)
     version: int = VERSION
 
 
@@ -31,6 +33,9 @@ class Payment:
     source: str
     to: str
     tokens: int
+    until_ms: int | None = None
+    """The end of its window."""
+    is_forged: bool = False
 
 
 @dataclass(frozen=True)

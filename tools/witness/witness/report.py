@@ -13,13 +13,18 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
     check.__name__.replace("_", "-"): check
     for check in (
         history.certified,
+        history.signed_by_a_quorum,
         history.saved,
         history.judged_once,
         history.no_fork,
+        history.time_goes_forward,
         history.expired_is_true,
+        history.errors_are_true,
         money.supply_conserved,
         money.spent_is_reductions,
         money.paid_as_signed,
+        money.never_runs_dry,
+        money.only_owners_spend,
         money.no_overdraft,
         money.refused_before_running,
         money.balances_match,

@@ -1,10 +1,10 @@
 """Reads the binary formats of docs/ledger.md and docs/api.md, and follows their hashes.
 
-A certificate's voters are counted, but its BLS signature is not verified.
+A certificate's voters are counted here. Its signature is slow to verify, and is left to `bls`.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from hashlib import sha256
 from itertools import pairwise
@@ -33,6 +33,11 @@ def nat(value: int) -> bytes:
 
 def sized(data: bytes) -> bytes:
     return nat(len(data)) + data
+
+
+def statement(purpose: str, domain: bytes, content_hash: bytes) -> bytes:
+    """What is signed. The domain is the network's id and epoch."""
+    return digest(sized(f"tollgate/{purpose}".encode()) + domain + content_hash)
 
 
 class Reader:
@@ -98,9 +103,20 @@ class Receipt:
     debits: list[tuple[bytes, int]]
     credits: list[tuple[bytes, int]]
     burnt: int
+    charge: tuple[int, ...]
+    """Spent, held, returned and paid."""
+    faults: list[str]
     refusal: Refusal | None = None
     shortfall: tuple[bytes, int] | None = None
     """The purse that fell short, and the demand on it."""
+
+
+@dataclass(frozen=True, slots=True)
+class Votes:
+    ballot: bytes
+    voters: int
+    """Bit i is validator i."""
+    signature: bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,6 +132,8 @@ class Checkpoint:
     purses: int
     held: int
     spent: int
+    votes: Votes | None = field(default=None, compare=False)
+    """Only the last of a chain has them."""
 
 
 def read_receipt(r: Reader) -> Receipt:
@@ -123,19 +141,23 @@ def read_receipt(r: Reader) -> Receipt:
     r.version()
     id_, status, height = r.hash(), Status(r.tag()), r.nat()
     _time, _program, _bound, reductions = r.nat(), r.hash(), r.nat(), r.nat()
-    _charge = [r.nat() for _ in range(4)]
+    charge = tuple(r.nat() for _ in range(4))
     debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
     _output, _error_output, _events = (
         r.many(r.sized),
         r.many(r.sized),
         r.many(lambda: (r.hash(), r.sized())),
     )
-    _faults = r.many(lambda: (r.tag(), r.sized(), r.sized(), r.hash(), r.nat(), r.nat()))
+    faults = r.many(lambda: (r.tag(), r.sized(), r.sized(), r.hash(), r.nat(), r.nat()))
     _names = r.many(lambda: (r.hash(), r.sized()))
     refusal = Refusal(r.tag()) if r.tag() else None
     shortfall = _read_reason(r, refusal)
     raw = r.data[start : r.at]
-    return Receipt(raw, id_, status, height, reductions, debits, credits, burnt, refusal, shortfall)
+    codes = [fault[1].decode() for fault in faults]
+    movements = debits, credits, burnt
+    return Receipt(
+        raw, id_, status, height, reductions, *movements, charge, codes, refusal, shortfall
+    )
 
 
 def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None:
@@ -168,14 +190,14 @@ def read_certified(r: Reader, validators: int) -> list[Checkpoint]:
     """A chain of checkpoints whose last has the votes of more than two-thirds."""
     chain = r.many(lambda: read_checkpoint(r))
     kind, height, voted, voters = r.tag(), r.nat(), r.hash(), int.from_bytes(r.sized(), "little")
-    r.sized()
+    votes = Votes(bytes([kind]) + nat(height) + voted, voters, r.sized())
     require(bool(chain), "no checkpoint")
     require((kind, height, voted) == (3, chain[-1].height, chain[-1].hash), "votes for another")
     require(voters >> validators == 0, "a voter outside the committee")
     require(3 * voters.bit_count() > 2 * validators, "too few voters")
     for below, above in pairwise(chain):
         require((above.parent, above.height) == (below.hash, below.height + 1), "a broken chain")
-    return chain
+    return [*chain[:-1], replace(chain[-1], votes=votes)]
 
 
 def _join(left: bytes, right: bytes) -> bytes:

@@ -1,0 +1,85 @@
+"""The close asks everyone at once and misses no height, and a diary notes the right victims."""
+
+import tempfile
+import threading
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from tests.story import PAID, Story, denial, transfer
+from witness import diary, record
+from witness.closing import Closer
+from witness.evidence import Evidence
+from witness.network import Api, Network
+from witness.probes import Signed
+from witness.record import Exchange, Fault, Header, Recorder
+
+HOSTS = ["http://a:1", "http://a:2", "http://b:1", "http://c:1"]
+NETWORK = Network(b"", HOSTS, ["east", "east", "east", "west"], [], users=2)
+HEIGHTS = 120
+
+
+class StoryApi(Api):
+    """No status comes until all have been asked for. Validator 2 has no history, 3 is slow."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        super().__init__(NETWORK, recorder)
+        cuts = [[transfer(PAID, 1)]] + [[] for _ in range(HEIGHTS - 1)]
+        self._story = Story(cuts, tuple(range(HEIGHTS + 1)))
+        self._everyone = threading.Barrier(self.size, timeout=60)
+        self._has_refused = False
+
+    def status(self, validator: int) -> Exchange:
+        self._everyone.wait()
+        return self._story.status(validator, 0, HEIGHTS)
+
+    def latest(self, validator: int) -> Exchange:
+        if validator == 3 and not self._has_refused:
+            self._has_refused = True
+            return denial("checkpoint", 0, b"", "not-ready", 503)
+        return self._noted(self._story.latest(validator, 0, 1))
+
+    def lookup(self, validator: int, id_: str) -> Exchange:
+        return denial("lookup", 0, PAID, "unknown", 404)
+
+    def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
+        return self._story.balances(validator, 0, 1)
+
+    def cuts(self, validator: int, heights: range) -> Exchange:
+        if validator == 2:
+            return denial("cuts", 0, b"", "pruned", 410)
+        return self._noted(self._story.history(0, heights[:30]))
+
+    def _noted(self, exchange: Exchange) -> Exchange:
+        self.recorder.write(exchange)
+        return exchange
+
+
+class ClosingTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "lines.jsonl"
+
+    def test_short_and_refused_pages_leave_no_gap_and_every_validator_is_heard(self) -> None:
+        with closing(Recorder(self.file)) as recorder:
+            recorder.write(Header(len(HOSTS)))
+            Closer(StoryApi(recorder), opening_height=3).close([], [Signed(PAID.hex(), b"", 0)])
+        evidence = Evidence.of(record.read(self.file), [])
+        heights = [cut.checkpoint.height for cut in evidence.history]
+        self.assertEqual(heights, list(range(4, HEIGHTS + 1)))
+        heard = [s.exchange.validator for s in evidence.shown if s.exchange.kind == "checkpoint"]
+        self.assertCountEqual(heard, range(len(HOSTS)))
+
+    def test_past_the_limit_everyone_is_isolated(self) -> None:
+        diary.begin(self.file, NETWORK, "one", ["west", "c", "3"], are_dead=False, at_ms=1)
+        diary.end(self.file, at_ms=2)
+        diary.begin(self.file, NETWORK, "two", ["0-1"], are_dead=True, at_ms=3)
+        diary.end(self.file, at_ms=4)
+        faults = [Fault("one", 1, 2, [3]), Fault("two", 3, 4, [0, 1, 2, 3], [0, 1])]
+        self.assertEqual(list(record.read(self.file)), faults)
+        with self.assertRaises(ValueError):
+            diary.end(self.file, at_ms=5)
+
+    def test_a_victim_that_the_network_lacks_is_refused(self) -> None:
+        for victim in ("north", "4", "2-4"):
+            with self.assertRaises(ValueError):
+                diary.begin(self.file, NETWORK, "typo", [victim], are_dead=False, at_ms=1)
