@@ -19,12 +19,24 @@ public final class Authorized {
 
   /** Checks the cheap things first, and then one signature, about 40 µs, for each signer. */
   public static Verdict<Authorized> check(Deployment deployment, Domain network) {
+    return checkEndorsed(deployment, network)
+        .then(
+            authorized ->
+                signatureFault(deployment)
+                    .<Verdict<Authorized>>map(Invalid::verdict)
+                    .orElseGet(() -> new Verdict.Valid<>(authorized)));
+  }
+
+  /**
+   * Checks all but the signatures. It is only for bytes whose signatures an honest validator is
+   * known to have verified.
+   */
+  public static Verdict<Authorized> checkEndorsed(Deployment deployment, Domain network) {
     Intent intent = deployment.intent();
     if (!intent.domain().equals(network)) {
       return new Invalid.WrongNetwork(intent.domain(), network).verdict();
     }
     return policyFault(intent)
-        .or(() -> signatureFault(deployment))
         .<Verdict<Authorized>>map(Invalid::verdict)
         .orElseGet(() -> new Verdict.Valid<>(new Authorized(deployment, Parties.of(intent))));
   }

@@ -16,6 +16,7 @@ import tollgate.machine.Machine;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Name;
@@ -83,6 +84,11 @@ public final class Ledger {
   /** Whether the id was accepted or refused. It is forgotten soon after its window closes. */
   public boolean isJudged(Hash id) {
     return books.judged().contains(id);
+  }
+
+  /** The same, but quicker, since its window says where to look. */
+  public boolean isJudged(Deployment deployment) {
+    return books.judged().contains(deployment.id(), deployment.window().untilMs());
   }
 
   public boolean isDelayed(Hash id) {

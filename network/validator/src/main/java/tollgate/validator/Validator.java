@@ -33,6 +33,7 @@ import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Drift;
+import tollgate.validator.execution.Endorsement;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
@@ -78,7 +79,8 @@ public final class Validator implements Network.Receiver {
     consensus = new Consensus(host, committee, signer, settings.tuning(), new Ordered());
     self = committee.indexOf(signer.identity()).orElseThrow();
     Verdicts verdicts = new Verdicts(committee.domain());
-    checks = new BlockChecks(loop, verdicts, metrics, this::onChecked);
+    var seat = new BlockChecks.Seat(self, committee.size(), settings.busyPerSecond());
+    checks = new BlockChecks(host, seat, verdicts, metrics, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted);
     Peers peers = new Peers(host, committee, self);
     keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
@@ -114,6 +116,8 @@ public final class Validator implements Network.Receiver {
   public void onFrame(int peer, byte[] frame) {
     if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
       consensus.onFrame(peer, frame);
+    } else if (frame[0] == Endorsement.KIND) {
+      checks.onEndorsement(peer, frame);
     } else {
       keeper.onFrame(peer, frame, recovery);
     }

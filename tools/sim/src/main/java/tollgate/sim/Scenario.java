@@ -43,7 +43,10 @@ public record Scenario(
 
   public static Scenario of(long seed, int size) {
     SplittableRandom random = new SplittableRandom(seed ^ 0x5CE7A210L);
-    Settings settings = new Settings(tuning(random), RETENTION, random.nextLong(2_000, 8_000));
+    // These rates are low, so half the seeds count any rate as busy, and share out signatures.
+    int busyPerSecond = seed % 2 == 0 ? 0 : Settings.STANDARD.busyPerSecond();
+    Settings settings =
+        new Settings(tuning(random), RETENTION, random.nextLong(2_000, 8_000), busyPerSecond);
     List<Fault> faults = shuffled(List.of(Fault.values()), random);
     return new Scenario(
         seed,

@@ -29,7 +29,7 @@ sealed interface Inspection {
   static Inspection against(Ledger ledger, Submission submission) {
     Deployment deployment = submission.deployment();
     Hash id = deployment.id();
-    if (ledger.isJudged(id) || ledger.isDelayed(id)) {
+    if (ledger.isJudged(deployment) || ledger.isDelayed(id)) {
       return new Answered(submission, new Admission.Admitted(id, false));
     }
     return new Funded(

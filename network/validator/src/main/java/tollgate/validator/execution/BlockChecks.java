@@ -8,15 +8,25 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.consensus.Block;
+import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.pace.Recent;
 
-/** Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. */
+/**
+ * Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. A block
+ * that the {@link Rota} gives to others waits for their endorsements.
+ */
 public final class BlockChecks {
+  /** How long a final block waits for endorsements, before we verify its signatures after all. */
+  static final long PATIENCE_MICROS = 200_000;
+
   private static final int BATCH_BYTES = 32 << 10;
   private static final int OWN_ENTRIES_MAX = 2048;
 
@@ -24,7 +34,8 @@ public final class BlockChecks {
   static final class Check {
     private final Block block;
     private final long arrivedMicros;
-    private boolean isBegun;
+    private boolean isFinal;
+    private boolean isEndorsed;
     private @Nullable CheckedBlock result;
 
     private Check(Block block, long arrivedMicros) {
@@ -35,24 +46,36 @@ public final class BlockChecks {
     @Nullable CheckedBlock result() {
       return result;
     }
+
+    private Hash payload() {
+      return block.id().hash();
+    }
   }
+
+  /** Our place in the committee, and the rate from which it shares out signatures. */
+  public record Seat(int self, int committeeSize, int busyPerSecond) {}
 
   private final Loop loop;
   private final Verdicts verdicts;
   private final Metrics metrics;
   private final Consumer<CheckedBlock> onChecked;
+  private final Endorsers endorsers;
+  private final Rota rota;
   private final Map<Block, Check> notYetFinal = new HashMap<>();
+  private final Map<Hash, Check> leftToOthers = new HashMap<>();
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
   private boolean isChecking;
 
   public BlockChecks(
-      Loop loop, Verdicts verdicts, Metrics metrics, Consumer<CheckedBlock> onChecked) {
-    this.loop = loop;
+      Host host, Seat seat, Verdicts verdicts, Metrics metrics, Consumer<CheckedBlock> onChecked) {
+    this.loop = host.loop();
     this.verdicts = verdicts;
     this.metrics = metrics;
     this.onChecked = onChecked;
+    this.endorsers = new Endorsers(seat.committeeSize());
+    this.rota = new Rota(host, seat.self(), seat.committeeSize(), seat.busyPerSecond(), endorsers);
   }
 
   /** Spares a second check of a payload whose entries our own door has checked. */
@@ -63,31 +86,81 @@ public final class BlockChecks {
   public void onBlock(Block block) {
     Check check = new Check(block, loop.nowMicros());
     notYetFinal.put(block, check);
-    List<Entry> vouched = own.remove(block.id().hash());
-    if (vouched == null) {
+    List<Entry> vouched = own.remove(check.payload());
+    if (vouched != null) {
+      settle(check, new CheckedBlock(block.lane(), vouched, 0));
+    } else if (rota.isOurs(block)
+        || endorsers.areEnoughFor(check.payload())
+        || leftToOthers.putIfAbsent(check.payload(), check) != null) {
       early.add(check);
       checkNext();
-    } else {
-      check.isBegun = true;
-      check.result = new CheckedBlock(block.lane(), vouched, 0);
     }
   }
 
   public void onDropped(Block block) {
-    early.remove(notYetFinal.remove(block));
+    Check check = notYetFinal.remove(block);
+    early.remove(check);
+    leftToOthers.remove(block.id().hash(), check);
   }
 
-  Check onFinal(Block block) {
-    Check known = notYetFinal.remove(block);
-    Check check = known == null ? new Check(block, loop.nowMicros()) : known;
-    if (!check.isBegun) {
-      early.remove(check);
-      urgent.add(check);
+  /** Takes a peer's frame of the kind {@link Endorsement#KIND}. */
+  public void onEndorsement(int peer, byte[] frame) {
+    if (!rota.isInUse()) {
+      return;
     }
-    return check;
+    Endorsement endorsement;
+    try {
+      endorsement = Decoder.whole(frame, Endorsement::decode);
+    } catch (MalformedException _) {
+      return;
+    }
+    rota.onHeard(peer);
+    for (Hash payload : endorsement.payloads()) {
+      endorsers.add(peer, payload);
+      Check check = endorsers.areEnoughFor(payload) ? leftToOthers.remove(payload) : null;
+      if (check != null) {
+        (check.isFinal ? urgent : early).add(check);
+      }
+    }
+    checkNext();
   }
 
-  void checkNext() {
+  /** The checks of a final cut's blocks. */
+  List<Check> onFinal(List<Block> blocks) {
+    List<Check> checks = new ArrayList<>(blocks.size());
+    for (Block block : blocks) {
+      Check known = notYetFinal.remove(block);
+      Check check = known == null ? new Check(block, loop.nowMicros()) : known;
+      check.isFinal = true;
+      if (known == null || early.remove(check)) {
+        urgent.add(check);
+      }
+      checks.add(check);
+    }
+    if (!leftToOthers.isEmpty()) {
+      loop.after(PATIENCE_MICROS, () -> stopWaitingFor(checks));
+    }
+    checkNext();
+    return checks;
+  }
+
+  private void stopWaitingFor(List<Check> checks) {
+    boolean isFirst = true;
+    for (Check check : checks) {
+      if (leftToOthers.remove(check.payload(), check)) {
+        // Passing someone over changes the rota, by which the rest were not yet shared out.
+        if (isFirst) {
+          rota.onOverdue(check.block);
+        }
+        isFirst = false;
+        metrics.count(Count.ENDORSEMENTS_OVERDUE);
+        urgent.add(check);
+      }
+    }
+    checkNext();
+  }
+
+  private void checkNext() {
     SequencedSet<Check> queue = urgent.isEmpty() ? early : urgent;
     if (isChecking || queue.isEmpty()) {
       return;
@@ -95,24 +168,38 @@ public final class BlockChecks {
     List<Check> batch = new ArrayList<>();
     for (int bytes = 0; bytes < BATCH_BYTES && !queue.isEmpty(); ) {
       Check check = queue.removeFirst();
-      check.isBegun = true;
+      check.isEndorsed = endorsers.areEnoughFor(check.payload());
       batch.add(check);
       bytes += check.block.payload().length;
     }
     isChecking = true;
     loop.work(
         Loop.Worker.CHECK,
-        () -> batch.stream().map(check -> verdicts.check(check.block)).toList(),
+        () -> batch.stream().map(this::perform).toList(),
         results -> finish(batch, results));
+  }
+
+  private CheckedBlock perform(Check check) {
+    return check.isEndorsed ? verdicts.checkEndorsed(check.block) : verdicts.check(check.block);
   }
 
   private void finish(List<Check> batch, List<CheckedBlock> results) {
     isChecking = false;
     checkNext();
     for (int i = 0; i < batch.size(); i++) {
-      batch.get(i).result = results.get(i);
+      settle(batch.get(i), results.get(i));
       metrics.time(Stage.BLOCK_CHECK, loop.nowMicros() - batch.get(i).arrivedMicros);
     }
     results.forEach(onChecked);
+  }
+
+  private void settle(Check check, CheckedBlock result) {
+    check.result = result;
+    rota.count(result.entries().size());
+    if (check.isEndorsed) {
+      metrics.count(Count.ENDORSED_ENTRIES, result.entries().size());
+    } else if (result.invalidEntries() == 0) {
+      rota.endorse(check.block);
+    }
   }
 }

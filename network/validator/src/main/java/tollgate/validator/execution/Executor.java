@@ -23,6 +23,9 @@ import tollgate.validator.snapshot.Pin;
 
 /** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
 public final class Executor {
+  /** Enough to keep the worker busy. A question to the ledger waits behind no more than these. */
+  private static final int WITH_WORKER_MAX = 2;
+
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
   /** One ledger's life. Results from an earlier one are thrown away. */
@@ -88,10 +91,7 @@ public final class Executor {
   public void onFinal(FinalCut cut) {
     Invariant.check(cut.cut().height() == finalHeight + 1, "final cuts come in order");
     finalHeight++;
-    waiting.add(
-        new Waiting(
-            cut.anchor(), cut.blocks().stream().map(checks::onFinal).toList(), loop.nowMicros()));
-    checks.checkNext();
+    waiting.add(new Waiting(cut.anchor(), checks.onFinal(cut.blocks()), loop.nowMicros()));
     runChecked();
   }
 
@@ -99,6 +99,7 @@ public final class Executor {
   public void runChecked() {
     Run current = run;
     while (current != null
+        && finalHeight - waiting.size() - executedHeight < WITH_WORKER_MAX
         && !waiting.isEmpty()
         && waiting.element().checks().stream().allMatch(check -> check.result() != null)) {
       Waiting cut = waiting.remove();
@@ -146,6 +147,7 @@ public final class Executor {
     }
     executedHeight = executed.height();
     executedTimeMs = executed.checkpoint().timeMs();
+    runChecked();
     onExecuted.accept(executed);
   }
 

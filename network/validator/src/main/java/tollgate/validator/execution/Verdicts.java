@@ -3,6 +3,8 @@ package tollgate.validator.execution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -60,15 +62,31 @@ public final class Verdicts {
     if (known != null) {
       return known.verdict();
     }
-    Verdict<Entry> verdict =
-        Deployment.read(bytes)
-            .then(deployment -> Authorized.check(deployment, domain))
-            .then(authorized -> withProgram(authorized, bytes.length));
+    Verdict<Entry> verdict = read(bytes, Authorized::check);
     entries.put(key, new Remembered<>(verdict, bytes.length));
     return verdict;
   }
 
   CheckedBlock check(Block block) {
+    return checkEach(block, this::check);
+  }
+
+  /**
+   * All but the signatures, for a block in which an honest validator has verified them. These
+   * verdicts are not remembered, so what we endorse is always first hand.
+   */
+  CheckedBlock checkEndorsed(Block block) {
+    return checkEach(block, bytes -> read(bytes, Authorized::checkEndorsed));
+  }
+
+  private Verdict<Entry> read(
+      byte[] bytes, BiFunction<Deployment, Domain, Verdict<Authorized>> authorize) {
+    return Deployment.read(bytes)
+        .then(deployment -> authorize.apply(deployment, domain))
+        .then(authorized -> withProgram(authorized, bytes.length));
+  }
+
+  private static CheckedBlock checkEach(Block block, Function<byte[], Verdict<Entry>> check) {
     List<byte[]> encoded;
     try {
       encoded = Decoder.whole(block.payload(), Payload::decode);
@@ -77,7 +95,7 @@ public final class Verdicts {
     }
     List<Entry> valid = new ArrayList<>(encoded.size());
     for (byte[] bytes : encoded) {
-      if (check(bytes) instanceof Verdict.Valid<Entry>(Entry entry)) {
+      if (check.apply(bytes) instanceof Verdict.Valid<Entry>(Entry entry)) {
         valid.add(entry);
       }
     }
