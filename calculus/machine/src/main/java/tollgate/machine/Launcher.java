@@ -1,9 +1,9 @@
 package tollgate.machine;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Recent;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -22,7 +22,7 @@ final class Launcher {
   private static final int CODES_MAX = 64;
 
   /** The programs used last. Forgetting one changes no result. */
-  private final LinkedHashMap<Hash, Code> codes = new LinkedHashMap<>(CODES_MAX, 0.75f, true);
+  private final Recent<Hash, Code> codes = new Recent<>(CODES_MAX);
 
   void launch(Accepted deployment, Cut cut) {
     Instance instance = deployment.instance();
@@ -47,14 +47,7 @@ final class Launcher {
   /** A program counts once, so its residents must share one copy. */
   private Code codeOf(VerifiedProgram program, Cut cut) {
     Code resident = cut.state().occupancy().code(program.hash());
-    if (resident != null) {
-      return resident;
-    }
-    Code code = codes.computeIfAbsent(program.hash(), _ -> new Code(program));
-    if (codes.size() > CODES_MAX) {
-      codes.pollFirstEntry();
-    }
-    return code;
+    return resident != null ? resident : codes.getOrAdd(program.hash(), () -> new Code(program));
   }
 
   private static Rope rootFrame(Accepted deployment, Author author) {

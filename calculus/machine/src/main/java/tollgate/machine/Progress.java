@@ -46,7 +46,8 @@ public record Progress(
   /**
    * A value that a program announced, printed as output is.
    *
-   * @param topic a purse's address, or the {@link Publication#topic} of a published name
+   * @param topic a purse's address, or the {@link tollgate.machine.value.Author#topic} of a
+   *     published name
    */
   public record Event(Hash topic, String text) {}
 }

@@ -3,7 +3,6 @@ package tollgate.machine;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
@@ -14,11 +13,6 @@ public final class Publication {
 
   Publication(Name name) {
     this.name = name;
-  }
-
-  /** The topic of the events of the deployment that published a name. */
-  public static Hash topic(Hash publisher, String label) {
-    return Author.topic(publisher, label);
   }
 
   /** The deployment that published it, which an import pins. */

@@ -2,12 +2,10 @@ package tollgate.client;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.Refusal;
+import tollgate.protocol.Topics;
 
 /**
  * A purse or a published name: something that has a history.
@@ -21,17 +19,11 @@ public record Subject(String path, Hash topic) {
 
   public static Subject name(Name name) {
     String label = URLEncoder.encode(name.label(), StandardCharsets.UTF_8).replace("+", "%20");
-    return new Subject(
-        "/v1/names/" + name.publisher() + "/" + label, name.encode(new Encoder()).digest());
+    return new Subject("/v1/names/" + name.publisher() + "/" + label, Topics.of(name));
   }
 
   /** A true receipt about something else would still be a lie in this subject's history. */
   boolean isIn(Receipt receipt) {
-    return Stream.concat(
-                receipt.movements().debits().stream(), receipt.movements().credits().stream())
-            .anyMatch(amount -> amount.purse().equals(topic))
-        || receipt.effects().events().stream().anyMatch(event -> event.topic().equals(topic))
-        || receipt.effects().names().stream().anyMatch(each -> name(each).equals(this))
-        || (receipt.refusal() instanceof Refusal.ShortOfFunds funds && funds.purse().equals(topic));
+    return Topics.of(receipt).contains(topic);
   }
 }

@@ -1,11 +1,10 @@
 package tollgate.client;
 
-import java.util.LinkedHashMap;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tollgate.crypto.Ballot;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -16,7 +15,7 @@ final class Verifier {
   private static final int REMEMBERED_MAX = 4096;
 
   private final Supplier<Committee> newCommittee;
-  private final SequencedMap<Ballot, Votes> verified = new LinkedHashMap<>();
+  private final Recent<Hash, Votes> verified = new Recent<>(REMEMBERED_MAX);
   private @Nullable Committee committee;
 
   /** The committee is made on first use, since that loads native code and decompresses keys. */
@@ -51,12 +50,14 @@ final class Verifier {
   }
 
   private synchronized @Nullable Votes trusted(Votes claim) {
-    if (!verified.containsKey(claim.ballot()) && committee().certify(claim).isPresent()) {
-      verified.put(claim.ballot(), claim);
-      if (verified.size() > REMEMBERED_MAX) {
-        verified.pollFirstEntry();
-      }
+    Votes known = verified.get(claim.ballot().digest());
+    if (known != null && known.ballot().equals(claim.ballot())) {
+      return known;
     }
-    return verified.get(claim.ballot());
+    if (committee().certify(claim).isEmpty()) {
+      return null;
+    }
+    verified.put(claim.ballot().digest(), claim);
+    return claim;
   }
 }

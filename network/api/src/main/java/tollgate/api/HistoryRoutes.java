@@ -8,12 +8,12 @@ import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.protocol.Topics;
 import tollgate.schema.History;
 import tollgate.validator.Validator;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
-import tollgate.validator.history.Topics;
 
 /**
  * The receipts about a purse or a published name, in pages or as a stream. A stream reads history

@@ -9,9 +9,9 @@ import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
 import tollgate.codec.Hash;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Topics;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Validator;
-import tollgate.validator.history.Topics;
 
 /** Wakes the exchanges that wait for news. With none waiting, a cut costs nothing here. */
 final class Watchers {

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
@@ -21,7 +22,6 @@ import tollgate.validator.history.Lookups;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
-import tollgate.validator.pace.Recent;
 
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.protocol.Receipt;
@@ -20,7 +21,6 @@ import tollgate.validator.execution.Payload;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
-import tollgate.validator.pace.Recent;
 
 /** Our own lane: proposes what the door admits, and follows each deployment until it is judged. */
 public final class Lane {

@@ -1,7 +1,7 @@
 package tollgate.validator.door;
 
+import tollgate.codec.Recent;
 import tollgate.validator.pace.Allowance;
-import tollgate.validator.pace.Recent;
 
 /**
  * How sources, or payers, have behaved lately. Waste lowers a standing and useful deployments raise

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.host.Host;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -12,7 +13,6 @@ import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
-import tollgate.validator.pace.Recent;
 
 /** Says who has had their share of our lane, and learns that from what final cuts did. */
 final class Throttle {

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.consensus.Block;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
-import tollgate.validator.pace.Recent;
 
 /**
  * Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. A block

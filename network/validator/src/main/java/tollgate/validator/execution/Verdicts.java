@@ -9,6 +9,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.consensus.Block;
 import tollgate.crypto.Domain;
 import tollgate.kernel.check.VerifiedProgram;
@@ -17,7 +18,6 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Verdict;
-import tollgate.validator.pace.Recent;
 
 /** Checks signatures and proofs, and remembers recent verdicts. Any thread may use it. */
 public final class Verdicts {

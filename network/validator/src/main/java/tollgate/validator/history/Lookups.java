@@ -6,12 +6,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
-import tollgate.validator.pace.Recent;
+import tollgate.protocol.Topics;
 
 /** The questions that history answers, each with bounded work. Only the bulk worker may ask. */
 public final class Lookups {

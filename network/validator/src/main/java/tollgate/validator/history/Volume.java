@@ -13,6 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Topics;
 import tollgate.validator.files.FramedFile;
 
 /**

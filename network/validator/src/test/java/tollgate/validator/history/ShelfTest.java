@@ -15,6 +15,7 @@ import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Topics;
 import tollgate.protocol.Window;
 
 class ShelfTest {

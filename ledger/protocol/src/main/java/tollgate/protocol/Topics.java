@@ -1,19 +1,16 @@
-package tollgate.validator.history;
+package tollgate.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.machine.Publication;
-import tollgate.protocol.Name;
-import tollgate.protocol.Receipt;
-import tollgate.protocol.Refusal;
 
 /** What receipts can be looked up by, beside their id: addresses and published names. */
 public final class Topics {
   private Topics() {}
 
   public static Hash of(Name name) {
-    return Publication.topic(name.publisher(), name.label());
+    return name.encode(new Encoder()).digest();
   }
 
   /** The purses that a receipt moved or fell short in, its events' topics, and its names. */

@@ -1,4 +1,4 @@
-package tollgate.validator.pace;
+package tollgate.codec;
 
 import java.util.LinkedHashMap;
 import java.util.function.Supplier;
