@@ -34,6 +34,7 @@ public final class NodeMain {
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
     Node node = Node.start(config, NodeMain::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+    CompilerPriority.lower();
     HeapTrim.start();
     new CountDownLatch(1).await();
   }

@@ -1,0 +1,74 @@
+package tollgate.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Makes the optimising compiler give way to the validator, whose core it shares. The JVM's own
+ * option for this would also slow the quick compiler, which is what gets code out of the
+ * interpreter. Lowering a priority needs no privilege.
+ */
+final class CompilerPriority {
+  /**
+   * About a tenth of another thread's share. With none, a full core would never get faster code,
+   * and a collection could wait long for the compiler to let go of the heap.
+   */
+  static final int NICENESS = 10;
+
+  private static final System.Logger LOG = System.getLogger("tollgate.node");
+  private static final int PRIO_PROCESS = 0;
+
+  private CompilerPriority() {}
+
+  /** A validator's options start all of its compiler threads with the JVM. */
+  static void lower() {
+    try {
+      for (int thread : compilerThreads()) {
+        // The only refusal is to raise it, for a process that was started even lower.
+        int _ = (int) setpriority().invokeExact(PRIO_PROCESS, thread, NICENESS);
+      }
+    } catch (Throwable e) {
+      LOG.log(Level.WARNING, "the compiler keeps its priority, so warming up is slower: " + e);
+    }
+  }
+
+  /** Linux's ids of the optimising compiler's threads. */
+  static List<Integer> compilerThreads() throws IOException {
+    List<Integer> ids = new ArrayList<>();
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      for (Path thread : threads.toList()) {
+        if (isCompiler(thread)) {
+          ids.add(Integer.parseInt(thread.getFileName().toString()));
+        }
+      }
+    }
+    return ids;
+  }
+
+  private static boolean isCompiler(Path thread) throws IOException {
+    try {
+      return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+    } catch (NoSuchFileException ended) {
+      return false;
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle setpriority() {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("setpriority"),
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  }
+}

@@ -1,0 +1,29 @@
+package tollgate.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class CompilerPriorityTest {
+  private static final int NICENESS_FIELD = 16;
+
+  @Test
+  void theCompilerGivesWayAndOtherThreadsDoNot() throws IOException {
+    // Further compiler threads come and go in a test's JVM. The first stays.
+    Path compiler = Path.of("/proc/self/task/" + CompilerPriority.compilerThreads().getFirst());
+    int own = nicenessOf(Path.of("/proc/thread-self"));
+
+    CompilerPriority.lower();
+
+    assertThat(nicenessOf(compiler)).isGreaterThanOrEqualTo(CompilerPriority.NICENESS);
+    assertThat(nicenessOf(Path.of("/proc/thread-self"))).isEqualTo(own);
+  }
+
+  private static int nicenessOf(Path thread) throws IOException {
+    String stat = Files.readString(thread.resolve("stat"));
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(") ") + 2).split(" ")[NICENESS_FIELD]);
+  }
+}
