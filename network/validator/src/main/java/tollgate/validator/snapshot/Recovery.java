@@ -137,8 +137,7 @@ public final class Recovery {
     // With fewer links, too few could answer, and the wait for a live snapshot would run out.
     if (now >= nextAskMicros && peers.linked().size() > peers.committee().faultsMax()) {
       nextAskMicros = now + ASK_MICROS;
-      asks++;
-      snapshots.announce(true);
+      snapshots.ask(asks++);
     }
     boolean hasWaited = asks > ASKS_FOR_LIVE;
     long offered =

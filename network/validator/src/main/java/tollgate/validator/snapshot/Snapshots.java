@@ -43,6 +43,7 @@ public final class Snapshots {
   private final List<List<Long>> offers;
   private final long[] liveOffers;
   private final LiveSnapshot live;
+  private final Announcer announcer;
   private final BitSet askers = new BitSet();
 
   public Snapshots(Host host, Peers peers) {
@@ -51,6 +52,7 @@ public final class Snapshots {
     this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
     this.liveOffers = new long[peers.committee().size()];
     this.live = new LiveSnapshot(host.loop());
+    this.announcer = new Announcer(peers, this::ourOffers);
   }
 
   /** What decides after each cut whether to pin a ledger that starts at a checkpoint. */
@@ -69,6 +71,7 @@ public final class Snapshots {
 
   public void tick() {
     live.tick();
+    announcer.tick();
   }
 
   /** Restores the newest snapshot on disk that is whole, and deletes any above it. */
@@ -119,9 +122,9 @@ public final class Snapshots {
         .toList();
   }
 
-  /** Tells peers what we keep. With {@code asks}, each replies in kind. */
-  void announce(boolean asks) {
-    peers.linked().forEach(peer -> peers.send(peer, ourOffers(asks)));
+  /** Asks peers what they keep, in a round of a search that counts from 0. */
+  void ask(int round) {
+    announcer.ask(round);
   }
 
   public void onOffers(int peer, Message.Offers theirs) {
@@ -150,7 +153,7 @@ public final class Snapshots {
   void add(long height) {
     inUseUntilMicros.put(height, Long.MIN_VALUE);
     prune();
-    announce(false);
+    announcer.tellAllInTurn();
   }
 
   private void prune() {
