@@ -57,12 +57,15 @@ final class Keeper {
             _ -> metrics.count(Count.SNAPSHOTS_WRITTEN));
   }
 
-  /**
-   * Whether history reaches from as far back as it is kept to past a height, with no gap. Operators
-   * replace the next disk once we are ready, so anything less could lose receipts everywhere.
-   */
-  boolean hasReceiptsPast(long height) {
-    return history.span().high() > height && backfill.isDone();
+  /** What is left of a phase once history is considered, for a ledger that began at a height. */
+  Phase qualify(Phase phase, long startHeight) {
+    if (history.span().high() <= startHeight) {
+      return Phase.CATCHING_UP;
+    }
+    if (backfill.isDone()) {
+      return phase;
+    }
+    return phase == Phase.READY ? Phase.FILLING : Phase.CATCHING_UP;
   }
 
   void keep(Certified certified) {

@@ -25,6 +25,9 @@ import tollgate.validator.history.Page;
 
 /** Certified receipts and checkpoints. They stay true, so a stale validator still serves them. */
 public final class Receipts {
+  private static final Unavailable FILLING =
+      new Unavailable(Unavailable.Reason.BEHIND, Phase.FILLING.meaning());
+
   private final History history;
   private final Supplier<Phase> phase;
   private final Predicate<Hash> isInMempool;
@@ -54,23 +57,29 @@ public final class Receipts {
 
   public void find(Hash id, Consumer<Answer<Trail>> answer) {
     boolean isPending = isInMempool.test(id) || isUncertified.test(id);
-    ask(lookups -> new Trail(lookups.receiptsOf(id), isPending, lookups.span().fromMs()), answer);
+    ask(
+        lookups -> new Trail(lookups.receiptsOf(id), isPending, lookups.span().fromMs()),
+        Receipts::standsAlone,
+        answer);
   }
 
   /** The answer is empty if the height is pruned, or not yet certified. */
   public void checkpoint(long height, Consumer<Answer<Optional<CertifiedCheckpoint>>> answer) {
-    ask(lookups -> lookups.checkpoint(height), answer);
+    ask(lookups -> lookups.checkpoint(height), Optional::isPresent, answer);
   }
 
   /** Consecutive heights from one, or from the lowest kept. There may be fewer than the limit. */
   public void cuts(long fromHeight, int limit, Consumer<Answer<List<CutRecord>>> answer) {
-    ask(lookups -> lookups.cuts(fromHeight, limit), answer);
+    ask(
+        lookups -> lookups.cuts(fromHeight, limit),
+        cuts -> !cuts.isEmpty() && cuts.getFirst().height() == fromHeight,
+        answer);
   }
 
   /** The receipts past a cursor that concern an address or a published name. */
   public void about(
       Hash topic, Cursor cursor, Order order, int limit, Consumer<Answer<Page>> answer) {
-    ask(lookups -> lookups.about(topic, cursor, order, limit), answer);
+    ask(lookups -> lookups.about(topic, cursor, order, limit), _ -> false, answer);
   }
 
   void onCertified(CertifiedCut cut) {
@@ -102,11 +111,32 @@ public final class Receipts {
     }
   }
 
-  /** One that is not ready could only mislead, by not finding what it has yet to fetch. */
-  private <T> void ask(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
+  /** Whether no older receipt could change what a trail says. */
+  private static boolean standsAlone(Trail trail) {
+    return !trail.receipts().isEmpty()
+        && trail.receipts().getFirst().receipt().status() != Receipt.Status.FOLLOW_UP;
+  }
+
+  /**
+   * One that is not ready could mislead, by not finding what it has yet to fetch. While it fills
+   * its history it gives only the answers that {@code standsAlone} accepts.
+   */
+  private <T> void ask(
+      Function<Lookups, T> question, Predicate<T> standsAlone, Consumer<Answer<T>> answer) {
     Phase now = phase.get();
     Optional<Unavailable> closed = now == Phase.STALE ? Optional.empty() : now.whyClosed();
-    closed.ifPresentOrElse(
-        why -> answer.accept(new Answer.Withheld<>(why)), () -> history.ask(question, answer));
+    if (closed.isPresent()) {
+      answer.accept(new Answer.Withheld<>(closed.get()));
+      return;
+    }
+    history.ask(
+        question,
+        found -> {
+          boolean mayMislead =
+              now == Phase.FILLING
+                  && found instanceof Answer.Given<T>(T value)
+                  && !standsAlone.test(value);
+          answer.accept(mayMislead ? new Answer.Withheld<>(FILLING) : found);
+        });
   }
 }

@@ -154,8 +154,8 @@ public final class Validator implements Network.Receiver {
     if (executor.ledger().isEmpty()) {
       return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
     }
-    return consensus.isReady() && keeper.hasReceiptsPast(executor.startHeight())
-        ? freshness.phase()
+    return consensus.isReady()
+        ? keeper.qualify(freshness.phase(), executor.startHeight())
         : Phase.CATCHING_UP;
   }
 

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,12 +18,18 @@ import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Genesis;
+import tollgate.protocol.Receipt;
 import tollgate.validator.Phase;
+import tollgate.validator.Receipts;
 import tollgate.validator.Settings;
 import tollgate.validator.Trail;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.door.Admission;
 import tollgate.validator.history.Backfill;
+import tollgate.validator.history.Cursor;
+import tollgate.validator.history.CutRecord;
+import tollgate.validator.history.Order;
+import tollgate.validator.history.Page;
 import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
@@ -263,11 +270,46 @@ class ComingBackTest {
                     member,
                     message -> message instanceof Message.Piece ? message : garble(message)));
     rig.payFor(3);
-    assertThat(rig.at(0).phase()).isEqualTo(Phase.CATCHING_UP);
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.FILLING);
     assertThat(rig.count(0, Count.HEIGHTS_BACKFILLED)).isZero();
 
     rig.lie(3, message -> message);
     rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void oneThatLacksOldReceiptsServesNewDeploymentsAndDeniesNoOldOne() {
+    Rig rig = new Rig(21);
+    Deployment old = rig.deployments.pay(1, Deployments.address(2), 5, rig.window(2_000));
+    long oldHeight = rig.deploy(1, old).receipt().height();
+    rig.payFor(14);
+    for (int member = 1; member < 4; member++) {
+      rig.lie(member, message -> message instanceof Message.HistorySlice ? null : message);
+    }
+    rig.wipe(0);
+    rig.await("it serves", () -> rig.at(0).phase() == Phase.FILLING);
+
+    Receipts receipts = rig.at(0).receipts();
+    Deployment fresh = rig.payment();
+    assertThat(rig.deploy(0, fresh).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(rig.<Trail>given(answer -> receipts.find(fresh.id(), answer)).receipts()).hasSize(1);
+    assertThat(rig.submit(0, old)).isInstanceOf(Admission.Unknown.class);
+    assertWithheld(rig, (Consumer<Answer<Trail>> answer) -> receipts.find(old.id(), answer));
+    assertWithheld(
+        rig, (Consumer<Answer<List<CutRecord>>> answer) -> receipts.cuts(oldHeight, 1, answer));
+    assertWithheld(
+        rig,
+        (Consumer<Answer<Page>> answer) ->
+            receipts.about(Deployments.address(2), Cursor.START, Order.OLDEST_FIRST, 1, answer));
+    assertThat(rig.at(0).isReady()).isFalse();
+
+    rig.lie(3, message -> message);
+    rig.assertHasAllSaved(0);
+    assertThat(rig.submit(0, old)).isEqualTo(new Admission.Admitted(old.id(), false));
+  }
+
+  private static <T> void assertWithheld(Rig rig, Consumer<Consumer<Answer<T>>> question) {
+    assertThat(rig.result(question)).isInstanceOf(Answer.Withheld.class);
   }
 
   @Test
