@@ -21,7 +21,7 @@ public final class ProgramCodec {
     HeaderCodec.write(program.header(), out);
     TypeCodec.write(program.fuel(), out);
     new TermWriter(out, true).write(program.body());
-    return out.tag(Tag.END).text(program.source()).toArray();
+    return out.u8(Tag.END).text(program.source()).toArray();
   }
 
   /** A process without its source positions, by which two quoted pieces of code compare. */

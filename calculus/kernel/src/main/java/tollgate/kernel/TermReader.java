@@ -10,13 +10,13 @@ import tollgate.codec.MalformedException;
  * first, so input of any depth is read in a loop.
  */
 final class TermReader {
-  private static final Tag[] TAGS = Tag.values();
   private static final Op[] OPS = Op.values();
   private static final Pattern.Type[] TYPES = Pattern.Type.values();
   private static final Pattern.Form[] FORMS = Pattern.Form.values();
 
   private final Decoder in;
-  private Node[] nodes = new Node[32];
+  // Storing into an array of an interface would test each node's type once more.
+  private Object[] nodes = new Object[32];
   private int[] depths = new int[32];
   private int size;
 
@@ -28,7 +28,7 @@ final class TermReader {
   }
 
   Proc read() {
-    for (Tag tag = in.tag(TAGS); tag != Tag.END; tag = in.tag(TAGS)) {
+    for (int tag = in.u8(); tag != Tag.END; tag = in.u8()) {
       childDepth = 0;
       push(node(tag));
     }
@@ -38,35 +38,36 @@ final class TermReader {
     return proc();
   }
 
-  private Node node(Tag tag) {
+  private Node node(int tag) {
     return switch (tag) {
-      case PAR -> par();
-      case NEW -> new Proc.New(slot(), in.list(Limits.SLOTS_MAX, ChannelType::read), proc());
-      case SEND -> send(at());
-      case RECEIVE -> receive(at());
-      case IF -> conditional(at(), proc(), proc());
-      case MATCH -> match(at());
-      case EVAL -> new Proc.Eval(at(), expr(), in.nat());
-      case FUND -> fund(at(), slot(), proc());
-      case TRY -> attempt(at(), proc());
-      case SPLIT -> split(at(), proc(), proc(), expr());
-      case DEPOSIT -> deposit(at(), expr());
-      case EMIT -> emit(at(), expr());
-      case RETIRE -> new Proc.Retire(at());
-      case VAR -> new Expr.Var(slot());
-      case CONST -> new Expr.Const(Data.read(in));
-      case APPLY -> apply(at(), in.tag(OPS));
-      case MATCHES -> matches(at(), pattern());
-      case QUOTE -> new Expr.Quote(at(), in.nat(), body());
-      case WILDCARD -> Pattern.WILDCARD;
-      case BIND -> new Pattern.Bind(slot());
-      case LITERAL -> new Pattern.Literal(Data.read(in));
-      case SAME -> new Pattern.Same(slot());
-      case TYPE -> in.tag(TYPES);
-      case COMPOUND -> compound(in.tag(FORMS), in.bool());
-      case AND, OR -> connective(tag, pattern());
-      case NOT -> new Pattern.Not(pattern());
-      case END -> throw new IllegalArgumentException("END is not a node");
+      case Tag.PAR -> par();
+      case Tag.NEW -> new Proc.New(slot(), in.list(Limits.SLOTS_MAX, ChannelType::read), proc());
+      case Tag.SEND -> send(at());
+      case Tag.RECEIVE -> receive(at());
+      case Tag.IF -> conditional(at(), proc(), proc());
+      case Tag.MATCH -> match(at());
+      case Tag.EVAL -> new Proc.Eval(at(), expr(), in.nat());
+      case Tag.FUND -> fund(at(), slot(), proc());
+      case Tag.TRY -> attempt(at(), proc());
+      case Tag.SPLIT -> split(at(), proc(), proc(), expr());
+      case Tag.DEPOSIT -> deposit(at(), expr());
+      case Tag.EMIT -> emit(at(), expr());
+      case Tag.RETIRE -> new Proc.Retire(at());
+      case Tag.VAR -> new Expr.Var(slot());
+      case Tag.CONST -> new Expr.Const(Data.read(in));
+      case Tag.APPLY -> apply(at(), in.tag(OPS));
+      case Tag.MATCHES -> matches(at(), pattern());
+      case Tag.QUOTE -> new Expr.Quote(at(), in.nat(), body());
+      case Tag.WILDCARD -> Pattern.WILDCARD;
+      case Tag.BIND -> new Pattern.Bind(slot());
+      case Tag.LITERAL -> new Pattern.Literal(Data.read(in));
+      case Tag.SAME -> new Pattern.Same(slot());
+      case Tag.TYPE -> in.tag(TYPES);
+      case Tag.COMPOUND -> compound(in.tag(FORMS), in.bool());
+      case Tag.AND -> and(pattern());
+      case Tag.OR -> or(pattern());
+      case Tag.NOT -> new Pattern.Not(pattern());
+      default -> throw new MalformedException("unknown tag " + tag);
     };
   }
 
@@ -171,8 +172,12 @@ final class TermReader {
     return new Pattern.Compound(form, patterns(count), rest);
   }
 
-  private Pattern connective(Tag tag, Pattern right) {
-    return tag == Tag.AND ? new Pattern.And(pattern(), right) : new Pattern.Or(pattern(), right);
+  private Pattern and(Pattern right) {
+    return new Pattern.And(pattern(), right);
+  }
+
+  private Pattern or(Pattern right) {
+    return new Pattern.Or(pattern(), right);
   }
 
   private Body body() {
@@ -228,7 +233,7 @@ final class TermReader {
     throw new MalformedException("expected a pattern");
   }
 
-  private Node pop() {
+  private Object pop() {
     if (size == 0) {
       throw new MalformedException("a term lacks a part");
     }

@@ -16,9 +16,9 @@ final class TermWriter {
 
   void write(Proc proc) {
     switch (proc) {
-      case Proc.Par p -> children(p.parts()).tag(Tag.PAR).nat(p.parts().size());
+      case Proc.Par p -> children(p.parts()).u8(Tag.PAR).nat(p.parts().size());
       case Proc.New p ->
-          children(p.body()).tag(Tag.NEW).nat(p.slot()).list(p.types(), ChannelType::write);
+          children(p.body()).u8(Tag.NEW).nat(p.slot()).list(p.types(), ChannelType::write);
       case Proc.Send p -> write(p);
       case Proc.Receive p -> write(p);
       case Proc.If p -> node(Tag.IF, p.at(), p.condition(), p.then(), p.otherwise());
@@ -68,8 +68,8 @@ final class TermWriter {
 
   private void write(Expr expr) {
     switch (expr) {
-      case Expr.Var e -> out.tag(Tag.VAR).nat(e.slot());
-      case Expr.Const e -> e.value().write(out.tag(Tag.CONST));
+      case Expr.Var e -> out.u8(Tag.VAR).nat(e.slot());
+      case Expr.Const e -> e.value().write(out.u8(Tag.CONST));
       case Expr.Apply e -> {
         int arity = e.op().arity();
         require(arity == Op.ANY_ARITY || arity == e.operands().size(), "a primitive's operands");
@@ -89,25 +89,25 @@ final class TermWriter {
 
   private void write(Pattern pattern) {
     switch (pattern) {
-      case Pattern.Wildcard _ -> out.tag(Tag.WILDCARD);
-      case Pattern.Bind p -> out.tag(Tag.BIND).nat(p.slot());
-      case Pattern.Literal p -> p.value().write(out.tag(Tag.LITERAL));
-      case Pattern.Same p -> out.tag(Tag.SAME).nat(p.slot());
-      case Pattern.Type p -> out.tag(Tag.TYPE).tag(p);
+      case Pattern.Wildcard _ -> out.u8(Tag.WILDCARD);
+      case Pattern.Bind p -> out.u8(Tag.BIND).nat(p.slot());
+      case Pattern.Literal p -> p.value().write(out.u8(Tag.LITERAL));
+      case Pattern.Same p -> out.u8(Tag.SAME).nat(p.slot());
+      case Pattern.Type p -> out.u8(Tag.TYPE).tag(p);
       case Pattern.Compound p -> {
         children(p.items());
-        children(p.rest()).tag(Tag.COMPOUND).tag(p.form()).bool(p.rest() != null);
+        children(p.rest()).u8(Tag.COMPOUND).tag(p.form()).bool(p.rest() != null);
         out.nat(p.items().size());
       }
-      case Pattern.And p -> children(p.left(), p.right()).tag(Tag.AND);
-      case Pattern.Or p -> children(p.left(), p.right()).tag(Tag.OR);
-      case Pattern.Not p -> children(p.negated()).tag(Tag.NOT);
+      case Pattern.And p -> children(p.left(), p.right()).u8(Tag.AND);
+      case Pattern.Or p -> children(p.left(), p.right()).u8(Tag.OR);
+      case Pattern.Not p -> children(p.negated()).u8(Tag.NOT);
     }
   }
 
-  private Encoder node(Tag tag, int at, @Nullable Node... children) {
+  private Encoder node(int tag, int at, @Nullable Node... children) {
     int kept = keepsPositions ? at : Position.NONE;
-    return children(children).tag(tag).nat(Position.line(kept)).nat(Position.column(kept));
+    return children(children).u8(tag).nat(Position.line(kept)).nat(Position.column(kept));
   }
 
   private void fields(List<? extends Node> fields, Shape shape) {

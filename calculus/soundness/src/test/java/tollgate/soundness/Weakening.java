@@ -11,8 +11,9 @@ enum Weakening {
   PRIMITIVE_IS_FREE("Expressions", "account.step(Steps.primitiveMax(op))", ""),
   QUOTE_IS_FREE("Expressions", "account.step(Steps.QUOTE)", ""),
   EVAL_PAYS_NO_COST("Processes", "account.pay(p.cost())", ""),
-  SEND_PAYS_NO_TOLL("Processes", "account.pay(shape.toll(), values)", ""),
-  RESERVE_IS_NOT_PAID("Processes", "account.pay(receive.reserve(), captures)", ""),
+  SEND_PAYS_NO_TOLL("Processes", "account.pay(shape.toll(), field -> values[field])", ""),
+  RESERVE_IS_NOT_PAID(
+      "Processes", "account.pay(receive.reserve(), i -> frame.known(slots.get(i)))", ""),
   TOLLS_PAY_FOR_A_FAULT("Checker", "account.ownSteps() <= body.funds().constant()", "true"),
   PEEK_YIELDS_THE_TOLL("Checker", "if (!bind.peek())", "if (true)"),
   PEEK_BINDS_A_STACK("Processes", "!bind.peek() || !shape.hasStack()", "true"),
@@ -27,7 +28,7 @@ enum Weakening {
   FUNDING_SLOT_KEEPS_ITS_STACK(
       "Processes", "frame.use(slot.stack())", "frame.inspect(slot.stack())"),
   FAILED_ATTEMPT_IS_FREE("Processes", "account.step(stepsOfTheLast)", ""),
-  STACK_MOVES_TWICE("Frame", "!isGone", "true"),
+  STACK_MOVES_TWICE("Frame", "(moved & bit) == 0", "true"),
   BRANCH_FORGETS_A_MOVE("Frame", "moved = movedByAny", ""),
   STACK_HIDES_IN_A_VALUE("Known", "isStack() != stack", "stack && !isStack()"),
   PATTERN_COPIES_A_STACK("Patterns", "isWhole || !value.isStack()", "true"),
@@ -56,7 +57,7 @@ enum Weakening {
   INSERT_ADDS_NOTHING("Primitives", "Basic.SET, Size.shift(a.size(), 1)", "Basic.SET, a.size()"),
   BOUND_IS_SUBTRACTED("Size", "|| !b.exact", ""),
   REST_IS_TOO_SHORT("Patterns", "whole.size(), -items", "whole.size(), -items - 1"),
-  SIZE_SURVIVES_CAPTURE("Known", "&& size.isConstant() && !account.measures(input)", "");
+  SIZE_SURVIVES_CAPTURE("Known", "&& size.isConstant()", "");
 
   final String className;
   final String sound;

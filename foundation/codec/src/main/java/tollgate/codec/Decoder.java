@@ -156,18 +156,24 @@ public final class Decoder {
     }
   }
 
+  /** Most numbers are one byte, and this much is small enough to be inlined everywhere. */
   private long unsigned() {
-    long value = 0;
-    for (int shift = 0; ; shift += 7) {
+    int first = u8();
+    return first < 0x80 ? first : unsignedAfter(first);
+  }
+
+  private long unsignedAfter(int first) {
+    long value = first & 0x7F;
+    for (int shift = 7; ; shift += 7) {
       int next = u8();
       if (shift == 63 && next > 1) {
         throw new MalformedException("a number is too large");
       }
       value |= (long) (next & 0x7F) << shift;
+      if (next == 0) {
+        throw new MalformedException("a number is not in its shortest form");
+      }
       if (next < 0x80) {
-        if (next == 0 && shift > 0) {
-          throw new MalformedException("a number is not in its shortest form");
-        }
         return value;
       }
     }

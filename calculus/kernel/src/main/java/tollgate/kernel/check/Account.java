@@ -5,7 +5,7 @@ import static java.lang.Math.multiplyExact;
 import static java.lang.Math.subtractExact;
 import static tollgate.kernel.Measure.NONE;
 
-import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
@@ -42,15 +42,16 @@ final class Account {
   }
 
   /** Puts a form in hand. Its variables are these values, the body's inputs from {@code first}. */
-  void receive(Linear form, List<Known> values, int first) {
+  void receive(Linear form, Known[] values, int first) {
     hand[CONSTANT] = addExact(hand[CONSTANT], form.constant());
-    for (Linear.Term term : form.terms()) {
-      Refused.unless(count < Limits.MEASURES_MAX, Cause.LIMIT, "a hand has too many measures");
+    for (int t = 0; t < form.terms().size(); t++) {
+      Linear.Term term = form.terms().get(t);
+      Refuse.unless(count < Limits.MEASURES_MAX, Cause.LIMIT, "a hand has too many measures");
       Measure m = term.measure();
       int high = m.high() == NONE ? NONE : first + m.high();
       int low = m.low() == NONE ? NONE : first + m.low();
       long floor = m.natural() ? Math.negateExact(m.offset()) : NO_FLOOR;
-      boolean isNatural = low == NONE && values.get(m.high()).isNeverNegative();
+      boolean isNatural = low == NONE && values[m.high()].isNeverNegative();
       floors[count] = isNatural ? Math.max(floor, 0) : floor;
       hand[TERMS + count] = term.coefficient();
       measures[count++] = new Measure(high, low, m.offset(), m.natural());
@@ -69,16 +70,17 @@ final class Account {
   }
 
   /** A toll or a reserve, at the sizes of these values. */
-  void pay(Linear form, List<Known> values) {
+  void pay(Linear form, IntFunction<Known> values) {
     pay(form.constant());
-    for (Linear.Term term : form.terms()) {
+    for (int t = 0; t < form.terms().size(); t++) {
+      Linear.Term term = form.terms().get(t);
       Measure m = term.measure();
-      Known high = m.high() == NONE ? Known.ZERO : values.get(m.high());
-      Size low = m.low() == NONE ? Size.ZERO : values.get(m.low()).size();
+      Known high = m.high() == NONE ? Known.ZERO : values.apply(m.high());
+      Size low = m.low() == NONE ? Size.ZERO : values.apply(m.low()).size();
       boolean paid =
           pay(term, Size.difference(high.size(), low))
               || (high.isCollection() && pay(term, Size.difference(Size.ITEMS_MAX, low)));
-      Refused.unless(
+      Refuse.unless(
           paid, Cause.UNKNOWN_SIZE, "a cost depends on a size that nothing in hand pays for");
     }
   }
@@ -154,16 +156,6 @@ final class Account {
       }
     }
     return ABSENT;
-  }
-
-  /** Whether a measure in hand reads this input. */
-  boolean measures(int input) {
-    for (int i = 0; i < count; i++) {
-      if (measures[i].high() == input || measures[i].low() == input) {
-        return true;
-      }
-    }
-    return false;
   }
 
   long ownSteps() {

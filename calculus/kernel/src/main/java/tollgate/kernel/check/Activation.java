@@ -12,11 +12,12 @@ import tollgate.kernel.Proc;
  * @param funds what it has in hand besides tolls, over the captures
  * @param binds the messages that it takes
  */
+@SuppressWarnings("ArrayRecordComponent") // Activations are never compared.
 record Activation(
     Kind kind,
     Node site,
     int at,
-    List<Known> captures,
+    Known[] captures,
     Linear funds,
     List<Proc.Bind> binds,
     Proc proc) {
@@ -29,7 +30,7 @@ record Activation(
     WOKEN
   }
 
-  static Activation direct(Node site, int at, List<Known> captures, Linear funds, Proc proc) {
+  static Activation direct(Node site, int at, Known[] captures, Linear funds, Proc proc) {
     return new Activation(Kind.DIRECT, site, at, captures, funds, List.of(), proc);
   }
 }

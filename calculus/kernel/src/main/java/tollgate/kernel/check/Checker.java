@@ -12,7 +12,6 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Shape;
-import tollgate.kernel.Sort;
 import tollgate.kernel.Sort.Basic;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
@@ -20,7 +19,7 @@ import tollgate.kernel.check.Refusal.Cause;
 /** Checks that no activation of a program can need more tokens than it starts with. */
 public final class Checker {
   private final Account account = new Account();
-  private final Frame frame = new Frame(account);
+  private final Frame frame = new Frame();
   private final Queue<Activation> bodies = new ArrayDeque<>();
   private final List<Node> sites = new ArrayList<>();
   private final Patterns patterns = new Patterns(frame, account);
@@ -45,7 +44,7 @@ public final class Checker {
   }
 
   private void check(Program program) {
-    List<Known> root = rootFrame(program.header());
+    Known[] root = rootFrame(program.header());
     bodies.add(Activation.direct(Proc.NIL, Position.NONE, root, program.fuel(), program.body()));
     for (Activation body = bodies.poll(); body != null; body = bodies.poll()) {
       sites.add(body.site());
@@ -57,7 +56,7 @@ public final class Checker {
     account.clear();
     processes.moveTo(body.at());
     account.receive(body.funds(), body.captures(), 0);
-    frame.enter(body.captures());
+    frame.enter(body.captures(), body.funds());
     takeMessages(body.binds());
     if (body.kind() != Activation.Kind.DIRECT) {
       account.step(Steps.COMMUNICATE);
@@ -65,7 +64,7 @@ public final class Checker {
     processes.check(body.proc());
     processes.moveTo(body.at());
     account.settle();
-    Refused.unless(
+    Refuse.unless(
         body.kind() != Activation.Kind.CONTINUATION
             || account.ownSteps() <= body.funds().constant(),
         Cause.UNDERFUNDED,
@@ -76,28 +75,28 @@ public final class Checker {
     int captures = frame.size();
     int inputs = captures;
     for (Proc.Bind bind : binds) {
-      List<Known> fields = new ArrayList<>(bind.shape().arity());
-      for (Sort sort : bind.shape().fields()) {
-        fields.add(Known.input(sort, inputs + fields.size()));
+      Known[] fields = new Known[bind.shape().arity()];
+      for (int i = 0; i < fields.length; i++) {
+        fields[i] = Known.input(bind.shape().fields().get(i), inputs + i);
       }
       if (!bind.peek()) {
         account.receive(bind.shape().toll(), fields, inputs);
       }
-      for (int i = 0; i < fields.size(); i++) {
-        patterns.bind(bind.patterns().get(i), fields.get(i), captures);
+      for (int i = 0; i < fields.length; i++) {
+        patterns.bind(bind.patterns().get(i), fields[i], captures);
       }
-      inputs += fields.size();
+      inputs += fields.length;
     }
   }
 
-  private static List<Known> rootFrame(Header header) {
+  private static Known[] rootFrame(Header header) {
     List<Known> slots = new ArrayList<>(header.slots());
     header.parameters().forEach(each -> slots.add(Known.of(each.sort(), null).expect(false)));
     header.purses().forEach(_ -> slots.add(Known.ANY));
     header.imports().forEach(each -> slots.add(Known.name(each.type())));
     for (Header.Publication each : header.publications()) {
       int suffix = each.suffixParameter();
-      Refused.unless(
+      Refuse.unless(
           suffix == Header.Publication.NO_SUFFIX
               || header.parameters().get(suffix).sort() == Basic.TEXT,
           Cause.MALFORMED,
@@ -105,13 +104,13 @@ public final class Checker {
       slots.add(Known.name(each.type()));
     }
     for (Header.Open each : header.opens()) {
-      Refused.unless(
+      Refuse.unless(
           each.type().shapes().stream().noneMatch(Shape::hasStack),
           Cause.LINEARITY,
           "an open name carries a stack, which anyone could take");
       slots.add(Known.name(each.type()));
     }
     header.draws().forEach(_ -> slots.add(Known.STACK));
-    return slots;
+    return slots.toArray(Known[]::new);
   }
 }

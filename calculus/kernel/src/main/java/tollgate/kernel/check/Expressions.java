@@ -1,8 +1,7 @@
 package tollgate.kernel.check;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
@@ -14,15 +13,27 @@ import tollgate.kernel.check.Refusal.Cause;
 
 /** The rules for expressions: their steps, the stacks they move and what is known of them. */
 final class Expressions {
-  /** An expression whose operands are being checked. */
-  private record Open(Expr expr, List<Expr> operands, List<Known> values) {}
+  /** An expression whose operands are being checked, inside the one that was open when it began. */
+  private final class Open {
+    final @Nullable Open outer = open;
+    final Expr expr;
+    final List<Expr> operands;
+    final Known[] values;
+    int done;
+
+    Open(Expr expr, List<Expr> operands) {
+      this.expr = expr;
+      this.operands = operands;
+      this.values = new Known[operands.size()];
+    }
+  }
 
   private final Frame frame;
   private final Account account;
   private final Patterns patterns;
   private final Primitives primitives;
   private final Queue<Activation> later;
-  private final ArrayDeque<Open> open = new ArrayDeque<>();
+  private @Nullable Open open;
 
   Expressions(Frame frame, Account account, Patterns patterns, Queue<Activation> later) {
     this.frame = frame;
@@ -42,16 +53,13 @@ final class Expressions {
 
   Known check(Expr expr) {
     Known value = begin(expr);
-    while (value == null || !open.isEmpty()) {
-      Open top = open.getLast();
+    for (Open top = open; top != null; top = open) {
       if (value != null) {
-        top.values().add(value);
+        top.values[top.done++] = value;
       }
-      int done = top.values().size();
-      value =
-          done < top.operands().size() ? begin(top.operands().get(done)) : end(open.removeLast());
+      value = top.done < top.values.length ? begin(top.operands.get(top.done)) : end(top);
     }
-    return value;
+    return Objects.requireNonNull(value);
   }
 
   /** What is known of an expression, or null if it must wait for its operands. */
@@ -67,20 +75,21 @@ final class Expressions {
   }
 
   private @Nullable Known await(Expr expr, List<Expr> operands) {
-    open.addLast(new Open(expr, operands, new ArrayList<>(operands.size())));
+    open = new Open(expr, operands);
     return null;
   }
 
   private Known end(Open done) {
-    if (done.expr() instanceof Expr.Matches matches) {
+    open = done.outer;
+    if (done.expr instanceof Expr.Matches matches) {
       account.step(Steps.BRANCH);
-      done.values().get(0).expect(false);
+      done.values[0].expect(false);
       patterns.test(matches.pattern());
       return Known.ANY;
     }
-    Op op = ((Expr.Apply) done.expr()).op();
+    Op op = ((Expr.Apply) done.expr).op();
     account.step(Steps.primitiveMax(op));
-    return primitives.apply(op, done.values());
+    return primitives.apply(op, done.values);
   }
 
   private Known count(Expr operand) {
@@ -94,7 +103,7 @@ final class Expressions {
 
   private Known quote(Expr.Quote quote) {
     account.step(Steps.QUOTE);
-    List<Known> captures = frame.capture(quote.body(), false);
+    Known[] captures = frame.capture(quote.body(), false);
     later.add(
         Activation.direct(
             quote, quote.at(), captures, Linear.of(quote.cost()), quote.body().proc()));

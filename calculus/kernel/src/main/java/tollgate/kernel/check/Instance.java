@@ -121,7 +121,7 @@ public final class Instance implements Instantiation {
 
   private long evaluate(Linear form) {
     long tokens = form.at(parameter -> arguments.get(parameter).size());
-    Refused.unless(
+    Refuse.unless(
         tokens != Linear.NOT_NATURAL, Cause.ARGUMENTS, "the arguments make a count negative");
     return tokens;
   }
@@ -170,13 +170,13 @@ public final class Instance implements Instantiation {
         throw bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
       }
     }
-    Refused.unless(!labels.contains(label), Cause.ARGUMENTS, "a label is published twice");
+    Refuse.unless(!labels.contains(label), Cause.ARGUMENTS, "a label is published twice");
     labels.add(label);
   }
 
   /** A sum below {@link Long#MAX_VALUE}, which is what a form gives when it overflows. */
   private static long add(long a, long b) {
-    Refused.unless(b < Long.MAX_VALUE - a, Cause.OVERFLOW, "the demand is too large to count");
+    Refuse.unless(b < Long.MAX_VALUE - a, Cause.OVERFLOW, "the demand is too large to count");
     return a + b;
   }
 

@@ -51,11 +51,14 @@ record Known(
 
   /**
    * This value as the input of another body, where sizes and facts over this body's inputs mean
-   * nothing. A constant bound is kept, unless that body's hand measures the input.
+   * nothing. A constant bound is kept.
    */
-  Known captured(int input, Account account) {
-    boolean keeps = size != null && size.isConstant() && !account.measures(input);
-    return new Known(sort, keeps ? size : Size.ofInput(input), type, null, null);
+  Known captured(int input) {
+    return withSize(size != null && size.isConstant() ? size : Size.ofInput(input));
+  }
+
+  Known withSize(@Nullable Size other) {
+    return new Known(sort, other, type, null, null);
   }
 
   /** This value once it has passed the test for a field's sort. */

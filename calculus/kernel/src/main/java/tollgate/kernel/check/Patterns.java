@@ -25,7 +25,7 @@ final class Patterns {
    */
   void bind(Pattern pattern, Known value, int visible) {
     boolean isWhole = pattern instanceof Pattern.Bind || pattern instanceof Pattern.Wildcard;
-    Refused.unless(isWhole || !value.isStack(), Cause.LINEARITY, "a pattern looks into a stack");
+    Refuse.unless(isWhole || !value.isStack(), Cause.LINEARITY, "a pattern looks into a stack");
     walk(pattern, value, true, visible);
   }
 
@@ -45,7 +45,7 @@ final class Patterns {
   private void visit(Pattern pattern, Known value, boolean mayBind, int visible) {
     switch (pattern) {
       case Pattern.Bind p -> {
-        Refused.unless(mayBind, Cause.SCOPE, "a pattern binds a variable where it may not match");
+        Refuse.unless(mayBind, Cause.SCOPE, "a pattern binds a variable where it may not match");
         frame.bind(p.slot(), value);
       }
       case Pattern.Compound p -> {
@@ -67,7 +67,7 @@ final class Patterns {
       }
       case Pattern.Not p -> push(p.negated(), Known.ANY, false);
       case Pattern.Same p -> {
-        Refused.unless(p.slot() < visible, Cause.SCOPE, "a pattern's variable is out of scope");
+        Refuse.unless(p.slot() < visible, Cause.SCOPE, "a pattern's variable is out of scope");
         frame.inspect(p.slot()).expect(false);
       }
       case Pattern.Literal(Data.Bool bool) ->

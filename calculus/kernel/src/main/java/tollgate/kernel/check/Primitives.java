@@ -1,6 +1,5 @@
 package tollgate.kernel.check;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Op;
 import tollgate.kernel.Sort.Basic;
@@ -13,13 +12,13 @@ final class Primitives {
     this.account = account;
   }
 
-  Known apply(Op op, List<Known> operands) {
+  Known apply(Op op, Known[] operands) {
     int stacks = op == Op.STACK_JOIN ? 2 : op == Op.STACK_REHOME ? 1 : 0;
-    for (int i = 0; i < operands.size(); i++) {
-      operands.get(i).expect(i < stacks);
+    for (int i = 0; i < operands.length; i++) {
+      operands[i].expect(i < stacks);
     }
-    Known a = operands.isEmpty() ? Known.ANY : operands.get(0);
-    Known b = operands.size() < 2 ? Known.ANY : operands.get(1);
+    Known a = operands.length < 1 ? Known.ANY : operands[0];
+    Known b = operands.length < 2 ? Known.ANY : operands[1];
     return switch (op) {
       case ADD -> Known.of(Basic.INT, Size.sum(a.size(), b.size()));
       case SUBTRACT -> Known.of(Basic.INT, Size.difference(a.size(), b.size()));
@@ -36,10 +35,10 @@ final class Primitives {
       case NOT -> not(a);
       case AND -> Known.test(either(a.ifTrue(), b.ifTrue()), null);
       case OR -> Known.test(null, either(a.ifFalse(), b.ifFalse()));
-      case LIST -> Known.of(Basic.LIST, Size.shift(Size.ZERO, operands.size()));
-      case TUPLE -> Known.of(Basic.ANY, Size.shift(Size.ZERO, operands.size()));
-      case SET -> atMost(Basic.SET, Size.shift(Size.ZERO, operands.size()));
-      case MAP -> atMost(Basic.MAP, Size.shift(Size.ZERO, operands.size() / 2));
+      case LIST -> Known.of(Basic.LIST, Size.shift(Size.ZERO, operands.length));
+      case TUPLE -> Known.of(Basic.ANY, Size.shift(Size.ZERO, operands.length));
+      case SET -> atMost(Basic.SET, Size.shift(Size.ZERO, operands.length));
+      case MAP -> atMost(Basic.MAP, Size.shift(Size.ZERO, operands.length / 2));
       case CONCAT, UNION -> atMost(like(a.isCollection() ? a : b), Size.sum(a.size(), b.size()));
       case PUT -> atMost(Basic.MAP, Size.shift(a.size(), 1));
       case INSERT -> atMost(Basic.SET, Size.shift(a.size(), 1));

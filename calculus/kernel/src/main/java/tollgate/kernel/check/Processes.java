@@ -1,7 +1,5 @@
 package tollgate.kernel.check;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +16,12 @@ import tollgate.kernel.check.Refusal.Cause;
 
 /** The rules for processes, within one activation. Bodies that run later are queued. */
 final class Processes {
-  /** A process whose parts are being checked. */
-  private interface Open {
+  /** A process whose parts are being checked, inside the one that was open when it began. */
+  private abstract class Open {
+    final @Nullable Open outer = open;
+
     /** Ends the last part and begins the next, or ends the whole and returns null. */
-    @Nullable Proc next();
+    abstract @Nullable Proc next();
   }
 
   private final Frame frame;
@@ -30,7 +30,7 @@ final class Processes {
   private final Primitives primitives;
   private final Expressions expressions;
   private final Queue<Activation> later;
-  private final ArrayDeque<Open> open = new ArrayDeque<>();
+  private @Nullable Open open;
   private int at = Position.NONE;
 
   Processes(Frame frame, Account account, Patterns patterns, Queue<Activation> later) {
@@ -53,10 +53,10 @@ final class Processes {
 
   void check(Proc proc) {
     begin(proc);
-    while (!open.isEmpty()) {
-      Proc next = open.getLast().next();
+    while (open != null) {
+      Proc next = open.next();
       if (next == null) {
-        open.removeLast();
+        open = open.outer;
       } else {
         begin(next);
       }
@@ -67,7 +67,7 @@ final class Processes {
     switch (proc) {
       case Proc.Par p -> {
         if (!p.parts().isEmpty()) {
-          open.addLast(new Sequence(p.parts(), 0));
+          open = new Sequence(p.parts(), 0);
         }
       }
       case Proc.Send p -> send(p);
@@ -77,29 +77,29 @@ final class Processes {
           account.step(Steps.NEW_NAME);
           frame.bind(p.slot() + i, Known.name(p.types().get(i)));
         }
-        open.addLast(new Sequence(List.of(p.body()), p.types().size()));
+        open = new Sequence(List.of(p.body()), p.types().size());
       }
       case Proc.If p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Branches(p, expressions.plain(p.condition()), 2));
+        open = new Branches(p, expressions.plain(p.condition()), 2);
       }
       case Proc.Match p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Branches(p, expressions.check(p.target()), p.cases().size()));
+        open = new Branches(p, expressions.check(p.target()), p.cases().size());
       }
       case Proc.Try p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Branches(p, Known.ANY, 2));
+        open = new Branches(p, Known.ANY, 2);
       }
       case Proc.Fund p -> {
         step(p.at(), Steps.BRANCH);
-        open.addLast(new Branches(p, Known.ANY, 2));
+        open = new Branches(p, Known.ANY, 2);
       }
       case Proc.Split p -> {
         step(p.at(), Steps.BRANCH);
         expressions.stack(p.stack());
         expressions.plain(p.amount());
-        open.addLast(new Branches(p, Known.ANY, 2));
+        open = new Branches(p, Known.ANY, 2);
       }
       case Proc.Eval p -> {
         step(p.at(), Steps.EVAL);
@@ -129,24 +129,24 @@ final class Processes {
     step(send.at(), Steps.SEND);
     Shape shape = send.shape();
     ChannelType type = expressions.plain(send.channel()).type();
-    Refused.unless(
+    Refuse.unless(
         type == null || type.shape(shape.arity()).allowsSend(shape),
         Cause.SHAPE,
         "a send does not pay its channel's toll, or does not fit its fields");
-    List<Known> values = new ArrayList<>(shape.arity());
+    Known[] values = new Known[shape.arity()];
     for (int i = 0; i < shape.arity(); i++) {
       Sort field = shape.fields().get(i);
       Known value = expressions.check(send.arguments().get(i));
-      values.add(value.expect(field == Sort.Basic.STACK).tested(field));
+      values[i] = value.expect(field == Sort.Basic.STACK).tested(field);
     }
     if (send.timeMs() != null) {
       expressions.plain(send.timeMs());
     }
-    Refused.unless(
+    Refuse.unless(
         !send.persistent() || (shape.toll().isZero() && !shape.hasStack()),
         Cause.LINEARITY,
         "a persistent send carries a toll or a stack");
-    account.pay(shape.toll(), values);
+    account.pay(shape.toll(), field -> values[field]);
   }
 
   private void receive(Proc.Receive receive) {
@@ -154,23 +154,24 @@ final class Processes {
     for (Proc.Bind bind : receive.binds()) {
       Shape shape = bind.shape();
       ChannelType type = expressions.plain(bind.channel()).type();
-      Refused.unless(
+      Refuse.unless(
           type == null || type.shape(shape.arity()).allowsReceive(shape),
           Cause.SHAPE,
           "a receive counts on a toll or on fields that its channel does not bring");
-      Refused.unless(!bind.peek() || !shape.hasStack(), Cause.LINEARITY, "a peek binds a stack");
+      Refuse.unless(!bind.peek() || !shape.hasStack(), Cause.LINEARITY, "a peek binds a stack");
     }
     Proc.Deadline deadline = receive.deadline();
     if (deadline != null) {
       expressions.plain(deadline.timeMs());
     }
     boolean runsOnce = !receive.persistent();
-    Refused.unless(
+    Refuse.unless(
         runsOnce || (receive.reserve().isZero() && deadline == null),
         Cause.LINEARITY,
         "a contract has a reserve or a deadline");
-    List<Known> captures = frame.capture(receive.body(), runsOnce);
-    account.pay(receive.reserve(), captures);
+    Known[] captures = frame.capture(receive.body(), runsOnce);
+    List<Integer> slots = receive.body().captures();
+    account.pay(receive.reserve(), i -> frame.known(slots.get(i)));
     Kind kind = runsOnce ? Kind.CONTINUATION : Kind.WOKEN;
     Proc body = receive.body().proc();
     later.add(
@@ -184,7 +185,7 @@ final class Processes {
   }
 
   /** Parts that all run, in the scope of some new names. */
-  private final class Sequence implements Open {
+  private final class Sequence extends Open {
     private final List<Proc> parts;
     private final int names;
     private int index;
@@ -195,7 +196,7 @@ final class Processes {
     }
 
     @Override
-    public @Nullable Proc next() {
+    @Nullable Proc next() {
       if (index < parts.size()) {
         return parts.get(index++);
       }
@@ -205,7 +206,7 @@ final class Processes {
   }
 
   /** Alternatives, of which at most one takes effect. */
-  private final class Branches implements Open {
+  private final class Branches extends Open {
     private final Frame.Choice variables = frame.new Choice();
     private final Account.Choice tokens = account.new Choice();
     private final Proc proc;
@@ -221,7 +222,7 @@ final class Processes {
     }
 
     @Override
-    public @Nullable Proc next() {
+    @Nullable Proc next() {
       long stepsOfTheLast = account.ownSteps();
       if (index > 0) {
         variables.endAlternative();
@@ -272,7 +273,7 @@ final class Processes {
 
     private Proc fund(Proc.Fund slot) {
       frame.use(slot.stack()).expect(true);
-      List<Known> captures = frame.capture(slot.body(), true);
+      Known[] captures = frame.capture(slot.body(), true);
       later.add(Activation.direct(slot, slot.at(), captures, slot.need(), slot.body().proc()));
       return Proc.NIL;
     }

@@ -11,12 +11,6 @@ final class Refused extends RuntimeException {
     this.cause = cause;
   }
 
-  static void unless(boolean holds, Refusal.Cause cause, String message) {
-    if (!holds) {
-      throw new Refused(cause, message);
-    }
-  }
-
   Refusal at(int position) {
     return new Refusal(cause, String.valueOf(getMessage()), position);
   }

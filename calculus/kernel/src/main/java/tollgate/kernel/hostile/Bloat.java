@@ -16,6 +16,7 @@ import static tollgate.kernel.Terms.slot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.kernel.Body;
@@ -36,8 +37,9 @@ import tollgate.kernel.Sort;
  * times, in groups as large as the limits allow.
  */
 final class Bloat {
+  static final Expr NIL = new Expr.Const(Data.NIL);
+
   private static final int DEPTH = Limits.NESTING_MAX - 8;
-  private static final Expr NIL = new Expr.Const(Data.NIL);
   private static final Proc.Case ANY_CASE = new Proc.Case(Pattern.WILDCARD, Proc.NIL);
 
   private Bloat() {}
@@ -52,6 +54,11 @@ final class Bloat {
 
   static Proc deepBranches(int n) {
     return groups(n, DEPTH, depth -> nest(depth, Proc.NIL, p -> new Proc.Try(NONE, p, Proc.NIL)));
+  }
+
+  /** Each branch has a need of its own, with a number for each measure. */
+  static Proc measuredBranches(int n) {
+    return withFullHand(List.of(), deepBranches(n));
   }
 
   static Proc deepExpressions(int n) {
@@ -92,6 +99,11 @@ final class Bloat {
     return lists(n, new Data.Text(""));
   }
 
+  /** Texts that are not ASCII cannot just be copied. */
+  static Proc accentedTexts(int n) {
+    return lists(n, new Data.Text("é"));
+  }
+
   /** Sets of sets that differ only in their last leaf, so that ordering them reads everything. */
   static Proc similarSets(int n) {
     return groups(n, 1024, leaves -> drop(similar(leaves, 0)));
@@ -114,16 +126,12 @@ final class Bloat {
 
   /** A receive with a deadline has two bodies, and what it captures is itself captured. */
   static Proc manyCaptures(int n) {
-    List<Proc.Bind> binds = List.of(bind(NIL, Shape.plain(0)));
-    Proc.Deadline deadline = new Proc.Deadline(NIL, Proc.NIL);
-    IntFunction<Proc> park =
-        count ->
-            new Proc.Receive(
-                NONE, binds, false, Linear.of(1), new Body(nCopies(count, 1), Proc.NIL), deadline);
-    Pattern any = Pattern.WILDCARD;
-    Proc.Bind sized = bind(NIL, measured(1 << 16), any, any, any, any);
-    Body body = new Body(List.of(0, 0), groups(n, Limits.SLOTS_MAX, park));
-    return new Proc.Receive(NONE, List.of(sized, sized), true, Linear.ZERO, body, null);
+    return withFullHand(List.of(0, 0), captures(n, () -> 1));
+  }
+
+  /** A captured constant keeps its size, unless the hand measures it. */
+  static Proc capturedConstants(int n) {
+    return withConstant(captures(n, () -> 0));
   }
 
   static Proc stacksUnderBranches(int n) {
@@ -136,18 +144,14 @@ final class Bloat {
 
   /** A full hand of measures, and cases that each teach the checker something of the last. */
   static Proc sizesUnderBranches(int n) {
-    Shape shape = measured(2);
-    List<Proc.Bind> binds = new ArrayList<>();
-    for (int first = 0; first < Limits.MEASURES_MAX; first += shape.arity()) {
-      List<Pattern> fields =
-          IntStream.range(first, first + shape.arity()).mapToObj(i -> binder(i)).toList();
-      binds.add(new Proc.Bind(number(first), shape, fields, false));
-    }
     Pattern hasItem = new Pattern.Compound(Pattern.Form.LIST, List.of(Pattern.WILDCARD), null);
-    Proc body =
-        new Proc.Match(
-            NONE, slot(Limits.MEASURES_MAX - 1), nCopies(n, new Proc.Case(hasItem, Proc.NIL)));
-    return new Proc.Receive(NONE, binds, true, Linear.ZERO, new Body(List.of(), body), null);
+    return cases(n, slot(Limits.MEASURES_MAX - 1), hasItem);
+  }
+
+  /** Cases that each ask what it means for a measured number to differ from a literal. */
+  static Proc literalCases(int n) {
+    Expr length = apply(Op.LENGTH, slot(Limits.MEASURES_MAX - 1));
+    return cases(n, length, new Pattern.Literal(new Data.Int(0)));
   }
 
   static Proc wideJoins(int n) {
@@ -194,6 +198,41 @@ final class Bloat {
     return par(deepPar(n), let(NIL, deep, Proc.NIL));
   }
 
+  /** A contract with all the measures that a hand can have, over the slots after its captures. */
+  static Proc withFullHand(List<Integer> captures, Proc body) {
+    Shape shape = measured(1 << 16);
+    List<Proc.Bind> binds = new ArrayList<>();
+    for (int field = 0; field < Limits.MEASURES_MAX; field += shape.arity()) {
+      int first = captures.size() + field;
+      List<Pattern> fields =
+          IntStream.range(first, first + shape.arity()).mapToObj(i -> binder(i)).toList();
+      binds.add(new Proc.Bind(NIL, shape, fields, false));
+    }
+    return new Proc.Receive(NONE, binds, true, Linear.ZERO, new Body(captures, body), null);
+  }
+
+  /** A full hand, after captures of a number, an address and the number again. */
+  static Proc withConstant(Proc body) {
+    return let(number(1), binder(1), withFullHand(List.of(1, 0, 1), body));
+  }
+
+  private static Proc cases(int n, Expr target, Pattern pattern) {
+    Proc.Case each = new Proc.Case(pattern, Proc.NIL);
+    return withFullHand(List.of(), new Proc.Match(NONE, target, nCopies(n, each)));
+  }
+
+  static Proc captures(int n, IntSupplier slots) {
+    List<Proc.Bind> binds = List.of(bind(NIL, Shape.plain(0)));
+    Proc.Deadline deadline = new Proc.Deadline(NIL, Proc.NIL);
+    return groups(
+        n,
+        Limits.SLOTS_MAX,
+        count -> {
+          Body body = new Body(IntStream.generate(slots).limit(count).boxed().toList(), Proc.NIL);
+          return new Proc.Receive(NONE, binds, false, Linear.of(1), body, deadline);
+        });
+  }
+
   private static Shape measured(long constant) {
     List<Linear.Term> terms =
         IntStream.range(0, Limits.TERMS_MAX)
@@ -217,14 +256,14 @@ final class Bloat {
     return drop(new Expr.Const(value));
   }
 
-  private static Proc drop(Expr value) {
+  static Proc drop(Expr value) {
     return new Proc.Match(NONE, value, List.of());
   }
 
-  private static Proc groups(int n, int groupMax, IntFunction<Proc> group) {
-    List<Proc> parts = new ArrayList<>(nCopies(n / groupMax, group.apply(groupMax)));
-    if (n % groupMax > 0) {
-      parts.add(group.apply(n % groupMax));
+  static Proc groups(int n, int groupMax, IntFunction<Proc> group) {
+    List<Proc> parts = new ArrayList<>();
+    for (int left = n; left > 0; left -= groupMax) {
+      parts.add(group.apply(Math.min(left, groupMax)));
     }
     return new Proc.Par(parts);
   }

@@ -14,6 +14,7 @@ public enum Family {
   WIDE_PAR(true, Bloat::widePar),
   DEEP_PAR(true, Bloat::deepPar),
   DEEP_BRANCHES(true, Bloat::deepBranches),
+  MEASURED_BRANCHES(true, Bloat::measuredBranches),
   DEEP_EXPRESSIONS(true, Bloat::deepExpressions),
   WIDE_EXPRESSIONS(true, Bloat::wideExpressions),
   DEEP_PATTERNS(true, Bloat::deepPatterns),
@@ -21,15 +22,23 @@ public enum Family {
   DEEP_DATA(true, Bloat::deepData),
   WIDE_DATA(true, Bloat::wideData),
   SMALL_TEXTS(true, Bloat::smallTexts),
+  ACCENTED_TEXTS(true, Bloat::accentedTexts),
   SIMILAR_SETS(true, Bloat::similarSets),
   DEEP_QUOTES(true, Bloat::deepQuotes),
   MANY_NAMES(true, Bloat::manyNames),
   MANY_CAPTURES(true, Bloat::manyCaptures),
+  CAPTURED_CONSTANTS(true, Bloat::capturedConstants),
   STACKS_UNDER_BRANCHES(true, Bloat::stacksUnderBranches),
   SIZES_UNDER_BRANCHES(true, Bloat::sizesUnderBranches),
+  LITERAL_CASES(true, Bloat::literalCases),
   WIDE_JOINS(true, Bloat::wideJoins),
   SHARED_SORTS(true, Bloat::sharedSorts),
   LONG_TOLLS(true, Bloat::longTolls),
+  JUMBLED_PATTERNS(Jumble::patterns),
+  JUMBLED_CAPTURES(Jumble::captures),
+  JUMBLED_DATA(Jumble::data),
+  JUMBLED_EXPRESSIONS(Jumble::expressions),
+  JUMBLED_PROCESSES(Jumble::processes),
   /** This and the next two are refused only at their very end. */
   UNDERFUNDED(false, Bloat::underfunded),
   COPIED_STACK(false, Bloat::copiedStack),
@@ -44,14 +53,23 @@ public enum Family {
   /** More than any family needs for each of its bytes. */
   private static final int FUEL_PER_BYTE = 4;
 
+  private interface Generator {
+    Proc body(int units, long seed);
+  }
+
   private final boolean isValid;
 
   @SuppressWarnings("ImmutableEnumChecker") // A reference to a static method has no state.
-  private final IntFunction<Proc> withUnits;
+  private final Generator generator;
 
   Family(boolean isValid, IntFunction<Proc> withUnits) {
     this.isValid = isValid;
-    this.withUnits = withUnits;
+    this.generator = (units, _) -> withUnits.apply(units);
+  }
+
+  Family(Generator generator) {
+    this.isValid = true;
+    this.generator = generator;
   }
 
   /** Whether the checker accepts this family's programs. */
@@ -60,8 +78,8 @@ public enum Family {
   }
 
   /**
-   * The family's largest program within a size. Building it takes milliseconds, so a flood builds
-   * one and calls {@link #reseed}.
+   * The family's largest program within a size. The seed orders a jumbled one. Building it takes
+   * milliseconds, so a flood builds one and calls {@link #reseed}.
    */
   public byte[] program(int sizeBytes, long seed) {
     if (sizeBytes < BYTES_MIN) {
@@ -70,13 +88,13 @@ public enum Family {
     int fits = 0;
     for (int tooMany = sizeBytes; tooMany - fits > 1; ) {
       int units = (fits + tooMany) / 2;
-      if (encode(units, sizeBytes).length <= sizeBytes) {
+      if (encode(units, sizeBytes, seed).length <= sizeBytes) {
         fits = units;
       } else {
         tooMany = units;
       }
     }
-    return reseed(encode(fits, sizeBytes), seed);
+    return reseed(encode(fits, sizeBytes, seed), seed);
   }
 
   /** A copy of a family's program that has a hash of its own for each seed. */
@@ -87,9 +105,10 @@ public enum Family {
     return copy;
   }
 
-  private byte[] encode(int units, int sizeBytes) {
+  private byte[] encode(int units, int sizeBytes, long seed) {
     Linear fuel = Linear.of((long) FUEL_PER_BYTE * sizeBytes);
     String source = "0".repeat(SEED_CHARACTERS);
-    return ProgramCodec.encode(new Program(Header.PLAIN, fuel, withUnits.apply(units), source));
+    return ProgramCodec.encode(
+        new Program(Header.PLAIN, fuel, generator.body(units, seed), source));
   }
 }

@@ -106,6 +106,18 @@ class RulesTest {
   }
 
   @Test
+  void aCapturedConstantKeepsItsSizeUntilAReserveMeasuresIt() {
+    Proc.Bind wait = bind(text("c"), Shape.plain(0));
+    Proc use = send(text("d"), shape(linear(0, 1, Measure.of(0)), Basic.ANY), slot(0));
+    Proc inner = receive(wait, Linear.of(2 + 5), List.of(0), use);
+    Proc kept = receive(wait, Linear.of(2 + 7), List.of(1), inner);
+    assertNeeds(2 + 9, let(number(5), binder(1), kept));
+
+    Proc forgotten = receive(wait, linear(2 + 7, 1, Measure.of(0)), List.of(1), inner);
+    assertRefused(Cause.UNKNOWN_SIZE, let(number(5), binder(1), forgotten));
+  }
+
+  @Test
   void anUnknownCollectionIsChargedAtTheLimitAndAnUnknownNumberRefused() {
     Shape sized = shape(linear(0, 1, Measure.of(0)), Basic.ANY);
     assertNeeds(3 + Limits.ITEMS_MAX, send(text("c"), sized, apply(Op.TO_LIST, slot(0))));

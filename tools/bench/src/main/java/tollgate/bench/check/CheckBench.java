@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.LongStream;
 import tollgate.codec.Invariant;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
@@ -12,7 +13,8 @@ import tollgate.kernel.hostile.Family;
 
 /**
  * Times decoding, checking and hashing each hostile family on one thread. The families take turns,
- * so the compiler sees them all, as it would in a flood. A family's figure is its median round.
+ * so the compiler sees them all, as it would in a flood. A round takes each program once, so the
+ * processor cannot learn a small one by heart. A family's figure is its median round.
  */
 public final class CheckBench {
   private static final int WARM_UP_ROUNDS = 12;
@@ -36,7 +38,7 @@ public final class CheckBench {
               + " bytes");
     }
     Family[] families = Family.values();
-    List<byte[]> programs = Arrays.stream(families).map(each -> each.program(bytes, 0)).toList();
+    List<List<byte[]>> programs = Arrays.stream(families).map(each -> round(each, bytes)).toList();
     double[][] nsPerByte = new double[families.length][ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
       for (int i = 0; i < families.length; i++) {
@@ -48,18 +50,26 @@ public final class CheckBench {
       Arrays.sort(nsPerByte[i]);
       String name = families[i].name().toLowerCase(Locale.ROOT);
       double median = Math.round(10 * nsPerByte[i][ROUNDS / 2]) / 10.0;
-      rows.add(new Row(name, families[i].isValid(), programs.get(i).length, median));
+      rows.add(new Row(name, families[i].isValid(), programs.get(i).getFirst().length, median));
     }
     return new Report(bytes, rows.stream().mapToDouble(Row::nsPerByte).max().orElseThrow(), rows);
   }
 
-  private static double time(Family family, byte[] program) {
-    int repeats = ROUND_BYTES / program.length;
+  private static List<byte[]> round(Family family, int bytes) {
+    return LongStream.range(0, ROUND_BYTES / bytes)
+        .parallel()
+        .mapToObj(seed -> family.program(bytes, seed))
+        .toList();
+  }
+
+  private static double time(Family family, List<byte[]> programs) {
+    long bytes = 0;
     long startNs = System.nanoTime();
-    for (int i = 0; i < repeats; i++) {
+    for (byte[] program : programs) {
       boolean accepted = Checker.check(program) instanceof VerifiedProgram;
       Invariant.check(accepted == family.isValid(), "a hostile family gets its verdict");
+      bytes += program.length;
     }
-    return (double) (System.nanoTime() - startNs) / ((long) repeats * program.length);
+    return (double) (System.nanoTime() - startNs) / bytes;
   }
 }
