@@ -21,8 +21,11 @@ final class BlsScheme implements Scheme {
   static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   private static final int VOTE_BYTES = 96;
 
+  private record KeySum(BitSet voters, P2_Affine key) {}
+
   private final List<Member> members;
   private final List<P2_Affine> voteKeys;
+  private volatile KeySum lastQuorum = new KeySum(new BitSet(), new P2_Affine());
 
   BlsScheme(List<Member> members) {
     this.members = members;
@@ -47,11 +50,7 @@ final class BlsScheme implements Scheme {
     if (voters.isEmpty() || voters.length() > voteKeys.size() || sum.length() != VOTE_BYTES) {
       return false;
     }
-    P2 key = new P2();
-    for (int i = voters.nextSetBit(0); i >= 0; i = voters.nextSetBit(i + 1)) {
-      key.add(voteKeys.get(i));
-    }
-    return verifies(key.to_affine(), statement.toBytes(), VOTE_SUITE, sum);
+    return verifies(keyOf(voters), statement.toBytes(), VOTE_SUITE, sum);
   }
 
   @Override
@@ -65,6 +64,23 @@ final class BlsScheme implements Scheme {
       sum.add(point.get());
     }
     return Optional.of(Bytes.wrap(sum.serialize()));
+  }
+
+  /** One quorum is much like the one before, so its key is found by mending that one's. */
+  private P2_Affine keyOf(BitSet voters) {
+    KeySum from = lastQuorum;
+    BitSet changed = (BitSet) voters.clone();
+    changed.xor(from.voters);
+    boolean isNear = changed.cardinality() < voters.cardinality();
+    P2 sum = isNear ? new P2(from.key) : new P2();
+    P2 left = new P2();
+    (isNear ? changed : voters)
+        .stream().forEach(i -> (voters.get(i) ? sum : left).add(voteKeys.get(i)));
+    P2_Affine key = sum.add(left.neg()).to_affine();
+    if (2 * voters.cardinality() > voteKeys.size()) {
+      lastQuorum = new KeySum((BitSet) voters.clone(), key);
+    }
+    return key;
   }
 
   /** The library checks here that the signature lies in the group. */

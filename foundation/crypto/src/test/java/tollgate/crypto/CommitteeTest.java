@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,17 @@ final class CommitteeTest {
     assertThat(COMMITTEE.certify(votes(0b0111, 0, 1, 1))).isEmpty();
     assertThat(COMMITTEE.certify(votes(0b0111, 0, 1, 4))).isEmpty();
     assertThat(COMMITTEE.certify(votes(0b10011, 0, 1, 4))).isEmpty();
+  }
+
+  @Test
+  void whatWasCheckedBeforeNeverChangesAVerdict() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 200; round++) {
+      int signed = random.nextInt(1, 16);
+      int claimed = random.nextBoolean() ? signed : random.nextInt(1, 16);
+      int[] signers = BitSet.valueOf(new long[] {signed}).stream().toArray();
+      assertThat(COMMITTEE.verifies(votes(claimed, signers))).isEqualTo(claimed == signed);
+    }
   }
 
   @Test
