@@ -196,7 +196,7 @@ final class Agreement {
     hold(proposal.cut());
     voter.voteOnProposals();
     voteLog.whenSynced(() -> proposer.send(proposal, lanes.rosters().onCut(proposal.cut())));
-    context.loop().after(context.tuning().cutMicros(), this::act);
+    context.loop().after(Math.max(0, proposer.microsToNext()), this::act);
   }
 
   private void hold(Cut cut) {
@@ -234,7 +234,7 @@ final class Agreement {
   private void declineIfLeader() {
     if (leader() == context.self()
         && recovery.standing() != Standing.READY
-        && context.microsSince(declinedMicros) > DECLINE_MICROS) {
+        && context.microsSince(declinedMicros) > context.forCommittee(DECLINE_MICROS)) {
       declinedMicros = context.nowMicros();
       context.peers().sendToAll(new Decline(context.terms().termOf(certificates.currentView())));
     }

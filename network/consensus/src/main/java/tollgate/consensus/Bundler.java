@@ -68,7 +68,7 @@ final class Bundler {
     } else if (!isDue) {
       isDue = true;
       long paceMicros =
-          context.tuning().bundleMicros()
+          context.pace().stretch(context.tuning().bundleMicros())
               * Math.max(GROUPS_AT_FULL_PACE, context.groups().count())
               / GROUPS_AT_FULL_PACE;
       context.loop().after(Math.max(0, paceMicros - context.microsSince(sentMicros)), this::onDue);

@@ -28,8 +28,10 @@ public final class Consensus {
     Terms terms = new Terms(committee, tuning);
     this.host = host;
     this.application = application;
+    Pace pace = new Pace(host.loop());
     context =
-        new Context(host.loop(), committee, signer, tuning, terms, groups, peers, new Counters());
+        new Context(
+            host.loop(), committee, signer, tuning, terms, groups, peers, pace, new Counters());
   }
 
   /**

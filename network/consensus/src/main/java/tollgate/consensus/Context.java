@@ -13,7 +13,11 @@ record Context(
     Terms terms,
     Groups groups,
     Peers peers,
+    Pace pace,
     Counters counters) {
+  /** The committee for which the timeouts were chosen. */
+  private static final int USUAL_SIZE = 300;
+
   int self() {
     return peers.self();
   }
@@ -28,6 +32,11 @@ record Context(
 
   long microsSince(long momentMicros) {
     return loop.nowMicros() - momentMicros;
+  }
+
+  /** Lengthens a wait for what is sent to everyone, which takes longer in a larger committee. */
+  long forCommittee(long micros) {
+    return micros * Math.max(USUAL_SIZE, committee.size()) / USUAL_SIZE;
   }
 
   /** In a small committee, sending to everyone is cheaper than a relay's extra hop. */

@@ -147,11 +147,13 @@ final class OwnLane {
   private void adjustPace() {
     long elapsedMicros = context.microsSince(windowStartMicros);
     if (elapsedMicros >= RATE_WINDOW_MICROS) {
-      double load =
-          (blocks.arrivals() - windowStartArrivals) * 1e6 / elapsedMicros / EASY_BLOCKS_PER_SECOND;
+      double easyRate = EASY_BLOCKS_PER_SECOND / context.pace().slowdown();
+      double load = (blocks.arrivals() - windowStartArrivals) * 1e6 / elapsedMicros / easyRate;
       long targetMicros =
           Math.clamp(
-              (long) (PACE_MICROS_MIN * load * load * load), PACE_MICROS_MIN, PACE_MICROS_MAX);
+              (long) (PACE_MICROS_MIN * load * load * load),
+              PACE_MICROS_MIN,
+              context.pace().stretch(PACE_MICROS_MAX));
       paceMicros = (3 * paceMicros + targetMicros) / 4;
       windowStartMicros = context.nowMicros();
       windowStartArrivals = blocks.arrivals();

@@ -12,11 +12,15 @@ import tollgate.crypto.Ballot;
 import tollgate.crypto.Votes;
 
 /**
- * Signs and sends our votes, and sees them through: first to our relays, and to everyone if no
- * certificate overtakes them in time.
+ * Signs and sends our votes, and sees them through: first to our relays, then to the {@link
+ * Stewards} if no certificate overtakes them in time, and at last to everyone.
  */
 final class OwnVotes {
   private static final long PATIENCE_MICROS = 500_000;
+
+  /** Appeals to everyone come seldom enough that each validator hears at most 100 a second. */
+  private static final long WIDE_MICROS_PER_MEMBER = 10_000;
+
   private static final int APPEAL_VOTES_MAX = 32;
 
   private record Sent(Votes vote, long atMicros) {}
@@ -28,6 +32,7 @@ final class OwnVotes {
   private final Map<Ballot, Sent> open = new LinkedHashMap<>();
   private final Map<Ballot.Kind, Long> certifiedMicros = new EnumMap<>(Ballot.Kind.class);
   private long appealedMicros = Peers.LONG_AGO;
+  private long appealedWidelyMicros = Peers.LONG_AGO;
 
   OwnVotes(Context context, Certificates certificates, Relay relay, Clocks clocks) {
     this.context = context;
@@ -72,8 +77,8 @@ final class OwnVotes {
   }
 
   void onTick() {
-    if (context.microsSince(appealedMicros) > PATIENCE_MICROS
-        && open.values().stream().anyMatch(this::isStuck)) {
+    long patienceMicros = context.forCommittee(context.pace().stretch(PATIENCE_MICROS));
+    if (context.microsSince(appealedMicros) > patienceMicros && stuckMicros() > patienceMicros) {
       appeal();
     }
   }
@@ -81,9 +86,13 @@ final class OwnVotes {
   /**
    * While certificates keep coming, the network is only slow, and appeals would slow it further.
    */
-  private boolean isStuck(Sent sent) {
-    long lastMicros = certifiedMicros.getOrDefault(sent.vote.ballot().kind(), Peers.LONG_AGO);
-    return context.microsSince(Math.max(sent.atMicros, lastMicros)) > PATIENCE_MICROS;
+  private long stuckMicros() {
+    long longest = 0;
+    for (Sent sent : open.values()) {
+      long lastMicros = certifiedMicros.getOrDefault(sent.vote.ballot().kind(), Peers.LONG_AGO);
+      longest = Math.max(longest, context.microsSince(Math.max(sent.atMicros, lastMicros)));
+    }
+    return longest;
   }
 
   /**
@@ -95,8 +104,21 @@ final class OwnVotes {
     if (votes.size() > APPEAL_VOTES_MAX) {
       votes.subList(APPEAL_VOTES_MAX / 2, votes.size() - APPEAL_VOTES_MAX / 2).clear();
     }
-    context.counters().count("appeals");
-    context.peers().sendToAll(new Appeal(certificates.frontier(), votes, clocks.ownMs()));
+    Appeal appeal = new Appeal(certificates.frontier(), votes, clocks.ownMs());
+    if (context.usesRelays() && !haveStewardsFailed()) {
+      context.counters().count("appeals");
+      int size = context.committee().size();
+      context.peers().send(Stewards.of(context.terms(), size, certificates.currentView()), appeal);
+    } else {
+      appealedWidelyMicros = appealedMicros;
+      context.counters().count("appeals_to_all");
+      context.peers().sendToAll(appeal);
+    }
+  }
+
+  private boolean haveStewardsFailed() {
+    long gapMicros = WIDE_MICROS_PER_MEMBER * context.committee().size();
+    return stuckMicros() > gapMicros / 2 && context.microsSince(appealedWidelyMicros) > gapMicros;
   }
 
   private static String stageOf(Ballot ballot) {

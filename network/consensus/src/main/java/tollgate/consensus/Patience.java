@@ -16,6 +16,9 @@ final class Patience {
   private static final long SKIP_GAP_MICROS = 250_000;
   private static final int QUARTERS_MAX = 40;
 
+  /** What made terms fail may outlast the first finalization, so timeouts shrink only slowly. */
+  private static final long SHRINK_MICROS = 1_000_000;
+
   private final Context context;
   private final Order order;
   private long term = -1;
@@ -28,6 +31,8 @@ final class Patience {
 
   /** Timeouts stretch while terms fail, in case the network is slower than we think. */
   private int quarters = 4;
+
+  private long shrunkMicros = Peers.LONG_AGO;
 
   Patience(Context context, Order order) {
     this.context = context;
@@ -42,7 +47,7 @@ final class Patience {
 
   void onView(long view) {
     if (context.terms().termOf(view) != term) {
-      if (progressMicros == termStartMicros) {
+      if (term >= 0 && (progressMicros == termStartMicros || hasLiveLeaderStalled())) {
         quarters = Math.min(QUARTERS_MAX, quarters + (proposedTerm >= term ? 2 : 1));
       }
       term = context.terms().termOf(view);
@@ -53,7 +58,10 @@ final class Patience {
 
   void onFinalization() {
     progressMicros = context.nowMicros();
-    quarters = 4;
+    if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
+      shrunkMicros = progressMicros;
+      quarters = Math.max(4, quarters - 1);
+    }
   }
 
   void onProposal(long view) {
@@ -91,10 +99,19 @@ final class Patience {
   private boolean hasRunOut() {
     boolean hasProposed = proposedTerm >= term || progressMicros > termStartMicros;
     return declinedTerm == term
-        || context.microsSince(progressMicros) > STALL_MICROS * quarters / 4
-        || (!hasProposed && context.microsSince(termStartMicros) > SILENCE_MICROS * quarters / 4)
+        || context.microsSince(progressMicros) > stretch(STALL_MICROS)
+        || (!hasProposed && context.microsSince(termStartMicros) > stretch(SILENCE_MICROS))
         || (!context.peers().isLinked(leader())
             && (!hasProposed || context.microsSince(proposedMicros) > UNLINKED_MICROS));
+  }
+
+  private boolean hasLiveLeaderStalled() {
+    return context.microsSince(progressMicros) > STALL_MICROS && context.peers().isLinked(leader());
+  }
+
+  /** A validator that is itself behind cannot tell a slow leader from its own slowness. */
+  private long stretch(long micros) {
+    return context.forCommittee(Math.max(micros * quarters / 4, context.pace().stretch(micros)));
   }
 
   private int leader() {

@@ -33,6 +33,7 @@ final class Proposer {
   private long forwardedView;
   private long notarizedMicros = Peers.LONG_AGO;
   private long proposedMicros = Peers.LONG_AGO;
+  private long dueMicros = Peers.LONG_AGO;
   private long hurriedMicros = Peers.LONG_AGO;
 
   Proposer(Context context, Order order, Voter voter, Picker picker, Attendance attendance) {
@@ -48,13 +49,18 @@ final class Proposer {
     hurriedMicros = context.nowMicros();
   }
 
+  /** How long until the pace allows another cut. */
+  long microsToNext() {
+    return dueMicros - context.nowMicros();
+  }
+
   /** Our next proposal, if it is our turn and its time has come. */
   Optional<Proposal> next() {
     long view = voter.nextView();
     if (context.terms().leaderOf(view) != context.self()
         || view <= proposedView
         || !voter.isOpenToCuts()
-        || context.microsSince(proposedMicros) < context.tuning().cutMicros()) {
+        || microsToNext() > 0) {
       return Optional.empty();
     }
     return voter
@@ -108,7 +114,7 @@ final class Proposer {
     }
     while (!relayed.isEmpty()
         && context.microsSince(Math.max(relayed.getFirst().atMicros, notarizedMicros))
-            > RESEND_MICROS) {
+            > context.forCommittee(context.pace().stretch(RESEND_MICROS))) {
       context.counters().count("proposals_resent");
       context.peers().sendToAll(relayed.removeFirst().proposal);
     }
@@ -140,6 +146,9 @@ final class Proposer {
                 attendance.present()));
     proposedView = view;
     proposedMicros = context.nowMicros();
+    long paceMicros = context.pace().stretch(context.tuning().cutMicros());
+    dueMicros = proposedMicros + paceMicros;
+    context.counters().time("cut_pace", paceMicros);
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
     List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();
     return Optional.of(new Proposal(cut, signature, justification, picker.toAttach(blocks), false));

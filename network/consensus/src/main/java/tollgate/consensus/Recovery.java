@@ -17,6 +17,10 @@ import tollgate.crypto.Votes;
 final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
   private static final long ASK_MICROS = 400_000;
+
+  /** When all start together, all ask. Asking everyone each time would leave no time to link up. */
+  private static final int REPEATED_ASKS_MAX = 32;
+
   private static final long STALL_MICROS = 2_000_000;
   private static final long NO_FENCE = Long.MAX_VALUE;
 
@@ -40,6 +44,8 @@ final class Recovery {
   private final long startMicros;
   private final BitSet answeredReady = new BitSet();
   private final BitSet answeredUnlost = new BitSet();
+  private final BitSet asked = new BitSet();
+  private int nextToAskAgain;
   private Standing standing = Standing.INTACT;
   private long fence = NO_FENCE;
   private @Nullable Long passingView;
@@ -55,6 +61,7 @@ final class Recovery {
     this.memory = memory;
     this.nonce = nonce;
     startMicros = context.nowMicros();
+    nextToAskAgain = context.self();
     finalizedMicros = startMicros;
     if (!memory.isIntact) {
       becomeLost("its disk is empty or damaged");
@@ -151,12 +158,33 @@ final class Recovery {
 
   private void ask() {
     askedMicros = context.nowMicros();
-    int leader = context.terms().leaderOf(certificates.currentView());
-    int[] peers =
-        IntStream.range(0, context.committee().size())
-            .filter(peer -> peer == leader || (fence == NO_FENCE && !answeredReady.get(peer)))
-            .toArray();
-    context.peers().send(peers, new Ask(nonce, true));
+    Ask ask = new Ask(nonce, true);
+    if (fence == NO_FENCE) {
+      context.peers().send(takePeersToAsk(), ask);
+    } else if (!isTrustingDisk) {
+      context.peers().send(context.terms().leaderOf(certificates.currentView()), ask);
+    }
+  }
+
+  /** Those newly linked, and in turn some of the others whose answer we still need. */
+  private int[] takePeersToAsk() {
+    BitSet answered = standing == Standing.LOST ? answeredReady : answeredUnlost;
+    int size = context.committee().size();
+    int first = nextToAskAgain;
+    int repeats = 0;
+    IntStream.Builder peers = IntStream.builder();
+    for (int i = 0; i < size; i++) {
+      int peer = (first + i) % size;
+      boolean isWanted = context.peers().isLinked(peer) && !answered.get(peer);
+      if (isWanted && !asked.get(peer)) {
+        peers.add(peer);
+      } else if (isWanted && repeats++ < REPEATED_ASKS_MAX) {
+        peers.add(peer);
+        nextToAskAgain = peer + 1;
+      }
+      asked.set(peer, isWanted);
+    }
+    return peers.build().toArray();
   }
 
   private void raiseFence() {

@@ -115,6 +115,8 @@ final class Relay {
     // Other groups' relays may have needed votes of ours that we had not yet sent them.
     if (placeFor(certificate.ballot()) >= 0) {
       sendToOtherRelays(certificate.votes());
+    } else if (Stewards.includeUs(context, certificates.currentView())) {
+      context.peers().sendToAll(new Vote(certificate.votes()));
     }
     onFormed.accept(certificate);
   }
@@ -122,7 +124,7 @@ final class Relay {
   private void considerSharing(Count count) {
     Ballot ballot = count.tally.ballot();
     Roster roster = rosterOf(ballot);
-    if (roster == null || placeFor(ballot) < 0) {
+    if (roster == null || placeFor(ballot) < 0 || context.groups().count() == 1) {
       return;
     }
     BitSet voters = count.tally.nearbyVoters();

@@ -97,6 +97,7 @@ final class Run implements Recovery.Progress {
   }
 
   void signCheckpoint(long height, Hash digest) {
+    context.pace().onRun(height);
     agreement.signCheckpoint(height, digest);
   }
 
@@ -204,6 +205,7 @@ final class Run implements Recovery.Progress {
 
   private void onCertified(Certificate certificate) {
     if (certificate.ballot().kind() == Ballot.Kind.CHECKPOINT) {
+      context.pace().onCertified(certificate.ballot().number());
       application.onCheckpoint(certificate);
     } else {
       deliver();
@@ -224,6 +226,7 @@ final class Run implements Recovery.Progress {
     chain.decide();
     delivery.deliver(
         cut -> {
+          context.pace().onFinal(cut.cut().height());
           lanes.onFinal(cut);
           agreement.onFinalCut();
           application.onFinal(cut);

@@ -54,6 +54,8 @@
  * <h2>Speed only</h2>
  *
  * Regions, relays ({@link tollgate.consensus.Relay}), bundles ({@link tollgate.consensus.Bundler})
- * and attendance decide how fast things arrive. When they fail, votes and cuts go to everyone.
+ * and attendance decide how fast things arrive. When they fail, votes go to a term's {@link
+ * tollgate.consensus.Stewards}, and at last votes and cuts go to everyone. When cores run short,
+ * the {@link tollgate.consensus.Pace} slows.
  */
 package tollgate.consensus;

@@ -87,6 +87,10 @@ final class Cluster {
     return members.stream().filter(member -> member.loop.isAlive()).toList();
   }
 
+  Terms terms() {
+    return new Terms(committee, tuning);
+  }
+
   long height() {
     return history.size();
   }

@@ -1,0 +1,71 @@
+package tollgate.consensus;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import tollgate.host.Loop;
+
+/**
+ * How much slower than usual to send cuts, bundles and blocks. Each costs every validator the same
+ * however little it holds, so when cores run short, fewer and fuller ones leave more for the load.
+ *
+ * <p>A short core shows as final cuts that wait to be run here, and others' short cores as
+ * checkpoints that wait to be certified.
+ */
+final class Pace {
+  static final double SLOWDOWN_MAX = 4;
+
+  /**
+   * While cuts take less than this to run, waiting for a later one would cost more than it saves.
+   */
+  private static final long EASY_RUN_MICROS = 25_000;
+
+  /** A round of votes over the widest distances, with every vote needed, and some. */
+  private static final long EASY_CERTIFY_MICROS = 400_000;
+
+  /** One late cut, after a collection or a slow sync, should change nothing. */
+  private static final int SMOOTHING_CUTS = 16;
+
+  private static final int KEPT_CUTS = 256;
+
+  private final Loop loop;
+  private final NavigableMap<Long, Long> finalMicrosByHeight = new TreeMap<>();
+  private double runStrain;
+  private double certifyStrain;
+
+  Pace(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** From 1 to {@link #SLOWDOWN_MAX}. */
+  double slowdown() {
+    return Math.clamp(Math.max(runStrain, certifyStrain), 1, SLOWDOWN_MAX);
+  }
+
+  long stretch(long micros) {
+    return (long) (micros * slowdown());
+  }
+
+  void onFinal(long height) {
+    finalMicrosByHeight.put(height, loop.nowMicros());
+    if (finalMicrosByHeight.size() > KEPT_CUTS) {
+      finalMicrosByHeight.pollFirstEntry();
+    }
+  }
+
+  void onRun(long height) {
+    runStrain = smoothed(runStrain, height, EASY_RUN_MICROS);
+  }
+
+  void onCertified(long height) {
+    certifyStrain = smoothed(certifyStrain, height, EASY_CERTIFY_MICROS);
+  }
+
+  private double smoothed(double strain, long height, long easyMicros) {
+    Long finalMicros = finalMicrosByHeight.get(height);
+    if (finalMicros == null) {
+      return strain;
+    }
+    double latest = (double) (loop.nowMicros() - finalMicros) / easyMicros;
+    return strain + (Math.min(latest, 2 * SLOWDOWN_MAX) - strain) / SMOOTHING_CUTS;
+  }
+}

@@ -1,0 +1,77 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.consensus.Cluster.SECOND;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Trouble must not make the work that deepens it. Times here are simulated. */
+final class StrainTest {
+  private static final int SIZE = 120;
+
+  private final Cluster cluster = new Cluster(1, SIZE, Tuning.STANDARD);
+
+  @Test
+  void aNetworkThatWaitsForItsQuorumAsksNoOneTwice() {
+    List<Cluster.Member> late = cluster.members.subList(SIZE / 2, SIZE);
+    late.forEach(member -> member.loop.kill());
+    cluster.world.runFor(10 * SECOND);
+    long asksAndAnswers = 2 * SIZE / 2;
+    long reminders = 2 * 10 * 4;
+    long leadersDeclines = 2 * 10 * 5;
+    assertThat(cluster.links.framesSent() / cluster.live().size())
+        .isLessThan(asksAndAnswers + reminders + leadersDeclines);
+
+    late.forEach(Cluster.Member::start);
+    cluster.awaitReady();
+  }
+
+  @Test
+  void aChangeOfLeaderNeedsNoRoundFromAllToAll() {
+    cluster.awaitReady();
+    cluster.load(100, 1);
+    cluster.assertAllServed();
+    cluster.leader().loop.kill();
+    cluster.load(100, 2);
+    cluster.assertAllServed();
+    assertThat(total(cluster, "skip_votes")).isGreaterThan(2 * SIZE / 3);
+    assertThat(total(cluster, "appeals_to_all")).isZero();
+  }
+
+  @Test
+  void aLeaderIsReplacedEvenIfAllTheStewardsAreDown() {
+    cluster.awaitReady();
+    Cluster.Member leader = cluster.leader();
+    Arrays.stream(Stewards.of(cluster.terms(), SIZE, leader.consensus.status().view()))
+        .forEach(steward -> cluster.get(steward).loop.kill());
+    leader.loop.kill();
+    cluster.load(100, 1);
+    cluster.assertAllServed();
+    assertThat(total(cluster, "appeals_to_all")).isPositive();
+  }
+
+  @Test
+  void cutsSlowDownWhileCoresAreShortAndSpeedUpAfterwards() {
+    Cluster slow = new Cluster(1, 16, Tuning.STANDARD, new Costs(3));
+    slow.awaitReady();
+    assertThat(cutsPerSecond(slow, 100)).isGreaterThan(17);
+    assertThat(cutsPerSecond(slow, 2_000)).isLessThan(12);
+    assertThat(cutsPerSecond(slow, 100)).isGreaterThan(17);
+    slow.assertAllServed();
+  }
+
+  private static long cutsPerSecond(Cluster cluster, int rate) {
+    cluster.load(rate, 5);
+    long height = cluster.height();
+    cluster.load(rate, 2);
+    return (cluster.height() - height) / 2;
+  }
+
+  private static long total(Cluster cluster, String event) {
+    return cluster.live().stream()
+        .mapToLong(member -> member.consensus.status().counters().getOrDefault(event, 0L))
+        .sum();
+  }
+}
