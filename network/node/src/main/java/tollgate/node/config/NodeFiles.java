@@ -5,6 +5,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
+import tollgate.node.host.UnpackedLibraries;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 import tollgate.validator.Validator;
@@ -12,7 +13,10 @@ import tollgate.validator.Validator;
 /** A config with the files that it names, read and checked against each other. */
 public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key, int index) {
   public static NodeFiles read(NodeConfig config) throws IOException {
-    return read(config, NetworkFile.read(config.network()));
+    NodeFiles files = read(config, NetworkFile.read(config.network()));
+    // Reading the key has loaded the BLS library.
+    UnpackedLibraries.delete();
+    return files;
   }
 
   /** For several validators, which need not each parse the one network file. */

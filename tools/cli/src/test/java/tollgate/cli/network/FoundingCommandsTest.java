@@ -143,7 +143,7 @@ class FoundingCommandsTest {
         Stream.of(command, List.of(more), List.of("--json")).flatMap(List::stream).toArray());
   }
 
-  private static int freePortPair() throws IOException {
+  static int freePortPair() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     for (int attempt = 0; attempt < 100; attempt++) {
       try (ServerSocket first = new ServerSocket(0, 1, loopback);

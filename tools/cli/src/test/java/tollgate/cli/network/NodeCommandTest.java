@@ -1,0 +1,98 @@
+package tollgate.cli.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.cli.Main;
+import tollgate.client.http.Transport;
+
+/** One validator in a process of its own, set up as an operator would. */
+@Timeout(180)
+class NodeCommandTest {
+  @TempDir Path dir;
+  @TempDir Path temporary;
+
+  @Test
+  void itServesOnlyTlsWhenToldToAndLeavesNoTemporaryFilesWhenKilled() throws Exception {
+    int port = FoundingCommandsTest.freePortPair();
+    String api = "localhost:" + (port + 1);
+    Path config = found("localhost:" + port, "https://" + api);
+    Optional<Path> authority = Optional.of(turnTlsOn(config));
+    Process node = start(config);
+    try {
+      while (!isReady("https://" + api, authority)) {
+        assertThat(node.isAlive()).as(Files.readString(dir.resolve("log"))).isTrue();
+        Thread.sleep(100);
+      }
+      assertThat(isReady("https://" + api, Optional.empty())).isFalse();
+      assertThat(isReady("http://" + api, authority)).isFalse();
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    assertThat(temporary).isEmptyDirectory();
+  }
+
+  private Path found(String peer, String api) throws IOException {
+    Path sheet =
+        Files.writeString(dir.resolve("b.csv"), "purse,balance\n" + "ab".repeat(32) + ",1");
+    Path own = dir.resolve("own");
+    succeed("validator-key", "--dir", own, "--region", "here", "--peer", peer, "--api", api);
+    succeed("genesis", "--balances", sheet, "--out", own, own.resolve("card.json"));
+    succeed("format", "--config", own.resolve("config.json"));
+    return own.resolve("config.json");
+  }
+
+  /** Returns the file of the authority that clients must trust. */
+  private Path turnTlsOn(Path config) throws Exception {
+    X509Bundle own =
+        new CertificateBuilder()
+            .subject("CN=validator")
+            .addSanDnsName("localhost")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    Files.writeString(config.resolveSibling("key.pem"), own.getPrivateKeyPEM());
+    String setting = "{\"apiTls\": {\"certificate\": \"chain.pem\", \"key\": \"key.pem\"},";
+    Files.writeString(config, Files.readString(config).replaceFirst("\\{", setting));
+    return Files.writeString(config.resolveSibling("chain.pem"), own.getCertificatePEM());
+  }
+
+  private Process start(Path config) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djava.io.tmpdir=" + temporary,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "node",
+            "--config",
+            config.toString())
+        .redirectErrorStream(true)
+        .redirectOutput(dir.resolve("log").toFile())
+        .start();
+  }
+
+  private static void succeed(Object... arguments) {
+    Call call = Call.of(arguments);
+    assertThat(call.exitCode()).as(call.err()).isZero();
+  }
+
+  private static boolean isReady(String base, Optional<Path> authority) {
+    try (Transport transport = new Transport("test", authority)) {
+      return transport
+          .endpoint(URI.create(base), 1)
+          .fetch(tollgate.client.http.Call.get("/v1/ready"), 30_000)
+          .handle((response, thrown) -> thrown == null && response.isOk())
+          .join();
+    }
+  }
+}
