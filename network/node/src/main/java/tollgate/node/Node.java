@@ -35,6 +35,7 @@ import tollgate.validator.history.Retention;
 final class Node {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final long STOP_SECONDS_MAX = 5;
+  private static final long SERVING_POLL_MICROS = 100_000;
 
   private final DataFolder data;
   private final ThreadLoop loop;
@@ -88,6 +89,13 @@ final class Node {
     return new Node(NodeFiles.read(config), halt);
   }
 
+  /** Returns once the validator has first been open to clients. */
+  void awaitServing() throws InterruptedException {
+    CountDownLatch serving = new CountDownLatch(1);
+    countDownWhenServing(serving);
+    serving.await();
+  }
+
   /** Stops serving, lets the validator put its files in order, and releases everything. */
   void stop() throws IOException, InterruptedException {
     api.close();
@@ -98,6 +106,18 @@ final class Node {
     }
     loop.close();
     data.close();
+  }
+
+  private void countDownWhenServing(CountDownLatch serving) {
+    loop.after(
+        SERVING_POLL_MICROS,
+        () -> {
+          if (validator.phase().whyClosed().isEmpty()) {
+            serving.countDown();
+          } else {
+            countDownWhenServing(serving);
+          }
+        });
   }
 
   private ApiServer listenForClients(NodeFiles files) throws IOException {

@@ -34,8 +34,10 @@ public final class NodeMain {
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
     Node node = Node.start(config, NodeMain::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
-    CompilerPriority.lower();
     HeapTrim.start();
+    // Loading and catching up are over sooner with optimised code, and no client waits on them.
+    node.awaitServing();
+    CompilerPriority.lower();
     new CountDownLatch(1).await();
   }
 
