@@ -2,11 +2,8 @@ package tollgate.validator.door;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import tollgate.codec.Bytes;
-import tollgate.codec.Hash;
-import tollgate.codec.Recent;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
@@ -25,25 +22,21 @@ import tollgate.validator.metrics.Stage;
 
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {
-  /** For light deployments: half the core at most, and about 4,000 waiting. */
-  static final Line.Limits EXPRESS = new Line.Limits(1_000_000, 500_000, 4);
+  /** For light deployments: half the core at most for failures, and about 4,000 waiting. */
+  static final Line.Limits EXPRESS = new Line.Limits(1_000_000, 500_000, 12_000, 12, true);
 
-  /**
-   * For large ones, and for sources whose last one failed. Fairness among sources alone would give
-   * an honest connection one share in thousands.
-   */
-  static final Line.Limits SLOW = new Line.Limits(100_000, 100_000, 1);
+  /** For large ones. Fairness among sources alone would give a busy one a share in thousands. */
+  static final Line.Limits SLOW = new Line.Limits(50_000, 100_000, 4_000, 1, false);
 
-  private static final int SUSPECTS_MAX = 16_384;
+  /** For senders in doubt. */
+  static final Line.Limits LAST = new Line.Limits(15_000, 15_000, 1_000, 1, false);
 
-  private static final Unavailable THROTTLED =
-      new Unavailable(
-          Unavailable.Reason.THROTTLED,
-          "this sender, payer or size of deployment has had its share here for now");
   private static final Unavailable TOO_EARLY =
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
   private static final Unavailable REBUILDING =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is rebuilding its state");
+
+  private record Inspected(List<Inspection> results, long tookMicros) {}
 
   private final Loop loop;
   private final Executor executor;
@@ -53,7 +46,7 @@ public final class Door {
   private final Metrics metrics;
   private final Line express;
   private final Line slow;
-  private final Recent<Long, Boolean> suspects = new Recent<>(SUSPECTS_MAX);
+  private final Line last;
 
   public Door(
       Loop loop,
@@ -68,8 +61,10 @@ public final class Door {
     this.history = history;
     this.lane = lane;
     this.metrics = metrics;
-    this.express = new Line(loop, EXPRESS, this::check);
-    this.slow = new Line(loop, SLOW, this::check);
+    Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
+    this.express = new Line(loop, EXPRESS, this::check, evict);
+    this.slow = new Line(loop, SLOW, this::check, evict);
+    this.last = new Line(loop, LAST, this::check, evict);
   }
 
   /** With {@code closed}, only bytes that are no deployment at all get another answer. */
@@ -97,17 +92,38 @@ public final class Door {
     } else if (deployment.window().fromMs() > executor.executedTimeMs()) {
       submission.turnAway(TOO_EARLY);
     } else if (lane.mempool().isFull()) {
-      submission.turnAway(Unavailable.BUSY);
-    } else if (!lane.throttle().mayCheck(claimOf(submission, submission.programBytes(), 0, true))) {
-      submission.turnAway(THROTTLED);
+      deny(submission, Denial.QUEUE_FULL);
     } else {
-      long cost = submission.checkCost(lane.ledgerHasProgram(deployment.programHash()));
-      boolean isExpress = cost <= Cost.LIGHT_MAX && suspects.get(submission.source()) == null;
-      (isExpress ? express : slow).add(submission, cost);
+      ration(submission);
     }
   }
 
-  private void check(List<Submission> batch, Runnable done) {
+  /** A copy of what is pending here takes no room, so a client may always come back to wait. */
+  private void ration(Submission submission) {
+    Claim claim = lane.claimOf(submission, submission.programBytes(), 0, true);
+    Optional<Denial> denial = Optional.empty();
+    if (!lane.isPending(submission.deployment().id())) {
+      denial =
+          lane.backlog().hasRoom() ? lane.throttle().screen(claim) : Optional.of(Denial.BACKLOG);
+    }
+    denial.ifPresentOrElse(why -> deny(submission, why), () -> line(submission, claim));
+  }
+
+  private void line(Submission submission, Claim claim) {
+    long cost = submission.checkCost(lane.ledgerHasProgram(submission.deployment().programHash()));
+    if (lane.reputation().standingOf(claim) == Standing.DOUBTED) {
+      last.add(submission, cost);
+    } else {
+      (cost <= Cost.LIGHT_MAX ? express : slow).add(submission, cost);
+    }
+  }
+
+  private void deny(Submission submission, Denial denial) {
+    metrics.count(denial.count);
+    submission.turnAway(denial.answer);
+  }
+
+  private void check(List<Submission> batch, Consumer<Line.Outcome> done) {
     executor.ask(
         ledger -> batch.stream().map(each -> Inspection.against(ledger, each)).toList(),
         first -> {
@@ -115,19 +131,25 @@ public final class Door {
             checkProofs(first.get(), done);
           } else {
             batch.forEach(submission -> submission.turnAway(REBUILDING));
-            done.run();
+            done.accept(new Line.Outcome(0, 0));
           }
         });
   }
 
-  private void checkProofs(List<Inspection> batch, Runnable done) {
+  private void checkProofs(List<Inspection> batch, Consumer<Line.Outcome> done) {
     loop.work(
         Loop.Worker.DOOR,
-        () -> batch.stream().map(each -> each.withProofs(verdicts)).toList(),
+        () -> {
+          long begunMicros = loop.nowMicros();
+          List<Inspection> results = batch.stream().map(each -> each.withProofs(verdicts)).toList();
+          return new Inspected(results, loop.nowMicros() - begunMicros);
+        },
         inspected -> {
-          inspected.forEach(this::conclude);
+          int before = lane.pendingCount();
+          inspected.results().forEach(this::conclude);
+          int admitted = Math.max(0, lane.pendingCount() - before);
           lane.offer();
-          done.run();
+          done.accept(new Line.Outcome(admitted, inspected.tookMicros()));
         });
   }
 
@@ -150,35 +172,13 @@ public final class Door {
       submission.answer().accept(new Admission.Admitted(pending.id(), false));
       return;
     }
-    boolean isCovered = lane.mempool().fuelInFlight(submission.payer()) <= balance - pending.fuel;
-    OptionalLong delayMicros =
-        lane.throttle()
-            .admit(claimOf(submission, pending.program.bytes().length, pending.fuel, isCovered));
-    if (delayMicros.isEmpty()) {
-      submission.turnAway(THROTTLED);
+    Optional<Denial> denial = lane.enter(submission, pending, balance);
+    if (denial.isPresent()) {
+      deny(submission, denial.get());
       return;
     }
-    lane.enter(pending, delayMicros.getAsLong());
     metrics.time(Stage.DOOR, loop.nowMicros() - submission.submittedMicros());
     submission.answer().accept(new Admission.Admitted(pending.id(), true));
-  }
-
-  private Throttle.Claim claimOf(
-      Submission submission, int programBytes, long bound, boolean isCovered) {
-    Hash program = submission.deployment().programHash();
-    long cost = submission.costByHash();
-    if (programBytes > 0
-        && !lane.mempool().hasProgram(program)
-        && !lane.ledgerHasProgram(program)) {
-      // A new program is never light: a flood could otherwise hide each long run under a new hash.
-      cost = Math.max(cost + Cost.ofBytes(programBytes), Cost.LIGHT_MAX + 1);
-    }
-    return new Throttle.Claim(
-        submission.source(),
-        submission.payer(),
-        cost,
-        lane.throttle().stepsOf(program, bound),
-        isCovered);
   }
 
   private void answerFromHistory(Submission submission) {
@@ -213,20 +213,16 @@ public final class Door {
 
   private void note(long source, Admission admission) {
     switch (admission) {
-      case Admission.Admitted(_, boolean isNew) -> {
-        if (isNew) {
-          metrics.count(Count.ADMITTED);
-          suspects.remove(source);
-        }
-      }
+      case Admission.Admitted(_, boolean isNew) -> metrics.count(Count.ADMITTED, isNew ? 1 : 0);
       case Admission.Rejected _ -> {
         metrics.count(Count.INVALID);
-        suspects.put(source, true);
+        lane.reputation().onOffence(source);
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
         if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
-          suspects.put(source, true);
+          metrics.count(Count.DENIED_UNFUNDED);
+          lane.reputation().onOffence(source);
         }
       }
       case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);

@@ -11,6 +11,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Receipt;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
@@ -52,6 +53,8 @@ public final class Lane {
   private final Listener listener;
   private final Mempool mempool;
   private final LaneConduct conduct;
+  private final Backlog backlog;
+  private final Reputation reputation;
   private final Throttle throttle;
 
   /** Ids in other lanes' blocks that have not run yet. */
@@ -66,9 +69,11 @@ public final class Lane {
     this.executor = executor;
     this.metrics = metrics;
     this.listener = listener;
-    this.mempool = new Mempool(loop, metrics);
+    this.backlog = new Backlog(loop, lanes);
+    this.mempool = new Mempool(loop, metrics, backlog);
     this.conduct = new LaneConduct(loop, lanes, metrics);
-    this.throttle = new Throttle(host, lanes, conduct);
+    this.reputation = new Reputation(loop, conduct);
+    this.throttle = new Throttle(host, lanes, reputation, metrics, this::offer);
   }
 
   public LaneConduct conduct() {
@@ -97,13 +102,21 @@ public final class Lane {
   public void onChecked(CheckedBlock block) {
     conduct.onChecked(block);
     if (block.lane() != self) {
-      block.entries().forEach(entry -> seenElsewhere.put(entry.id(), true));
+      for (Entry entry : block.entries()) {
+        seenElsewhere.put(entry.id(), true);
+        throttle.onSeen(priceOf(entry));
+      }
     }
   }
 
   public void onExecuted(Executed cut) {
-    throttle.learnFrom(cut, this::sourceOf);
-    cut.blocks().forEach(block -> block.entries().forEach(each -> seenElsewhere.remove(each.id())));
+    reputation.learnFrom(cut, this::sourceOf);
+    for (CheckedBlock block : cut.blocks()) {
+      for (Entry entry : block.entries()) {
+        seenElsewhere.remove(entry.id());
+        backlog.onExecuted(entry.id(), cut.height());
+      }
+    }
     for (Receipt receipt : cut.applied().receipts()) {
       ifPending(receipt.id(), pending -> onJudged(pending, cut));
     }
@@ -121,6 +134,7 @@ public final class Lane {
   }
 
   public void onCertified(long height) {
+    backlog.onCertified(height);
     while (!awaitingCertificate.isEmpty() && awaitingCertificate.element().height() <= height) {
       metrics.time(
           Stage.RECEIPT, loop.nowMicros() - awaitingCertificate.remove().submittedMicros());
@@ -131,10 +145,19 @@ public final class Lane {
   public void clear() {
     mempool.removeIf(_ -> true);
     awaitingCertificate.clear();
+    backlog.onCertified(Long.MAX_VALUE);
   }
 
   Mempool mempool() {
     return mempool;
+  }
+
+  Backlog backlog() {
+    return backlog;
+  }
+
+  Reputation reputation() {
+    return reputation;
   }
 
   Throttle throttle() {
@@ -142,30 +165,53 @@ public final class Lane {
   }
 
   boolean ledgerHasProgram(Hash program) {
-    return executor.ledger().flatMap(ledger -> ledger.program(program)).isPresent();
+    return programOf(program).isPresent();
   }
 
-  /** Takes in what the door has admitted. The door then calls {@link #offer}. */
-  void enter(Pending pending, long delayMicros) {
+  /** Prices a submission as things stand. {@code programBytes} is 0 if it has none to send. */
+  Claim claimOf(Submission submission, int programBytes, long bound, boolean isCovered) {
+    Hash program = submission.deployment().programHash();
+    boolean isNew = programBytes > 0 && !mempool.hasProgram(program) && !ledgerHasProgram(program);
+    long cost = submission.costByHash();
+    return new Claim(
+        submission.source(),
+        submission.payer(),
+        program,
+        isNew ? Cost.withNewProgram(cost, programBytes) : cost,
+        reputation.programs().stepsOf(program, bound),
+        isCovered);
+  }
+
+  /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
+  Optional<Denial> enter(Submission submission, Pending pending, long balance) {
+    boolean isCovered = mempool.fuelInFlight(submission.payer()) <= balance - pending.fuel;
     mempool.add(pending);
-    if (seenElsewhere.get(pending.id()) != null) {
-      mempool.defer(pending, executor.executedHeight() + DEFERRED_CUTS);
-    } else if (delayMicros == 0) {
-      mempool.queue(pending);
-    } else {
-      loop.after(
-          delayMicros,
-          () -> {
-            mempool.queue(pending);
-            offer();
-          });
+    Optional<Denial> denial = throttle.admit(new Entrant(submission, pending, isCovered));
+    if (denial.isPresent()) {
+      mempool.remove(pending);
     }
+    return denial;
   }
 
   void offer() {
     if (mempool.hasWaiting()) {
       listener.onPayloadWaiting();
     }
+  }
+
+  private Optional<VerifiedProgram> programOf(Hash program) {
+    return executor.ledger().flatMap(ledger -> ledger.program(program));
+  }
+
+  /** What another door should have priced an entry at. */
+  private long priceOf(Entry entry) {
+    Hash hash = entry.authorized().deployment().programHash();
+    VerifiedProgram attached = entry.attached();
+    VerifiedProgram program = attached != null ? attached : programOf(hash).orElse(null);
+    long bound = program == null ? 0 : Cost.boundOf(entry.authorized(), program);
+    long cost = Cost.ofEntry(entry);
+    return (attached == null ? cost : Cost.withNewProgram(cost, 0))
+        + Cost.ofSteps(reputation.programs().stepsOf(hash, bound));
   }
 
   private void onJudged(Pending pending, Executed cut) {
@@ -204,5 +250,48 @@ public final class Lane {
   private OptionalLong sourceOf(Hash id) {
     Pending pending = mempool.get(id);
     return pending == null ? OptionalLong.empty() : OptionalLong.of(pending.source);
+  }
+
+  /** A pending deployment, as the throttle sees it. */
+  private final class Entrant implements Lobby.Guest {
+    private final Submission submission;
+    private final Pending pending;
+    private final boolean isCovered;
+
+    Entrant(Submission submission, Pending pending, boolean isCovered) {
+      this.submission = submission;
+      this.pending = pending;
+      this.isCovered = isCovered;
+    }
+
+    @Override
+    public Claim claim() {
+      return claimOf(submission, pending.program.bytes().length, pending.fuel, isCovered);
+    }
+
+    @Override
+    public boolean isGone() {
+      return !mempool.holds(pending);
+    }
+
+    @Override
+    public boolean isCarriedElsewhere() {
+      return seenElsewhere.get(pending.id()) != null;
+    }
+
+    @Override
+    public void letIn() {
+      mempool.sponsor(pending);
+      if (isCarriedElsewhere()) {
+        mempool.defer(pending, executor.executedHeight() + DEFERRED_CUTS);
+      } else {
+        mempool.queue(pending);
+      }
+    }
+
+    @Override
+    public void turnOut() {
+      mempool.remove(pending);
+    }
   }
 }

@@ -22,8 +22,8 @@ public final class LaneConduct {
   static final long HOLD_MICROS = 30_000_000;
   static final long WASTE_BURST = 2_000_000;
 
-  /** Eight times what an honest door's two allowances let in. */
-  private static final long NETWORK_WASTE_PER_SECOND = 16 * LaneAllowance.NETWORK_MICROS_PER_SECOND;
+  /** Twice what an honest door lets in of dear deployments. */
+  private static final int MARGIN = 2;
 
   private final Loop loop;
   private final Metrics metrics;
@@ -33,7 +33,7 @@ public final class LaneConduct {
   public LaneConduct(Loop loop, int lanes, Metrics metrics) {
     this.loop = loop;
     this.metrics = metrics;
-    double perSecond = (double) NETWORK_WASTE_PER_SECOND / lanes;
+    double perSecond = MARGIN * Lobby.laneCostPerSecond(lanes);
     this.wasteAllowed =
         IntStream.range(0, lanes)
             .mapToObj(_ -> new Allowance(perSecond, WASTE_BURST, loop.nowMicros()))
@@ -63,8 +63,8 @@ public final class LaneConduct {
     }
   }
 
-  void reward(int lane) {
-    wasteAllowed.get(lane).spend(-2 * Cost.TYPICAL, loop.nowMicros());
+  void reward(int lane, long nowMicros) {
+    wasteAllowed.get(lane).spend(-2 * Cost.TYPICAL, nowMicros);
   }
 
   private void hold(int lane, String why) {

@@ -31,18 +31,22 @@ final class Mempool {
 
   private final Loop loop;
   private final Metrics metrics;
+  private final Backlog backlog;
   private final Map<Hash, Pending> byId = new LinkedHashMap<>();
   private final FairQueue<Long, Pending> waiting = new FairQueue<>(Long.MAX_VALUE);
   private final Queue<Deferred> deferred = new ArrayDeque<>();
   private final Map<Hash, Long> fuelByPayer = new HashMap<>();
-  private final Map<Hash, Integer> usersByProgram = new HashMap<>();
+
+  /** For each new program, the pending deployment that has paid for sending it. */
+  private final Map<Hash, Hash> sponsors = new HashMap<>();
 
   /** For each program on its way with its bytes, the deployment that carries them. */
   private final Map<Hash, Hash> carriers = new HashMap<>();
 
   private long bytes;
 
-  Mempool(Loop loop, Metrics metrics) {
+  Mempool(Loop loop, Metrics metrics, Backlog backlog) {
+    this.backlog = backlog;
     this.loop = loop;
     this.metrics = metrics;
   }
@@ -69,7 +73,7 @@ final class Mempool {
 
   /** Whether some pending deployment has already paid for sending this program. */
   boolean hasProgram(Hash program) {
-    return usersByProgram.containsKey(program);
+    return sponsors.containsKey(program);
   }
 
   /** Takes a deployment in. It is proposed once it has been {@link #queue queued}. */
@@ -77,12 +81,17 @@ final class Mempool {
     pending.admittedMicros = loop.nowMicros();
     byId.put(pending.id(), pending);
     fuelByPayer.merge(pending.byHash.payer(), pending.fuel, Long::sum);
-    usersByProgram.merge(pending.program.hash(), 1, Integer::sum);
     bytes += pending.sizeBytes();
+  }
+
+  /** Notes that a deployment has been let in at a price that covers its program's bytes. */
+  void sponsor(Pending pending) {
+    sponsors.putIfAbsent(pending.program.hash(), pending.id());
   }
 
   void queue(Pending pending) {
     carriers.remove(pending.program.hash(), pending.id());
+    backlog.onQueued(pending.id());
     waiting.add(pending.source, Cost.ofEntry(pending.sizeBytes(), 1), pending);
   }
 
@@ -105,8 +114,9 @@ final class Mempool {
       Hash program = pending.program.hash();
       fuelByPayer.computeIfPresent(
           pending.byHash.payer(), (_, fuel) -> fuel == pending.fuel ? null : fuel - pending.fuel);
-      usersByProgram.computeIfPresent(program, (_, users) -> users == 1 ? null : users - 1);
+      sponsors.remove(program, pending.id());
       carriers.remove(program, pending.id());
+      backlog.forget(pending.id());
       bytes -= pending.sizeBytes();
     }
   }
@@ -154,7 +164,7 @@ final class Mempool {
     }
   }
 
-  private boolean holds(Pending pending) {
+  boolean holds(Pending pending) {
     return pending.equals(byId.get(pending.id()));
   }
 }

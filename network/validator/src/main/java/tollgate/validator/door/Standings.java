@@ -28,7 +28,7 @@ final class Standings<K extends Comparable<K>> {
   void charge(K who, long waste, long nowMicros) {
     Allowance credit =
         credits.getOrAdd(who, () -> new Allowance(RECOVERED_PER_SECOND, CREDIT, nowMicros));
-    credit.spend(Math.min(waste, (long) credit.left(nowMicros) + CREDIT), nowMicros);
+    credit.spendDownTo(-CREDIT, waste, nowMicros);
   }
 
   void reward(K who, long nowMicros) {

@@ -1,208 +1,137 @@
 package tollgate.validator.door;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.host.Host;
-import tollgate.protocol.Receipt;
-import tollgate.protocol.Refusal;
-import tollgate.state.Dropped;
-import tollgate.validator.execution.CheckedBlock;
-import tollgate.validator.execution.Entry;
-import tollgate.validator.execution.Executed;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.pace.Allowance;
 
-/** Says who has had their share of our lane, and learns that from what final cuts did. */
+/** Says what enters our lane at once, what waits for its turn, and what has had its share. */
 final class Throttle {
-  /** Clients that fail over send a few copies. More than this many is a flood. */
-  static final int FREE_COPIES = 3;
+  /** For the light deployments of senders in doubt, in all lanes together. */
+  static final long DOUBTED_COST_PER_SECOND = 10_000;
 
-  private static final int TRACKED_MAX = 4096;
+  /** The same for each program with no record, during a flood, from sources with none. */
+  static final long UNTRIED_COST_PER_SECOND = 20_000;
 
-  /** How many runs a program's usual length is averaged over. */
-  private static final int RUNS_AVERAGED = 16;
+  private static final int UNTRIED_MAX = 1024;
 
-  /**
-   * A claim on our lane.
-   *
-   * @param costOfBytes what it costs to carry and check
-   * @param isCovered false if the payer has more in flight here than it holds
-   */
-  record Claim(long source, Hash payer, long costOfBytes, long steps, boolean isCovered) {
-    long cost() {
-      return costOfBytes + Cost.ofSteps(steps);
-    }
-  }
-
-  private record Shipped(int lane, Entry entry) {}
+  private record Probation(Allowance allowance, Denial denial) {}
 
   private final Host host;
-  private final LaneConduct conduct;
-  private final LaneAllowance lane;
-  private final Standings<Long> sources = new Standings<>();
+  private final int lanes;
+  private final Reputation reputation;
+  private final Metrics metrics;
+  private final Lobby lobby;
+  private final Probation doubted;
+  private final Recent<Hash, Probation> untried = new Recent<>(UNTRIED_MAX);
 
-  /** Kept apart from waste, so that large deployments never cost a source its small ones. */
-  private final Standings<Long> bulkSenders = new Standings<>();
-
-  private final Standings<Hash> payers = new Standings<>();
-  private final PayerShares shares = new PayerShares();
-  private final Recent<Hash, Integer> copies = new Recent<>(TRACKED_MAX);
-  private final Recent<Hash, Long> usualSteps = new Recent<>(TRACKED_MAX);
-
-  Throttle(Host host, int lanes, LaneConduct conduct) {
+  /** {@code afterTick} runs whenever guests may have been let in since {@link #admit} returned. */
+  Throttle(Host host, int lanes, Reputation reputation, Metrics metrics, Runnable afterTick) {
     this.host = host;
-    this.conduct = conduct;
-    this.lane = new LaneAllowance(lanes, now());
+    this.lanes = lanes;
+    this.reputation = reputation;
+    this.metrics = metrics;
+    this.lobby = new Lobby(host, lanes, metrics, reputation::standingOf, afterTick);
+    this.doubted = probation(DOUBTED_COST_PER_SECOND, Denial.DOUBTED);
   }
 
-  /** The steps to expect. A small bound says nothing of what a program wakes, or runs in a slot. */
-  long stepsOf(Hash program, long bound) {
-    Long usual = usualSteps.get(program);
-    return usual == null ? bound : Math.max(bound, usual);
+  /**
+   * A first look, before the signatures, which therefore charges only the source. The untried pass,
+   * since only the check shows whether they are the long runs that keep a flood's signs up.
+   */
+  Optional<Denial> screen(Claim claim) {
+    double fraction = reputation.fractionFor(claim.payer());
+    return fraction == 1 || host.random().nextDouble() < fraction
+        ? denialOf(claim).filter(denial -> denial != Denial.UNTRIED)
+        : Optional.of(Denial.PAYER_SHARE);
   }
 
-  /** A first look, before the signatures, which therefore charges only the source. */
-  boolean mayCheck(Claim claim) {
-    double fraction = shares.fractionFor(claim.payer());
-    return (fraction == 1 || host.random().nextDouble() < fraction) && hasRoom(claim);
+  /** Lets a guest in, now or when its turn comes, or says why not. */
+  Optional<Denial> admit(Lobby.Guest guest) {
+    Claim claim = guest.claim();
+    Optional<Denial> denial = denialOf(claim);
+    if (denial.isPresent()) {
+      reputation.onPayerDenied(claim);
+    } else if (claim.isLight()) {
+      admitLight(guest, claim);
+    } else {
+      admitDear(guest, claim);
+    }
+    return denial;
   }
 
-  /** Takes a claim's share of the lane, and returns how long it must wait; or nothing. */
-  OptionalLong admit(Claim claim) {
-    if (!hasRoom(claim)) {
-      chargeIfLongRun(claim, payers, claim.payer());
-      return OptionalLong.empty();
+  /** Hears of an entry in another lane's block. */
+  void onSeen(long cost) {
+    if (cost > Cost.LIGHT_MAX) {
+      lobby.onSeen(cost);
     }
-    if (isPlain(claim)) {
-      lane.onPlain(now());
-      bulkSenders.reward(claim.source(), now());
-      return OptionalLong.of(0);
-    }
-    lane.spend(claim.cost(), now());
-    if (claim.cost() > Cost.LIGHT_MAX) {
-      bulkSenders.charge(claim.source(), claim.cost() - Cost.LIGHT_MAX, now());
-    }
-    return OptionalLong.of(host.random().nextLong(1 + lane.scatterMicros(claim.cost())));
   }
 
   /** Charges for a program's bytes that had to be sent after all. */
   void onAttachedAgain(int bytes) {
-    lane.spend(Cost.ofBytes(bytes), now());
+    lobby.spend(Cost.ofBytes(bytes));
   }
 
-  /** {@code sourceOf} knows the deployments that came through our own door. */
-  void learnFrom(Executed cut, Function<Hash, OptionalLong> sourceOf) {
-    Map<Hash, Shipped> shipped = new HashMap<>();
-    for (CheckedBlock block : cut.blocks()) {
-      for (Entry entry : block.entries()) {
-        shipped.putIfAbsent(entry.id(), new Shipped(block.lane(), entry));
-        shares.count(entry.authorized().payer());
-        if (costOf(entry) > Cost.LIGHT_MAX) {
-          conduct.charge(block.lane(), costOf(entry));
-        }
-      }
+  private Optional<Denial> denialOf(Claim claim) {
+    if (claim.isLight()) {
+      return probationOf(claim)
+          .filter(probation -> probation.allowance().left(now()) <= 0)
+          .map(Probation::denial);
     }
-    shares.onCutEnd(cut.checkpoint().timeMs());
-    for (Receipt receipt : cut.applied().receipts()) {
-      learnSteps(receipt);
-      Shipped origin = shipped.remove(receipt.id());
-      if (origin != null) {
-        settle(
-            origin.lane(),
-            origin.entry().authorized().payer(),
-            sourceOf.apply(receipt.id()),
-            wasteOf(receipt));
-      }
+    if (lobby.hasRoomFor(claim)) {
+      return Optional.empty();
     }
-    for (Dropped dropped : cut.applied().dropped()) {
-      Hash id = dropped.entry().id();
-      if (isWaste(dropped)) {
-        // Anyone can copy a stranger's deployment, so copies do not count against its payer.
-        conduct.charge(dropped.lane(), Cost.TYPICAL);
-        sourceOf.apply(id).ifPresent(source -> sources.charge(source, 4 * Cost.TYPICAL, now()));
-      }
-      if (dropped.reason() == Dropped.Reason.CROWDED_OUT) {
-        payers.charge(dropped.entry().payer(), Cost.TYPICAL, now());
-      }
-    }
+    reputation.onDearDenied(claim);
+    return Optional.of(Denial.DEAR);
   }
 
-  /**
-   * Whoever keeps asking for long runs may well be waking them too, with deployments that look
-   * light.
-   */
-  private <K extends Comparable<K>> void chargeIfLongRun(Claim claim, Standings<K> among, K who) {
-    if (Cost.ofSteps(claim.steps()) > Cost.LIGHT_MAX) {
-      among.charge(who, Standings.CREDIT / 2, now());
-    }
+  private void admitLight(Lobby.Guest guest, Claim claim) {
+    probationOf(claim)
+        .ifPresent(
+            probation -> {
+              probation.allowance().spend(Math.max(claim.cost(), Cost.TYPICAL), now());
+              metrics.count(Count.ADMITTED_ON_PROBATION);
+            });
+    reputation.onLightAdmitted(claim.source());
+    guest.letIn();
   }
 
-  private void settle(int inLane, Hash payer, OptionalLong source, long waste) {
-    if (waste == 0) {
-      conduct.reward(inLane);
-      payers.reward(payer, now());
-      source.ifPresent(known -> sources.reward(known, now()));
-    } else {
-      conduct.charge(inLane, Math.min(waste, Cost.MIDDLING_MAX));
-      payers.charge(payer, waste, now());
-      source.ifPresent(known -> sources.charge(known, waste, now()));
-    }
-  }
-
-  private void learnSteps(Receipt receipt) {
-    if (receipt.status() == Receipt.Status.REFUSED
-        || receipt.status() == Receipt.Status.FOLLOW_UP) {
+  /** A middling one costs as much as a few light ones, so a source may earn it with those. */
+  private void admitDear(Lobby.Guest guest, Claim claim) {
+    metrics.count(Count.ADMITTED_DEAR);
+    if (claim.cost() <= Cost.MIDDLING_MAX
+        && reputation.standingOf(claim) == Standing.PROVEN
+        && lobby.tryPass(claim)) {
+      reputation.onFavour(claim.source());
+      guest.letIn();
       return;
     }
-    long steps = Cost.stepsOf(receipt);
-    Long usual = usualSteps.get(receipt.program());
-    usualSteps.put(
-        receipt.program(), usual == null ? steps : usual + (steps - usual) / RUNS_AVERAGED);
-  }
-
-  /** A refusal costs its sender nothing. Expiry is no one's fault: the network may have stalled. */
-  private static long wasteOf(Receipt receipt) {
-    if (receipt.refusal() != null) {
-      return receipt.refusal() instanceof Refusal.Expired ? 0 : Cost.TYPICAL;
+    if (lobby.isPressedBy(claim)) {
+      reputation.onPressing(claim);
     }
-    return Math.max(0, Cost.ofSteps(Cost.stepsOf(receipt)) - Cost.LIGHT_MAX);
-  }
-
-  private boolean isWaste(Dropped dropped) {
-    if (dropped.reason() != Dropped.Reason.DUPLICATE) {
-      return true;
+    lobby.add(guest, claim);
+    if (claim.isLongRun() && !lobby.isEmpty()) {
+      reputation.onTrouble();
     }
-    Hash id = dropped.entry().id();
-    int count = copies.getOrAdd(id, () -> 1) + 1;
-    copies.put(id, count);
-    return count > FREE_COPIES;
   }
 
-  private boolean hasRoom(Claim claim) {
-    if (isPlain(claim)) {
-      return true;
+  private Optional<Probation> probationOf(Claim claim) {
+    if (!claim.isCovered() || reputation.standingOf(claim) == Standing.DOUBTED) {
+      return Optional.of(doubted);
     }
-    boolean mayUseReserve = isInGoodStanding(claim) && bulkSenders.isGood(claim.source(), now());
-    boolean hasRoom = lane.hasRoom(claim.cost(), mayUseReserve, now());
-    if (!hasRoom) {
-      bulkSenders.charge(claim.source(), claim.cost(), now());
-      chargeIfLongRun(claim, sources, claim.source());
-    }
-    return hasRoom;
+    return reputation.isUntried(claim)
+        ? Optional.of(
+            untried.getOrAdd(
+                claim.program(), () -> probation(UNTRIED_COST_PER_SECOND, Denial.UNTRIED)))
+        : Optional.empty();
   }
 
-  private boolean isPlain(Claim claim) {
-    return claim.cost() <= Cost.LIGHT_MAX && claim.isCovered() && isInGoodStanding(claim);
-  }
-
-  private boolean isInGoodStanding(Claim claim) {
-    return sources.isGood(claim.source(), now()) && payers.isGood(claim.payer(), now());
-  }
-
-  private static long costOf(Entry entry) {
-    return Cost.ofEntry(entry.bytes(), entry.authorized().parties().signers().size());
+  private Probation probation(long networkCostPerSecond, Denial denial) {
+    double share = (double) networkCostPerSecond / lanes;
+    return new Probation(new Allowance(share, Commons.BURST_SECONDS * share, now()), denial);
   }
 
   private long now() {

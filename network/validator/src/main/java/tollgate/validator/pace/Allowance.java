@@ -26,6 +26,11 @@ public final class Allowance {
     left = Math.min(burst, left(nowMicros) - amount);
   }
 
+  /** Takes the amount, but forgives any debt below the floor. */
+  public void spendDownTo(long floor, long amount, long nowMicros) {
+    left = Math.max(floor, left(nowMicros) - amount);
+  }
+
   /** Takes the amount only if it is there. */
   public boolean trySpend(long amount, long nowMicros) {
     if (left(nowMicros) < amount) {

@@ -58,18 +58,6 @@ class SharesTest {
   }
 
   @Test
-  void halfOfAnAllowanceIsKeptForThoseInGoodStandingAndHeavyOnesDrawApart() {
-    LaneAllowance lane = new LaneAllowance(300, 0);
-    lane.spend(Cost.MIDDLING_MAX + 3_000, 0);
-    assertThat(lane.hasRoom(Cost.MIDDLING_MAX + 1, true, 0)).isFalse();
-
-    while (lane.hasRoom(Cost.MIDDLING_MAX, false, 0)) {
-      lane.spend(Cost.TYPICAL, 0);
-    }
-    assertThat(lane.hasRoom(Cost.MIDDLING_MAX, true, 0)).isTrue();
-  }
-
-  @Test
   void aLaneIsHeldBackForOneInvalidEntryOrForTooMuchWasteAndThenLetGo() {
     World world = new World(1);
     LaneConduct conduct = new LaneConduct(new FakeLoop(world), 4, new Metrics());

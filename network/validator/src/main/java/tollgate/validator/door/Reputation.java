@@ -1,0 +1,205 @@
+package tollgate.validator.door;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
+import tollgate.host.Loop;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.state.Dropped;
+import tollgate.validator.execution.CheckedBlock;
+import tollgate.validator.execution.Entry;
+import tollgate.validator.execution.Executed;
+import tollgate.validator.pace.Allowance;
+
+/** What sources, payers and programs have done lately, at this door and in final cuts. */
+final class Reputation {
+  /** Clients that fail over send a few copies. More than this many is a flood. */
+  static final int FREE_COPIES = 3;
+
+  private static final int TRACKED_MAX = 4096;
+
+  /**
+   * Offences, and long runs that are denied or must wait, beyond which there are signs of a flood.
+   * One a second is forgiven.
+   */
+  static final int TROUBLES_MAX = 1;
+
+  /** A flood is remembered for this many seconds. */
+  static final int TROUBLE_DEBT_MAX = 10;
+
+  /** So many admissions make up for one trouble, so that a busy door's mishaps are no flood. */
+  private static final int TROUBLE = 4;
+
+  private record Shipped(int lane, Entry entry) {}
+
+  private final Loop loop;
+  private final LaneConduct conduct;
+  private final Manners manners = new Manners();
+  private final Standings<Long> sources = new Standings<>();
+
+  /** Kept apart from waste, so that large deployments never cost a source its small ones. */
+  private final Standings<Long> bulkSenders = new Standings<>();
+
+  private final Standings<Hash> payers = new Standings<>();
+  private final PayerShares shares = new PayerShares();
+  private final Recent<Hash, Integer> copies = new Recent<>(TRACKED_MAX);
+  private final Programs programs = new Programs();
+  private final Allowance calm;
+
+  Reputation(Loop loop, LaneConduct conduct) {
+    this.loop = loop;
+    this.conduct = conduct;
+    this.calm = new Allowance(TROUBLE, TROUBLES_MAX * TROUBLE, now());
+  }
+
+  Standing standingOf(Claim claim) {
+    boolean isGood =
+        sources.isGood(claim.source(), now())
+            && payers.isGood(claim.payer(), now())
+            && (claim.isLight() || bulkSenders.isGood(claim.source(), now()));
+    return isGood ? manners.of(claim.source(), now()) : Standing.DOUBTED;
+  }
+
+  /** The fraction of a payer's submissions to admit. */
+  double fractionFor(Hash payer) {
+    return shares.fractionFor(payer);
+  }
+
+  Programs programs() {
+    return programs;
+  }
+
+  /** Whether a flood is on, and neither the claim's source nor its program has a record. */
+  boolean isUntried(Claim claim) {
+    return !isCalm()
+        && !programs.isFamiliar(claim.program())
+        && manners.of(claim.source(), now()) != Standing.PROVEN;
+  }
+
+  void onLightAdmitted(long source) {
+    manners.add(source, 1, now());
+    bulkSenders.reward(source, now());
+    calm.spend(-1, now());
+  }
+
+  /** The source has sent something invalid or unfunded. */
+  void onOffence(long source) {
+    manners.add(source, -1, now());
+    onTrouble();
+  }
+
+  /** The source has traded what made it proven for a dear deployment that did not wait. */
+  void onFavour(long source) {
+    manners.add(source, -Manners.PROVEN_SCORE, now());
+  }
+
+  /** A dear claim has come while another of its source's waits. */
+  void onPressing(Claim claim) {
+    bulkSenders.charge(claim.source(), claim.cost(), now());
+  }
+
+  /**
+   * Whoever keeps asking for long runs may be waking them too, with deployments that look light.
+   */
+  void onDearDenied(Claim claim) {
+    onPressing(claim);
+    if (claim.isLongRun()) {
+      onTrouble();
+      sources.charge(claim.source(), Standings.CREDIT / 2, now());
+    }
+  }
+
+  /** Only for a claim whose signatures hold, or anyone could ruin any payer. */
+  void onPayerDenied(Claim claim) {
+    if (claim.isLongRun()) {
+      payers.charge(claim.payer(), Standings.CREDIT / 2, now());
+    }
+  }
+
+  /** {@code sourceOf} knows the deployments that came through our own door. */
+  void learnFrom(Executed cut, Function<Hash, OptionalLong> sourceOf) {
+    int entries = cut.blocks().stream().mapToInt(block -> block.entries().size()).sum();
+    Map<Hash, Shipped> shipped = HashMap.newHashMap(entries);
+    for (CheckedBlock block : cut.blocks()) {
+      for (Entry entry : block.entries()) {
+        shipped.putIfAbsent(entry.id(), new Shipped(block.lane(), entry));
+        shares.count(entry.authorized().payer());
+        long cost = Cost.ofEntry(entry);
+        if (cost > Cost.LIGHT_MAX) {
+          conduct.charge(block.lane(), cost);
+        }
+      }
+    }
+    shares.onCutEnd(cut.checkpoint().timeMs());
+    boolean isCalm = isCalm();
+    long nowMicros = now();
+    for (Receipt receipt : cut.applied().receipts()) {
+      if (receipt.status() != Receipt.Status.REFUSED
+          && receipt.status() != Receipt.Status.FOLLOW_UP) {
+        programs.onRun(receipt.program(), Cost.stepsOf(receipt), isCalm);
+      }
+      Shipped origin = shipped.remove(receipt.id());
+      if (origin != null) {
+        settle(origin, sourceOf.apply(receipt.id()), wasteOf(receipt), nowMicros);
+      }
+    }
+    for (Dropped dropped : cut.applied().dropped()) {
+      Hash id = dropped.entry().id();
+      if (isWaste(dropped)) {
+        // Anyone can copy a stranger's deployment, so copies do not count against its payer.
+        conduct.charge(dropped.lane(), Cost.TYPICAL);
+        sourceOf.apply(id).ifPresent(source -> sources.charge(source, 4 * Cost.TYPICAL, now()));
+      }
+      if (dropped.reason() == Dropped.Reason.CROWDED_OUT) {
+        payers.charge(dropped.entry().payer(), Cost.TYPICAL, now());
+      }
+    }
+  }
+
+  private void settle(Shipped shipped, OptionalLong source, long waste, long nowMicros) {
+    Hash payer = shipped.entry().authorized().payer();
+    if (waste == 0) {
+      conduct.reward(shipped.lane(), nowMicros);
+      payers.reward(payer, nowMicros);
+      source.ifPresent(known -> sources.reward(known, nowMicros));
+    } else {
+      conduct.charge(shipped.lane(), Math.min(waste, Cost.MIDDLING_MAX));
+      payers.charge(payer, waste, nowMicros);
+      source.ifPresent(known -> sources.charge(known, waste, nowMicros));
+    }
+  }
+
+  void onTrouble() {
+    calm.spendDownTo((long) -TROUBLE_DEBT_MAX * TROUBLE, TROUBLE, now());
+  }
+
+  private boolean isCalm() {
+    return calm.left(now()) >= 0;
+  }
+
+  /** A refusal costs its sender nothing. Expiry is no one's fault: the network may have stalled. */
+  private static long wasteOf(Receipt receipt) {
+    if (receipt.refusal() != null) {
+      return receipt.refusal() instanceof Refusal.Expired ? 0 : Cost.TYPICAL;
+    }
+    return Math.max(0, Cost.ofSteps(Cost.stepsOf(receipt)) - Cost.LIGHT_MAX);
+  }
+
+  private boolean isWaste(Dropped dropped) {
+    if (dropped.reason() != Dropped.Reason.DUPLICATE) {
+      return true;
+    }
+    Hash id = dropped.entry().id();
+    int count = copies.getOrAdd(id, () -> 1) + 1;
+    copies.put(id, count);
+    return count > FREE_COPIES;
+  }
+
+  private long now() {
+    return loop.nowMicros();
+  }
+}
