@@ -8,6 +8,8 @@ import tollgate.protocol.Amount;
 
 /** What a deployment takes from each purse, the payer first. It is flat, to be read in one go. */
 public final class Demand {
+  static final Demand NOTHING = new Demand(new long[0]);
+
   private static final int WORDS = 5;
 
   private final long[] words;

@@ -20,6 +20,10 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   private long[] words;
   private int size;
 
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private long loaded;
+
   public HashIndex(int expectedSize) {
     int capacity = Math.max(expectedSize, 4);
     cells = new long[Integer.highestOneBit(capacity + capacity / 2) * 2];
@@ -35,13 +39,21 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
 
   /** The key's number, which is the former {@link #size} if the key is new. */
   public int number(Hash key) {
-    int spread = spread(key);
-    int at = cellFor(key, spread);
-    if (cells[at] != 0) {
-      return (int) cells[at] - 1;
+    return number(key, spread(key));
+  }
+
+  /** {@link #number} for each of a few hundred keys in turn, faster. */
+  int[] numberAll(Hash[] keys) {
+    int[] spreads = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      spreads[i] = spread(keys[i]);
     }
-    cells[at] = (long) spread << 32 | (size + 1);
-    return append(key);
+    fetch(spreads);
+    int[] numbers = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      numbers[i] = number(keys[i], spreads[i]);
+    }
+    return numbers;
   }
 
   public boolean has(Hash key) {
@@ -50,17 +62,6 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
 
   public void prefetchCell(Hash key, Prefetch prefetch) {
     prefetch.add(cells, spread(key) & (cells.length - 1));
-  }
-
-  /** For the key that its cell stands for, once that cell has arrived. */
-  void prefetchKey(Hash key, Prefetch prefetch) {
-    prefetch.add(words, 4 * Math.max((int) cells[spread(key) & (cells.length - 1)] - 1, 0));
-  }
-
-  /** Numbers the key, and says whether it is new. */
-  public boolean isFirstSight(Hash key) {
-    int next = size;
-    return number(key) == next;
   }
 
   @Override
@@ -72,6 +73,31 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   @Override
   public int size() {
     return size;
+  }
+
+  private int number(Hash key, int spread) {
+    int at = cellFor(key, spread);
+    if (cells[at] != 0) {
+      return (int) cells[at] - 1;
+    }
+    cells[at] = (long) spread << 32 | (size + 1);
+    return append(key);
+  }
+
+  /** Fetches the first cell for each spread, and then the keys that are likely to match. */
+  private void fetch(int[] spreads) {
+    int mask = cells.length - 1;
+    long sum = 0;
+    for (int spread : spreads) {
+      sum += cells[spread & mask];
+    }
+    for (int spread : spreads) {
+      long cell = cells[spread & mask];
+      int number = (int) (cell >>> 32) == spread ? (int) cell : 0;
+      int at = 4 * Math.max(number - 1, 0);
+      sum += words[at] + words[at + 3];
+    }
+    loaded = sum;
   }
 
   /** The cell that holds the key, or else the empty one that would. */

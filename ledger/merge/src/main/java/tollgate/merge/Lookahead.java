@@ -21,7 +21,7 @@ final class Lookahead<C extends Claim> {
     prefetch.keep(sum);
   }
 
-  void lookups(int start, int end, HashIndex ids, HashIndex purses, Standing<C> standing) {
+  void lookups(int start, int end, Standing<C> standing) {
     claims(start, end);
     long sum = 0;
     for (int i = start; i < end; i++) {
@@ -29,19 +29,7 @@ final class Lookahead<C extends Claim> {
     }
     prefetch.keep(sum);
     for (int i = start; i < end; i++) {
-      C claim = order.get(i);
-      ids.prefetchCell(claim.id(), prefetch);
-      standing.prefetchJudged(claim, prefetch);
-      for (int part = 0; part < claim.demand().size(); part++) {
-        purses.prefetchCell(claim.demand().purse(part), prefetch);
-      }
-    }
-    prefetch.flush();
-    for (int i = start; i < end; i++) {
-      Demand demand = order.get(i).demand();
-      for (int part = 0; part < demand.size(); part++) {
-        purses.prefetchKey(demand.purse(part), prefetch);
-      }
+      standing.prefetchJudged(order.get(i), prefetch);
     }
     prefetch.flush();
   }

@@ -7,6 +7,7 @@ import static tollgate.merge.Ruling.Plain.DUPLICATE;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import tollgate.codec.Hash;
 import tollgate.protocol.Refusal;
 
 /** One application of the rule that this package describes. */
@@ -47,7 +48,10 @@ public final class Merge<C extends Claim> {
     this.rulings = new Ruling[order.size()];
     this.tensor = new Tensor(order.size());
     this.lookahead = new Lookahead<>(order);
-    addUpDemands(timeMs);
+    HashIndex ids = new HashIndex(order.size());
+    for (int start = 0; start < rulings.length; start += Lookahead.BATCH) {
+      tensor.addAll(liveDemands(start, ids, timeMs));
+    }
     this.balances = standing.balances(tensor.purses());
     this.available = balances.clone();
     this.delayedCounts = new short[balances.length];
@@ -65,23 +69,26 @@ public final class Merge<C extends Claim> {
     return new Merge<>(order, timeMs, standing).walk();
   }
 
-  private void addUpDemands(long timeMs) {
-    HashIndex ids = new HashIndex(order.size());
-    for (int position = 0; position < rulings.length; position++) {
-      if (position % Lookahead.BATCH == 0) {
-        lookahead.lookups(position, batchEnd(position), ids, tensor.purses(), standing);
-      }
-      C claim = order.get(position);
-      if (!ids.isFirstSight(claim.id()) || standing.isJudged(claim)) {
-        rulings[position] = DUPLICATE;
-        tensor.skip(position);
+  /** Rules on a batch's duplicate and expired claims, which then demand nothing. */
+  private Demand[] liveDemands(int start, HashIndex ids, long timeMs) {
+    lookahead.lookups(start, batchEnd(start), standing);
+    Hash[] batch = new Hash[batchEnd(start) - start];
+    Arrays.setAll(batch, i -> order.get(start + i).id());
+    int unseen = ids.size();
+    int[] numbers = ids.numberAll(batch);
+    Demand[] demands = new Demand[batch.length];
+    for (int i = 0; i < batch.length; i++) {
+      C claim = order.get(start + i);
+      boolean isRepeated = numbers[i] < unseen;
+      unseen = Math.max(unseen, numbers[i] + 1);
+      if (isRepeated || standing.isJudged(claim)) {
+        rulings[start + i] = DUPLICATE;
       } else if (claim.untilMs() < timeMs) {
-        rulings[position] = new Ruling.Refuse(new Refusal.Expired(claim.untilMs()));
-        tensor.skip(position);
-      } else {
-        tensor.add(position, claim.demand());
+        rulings[start + i] = new Ruling.Refuse(new Refusal.Expired(claim.untilMs()));
       }
+      demands[i] = rulings[start + i] == null ? claim.demand() : Demand.NOTHING;
     }
+    return demands;
   }
 
   private List<Ruling> walk() {

@@ -1,6 +1,7 @@
 package tollgate.merge;
 
 import java.util.Arrays;
+import tollgate.codec.Hash;
 
 /**
  * A cut's demands, added up for each purse. Purses become small numbers here, and each demand a run
@@ -11,30 +12,36 @@ final class Tensor {
   private final int[] firstParts;
   private int[] partPurses;
   private long[] partTokens;
+  private int claimCount;
   private int partCount;
 
-  Tensor(int claimCount) {
-    purses = new HashIndex(claimCount);
-    firstParts = new int[claimCount + 1];
-    partPurses = new int[2 * claimCount];
-    partTokens = new long[2 * claimCount];
+  Tensor(int claimsMax) {
+    purses = new HashIndex(claimsMax);
+    firstParts = new int[claimsMax + 1];
+    partPurses = new int[2 * claimsMax];
+    partTokens = new long[2 * claimsMax];
   }
 
-  /** Gives the claim at this position, which follows the last one, no demand. */
-  void skip(int position) {
-    firstParts[position + 1] = partCount;
-  }
-
-  void add(int position, Demand demand) {
-    if (partCount + demand.size() > partPurses.length) {
-      partPurses = Arrays.copyOf(partPurses, 2 * (partCount + demand.size()));
-      partTokens = Arrays.copyOf(partTokens, partPurses.length);
+  /** Takes the demands of the next claims in order. */
+  void addAll(Demand[] demands) {
+    int first = partCount;
+    for (Demand demand : demands) {
+      partCount += demand.size();
+      firstParts[++claimCount] = partCount;
     }
-    for (int i = 0; i < demand.size(); i++) {
-      partPurses[partCount] = purses.number(demand.purse(i));
-      partTokens[partCount++] = demand.tokens(i);
+    if (partCount > partPurses.length) {
+      partPurses = Arrays.copyOf(partPurses, 2 * partCount);
+      partTokens = Arrays.copyOf(partTokens, 2 * partCount);
     }
-    firstParts[position + 1] = partCount;
+    Hash[] addresses = new Hash[partCount - first];
+    int part = 0;
+    for (Demand demand : demands) {
+      for (int i = 0; i < demand.size(); i++, part++) {
+        addresses[part] = demand.purse(i);
+        partTokens[first + part] = demand.tokens(i);
+      }
+    }
+    System.arraycopy(purses.numberAll(addresses), 0, partPurses, first, addresses.length);
   }
 
   HashIndex purses() {
