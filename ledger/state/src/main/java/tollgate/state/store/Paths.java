@@ -1,6 +1,7 @@
 package tollgate.state.store;
 
-import java.util.Arrays;
+import static tollgate.protocol.StateTree.FAN_OUT;
+
 import tollgate.codec.Hash;
 import tollgate.protocol.StateTree;
 
@@ -11,6 +12,7 @@ import tollgate.protocol.StateTree;
 final class Paths {
   static final int BATCH = 64;
 
+  private static final int DIGIT_BITS = Integer.numberOfTrailingZeros(FAN_OUT);
   private static final int LINE_BYTES = 64;
   private static final int LEAF_LINES = 6;
 
@@ -27,11 +29,31 @@ final class Paths {
     this.nodes = nodes;
   }
 
+  /**
+   * The nodes that paths start from, for the given number of keys: a level of the tree with no more
+   * nodes than that, in order. A leaf above that level fills the places of all that lie below it.
+   */
+  int[] level(int root, Section section, int keyCount) {
+    int[] level = {nodes.child(root, section.ordinal())};
+    while (level.length <= keyCount / FAN_OUT) {
+      int[] next = new int[FAN_OUT * level.length];
+      for (int i = 0; i < next.length; i++) {
+        int above = level[i / FAN_OUT];
+        next[i] = Nodes.isBranch(above) ? nodes.child(above, i % FAN_OUT) : above;
+      }
+      level = next;
+    }
+    return level;
+  }
+
   /** Finds and fetches the leaves of the first keys. A writer needs the branches whole, too. */
-  void descend(int root, Section section, int count, boolean isForWriting) {
-    Arrays.fill(leaves, 0, count, nodes.child(root, section.ordinal()));
+  void descend(int[] level, int count, boolean isForWriting) {
+    int bits = Integer.numberOfTrailingZeros(level.length);
+    for (int i = 0; i < count; i++) {
+      leaves[i] = level[(int) (keys[i].w0() >>> Integer.SIZE >>> (Integer.SIZE - bits))];
+    }
     boolean isDeeper = true;
-    for (int depth = 0; isDeeper; depth++) {
+    for (int depth = bits / DIGIT_BITS; isDeeper; depth++) {
       if (isForWriting && depth > 0) {
         fetch(count, 3);
       }

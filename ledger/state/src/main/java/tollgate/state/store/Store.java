@@ -51,12 +51,13 @@ public final class Store {
 
   public long[] balances(List<Hash> addresses) {
     long[] balances = new long[addresses.size()];
+    int[] level = paths.level(tree.root(), PURSES, balances.length);
     for (int start = 0; start < balances.length; start += Paths.BATCH) {
       int size = Math.min(Paths.BATCH, balances.length - start);
       for (int i = 0; i < size; i++) {
         paths.keys[i] = StateTree.purseKey(addresses.get(start + i));
       }
-      paths.descend(tree.root(), PURSES, size, false);
+      paths.descend(level, size, false);
       for (int i = 0; i < size; i++) {
         int index = nodes.search(paths.leaves[i], PURSES, paths.keys[i]);
         balances[start + i] =
@@ -204,7 +205,7 @@ public final class Store {
       for (int i = 0; i < size; i++) {
         paths.keys[i] = keys[order[start + i]];
       }
-      paths.descend(tree.root(), section, size, true);
+      paths.descend(paths.level(tree.root(), section, size), size, true);
       for (int i = 0; i < size; i++) {
         write.accept(order[start + i]);
       }
