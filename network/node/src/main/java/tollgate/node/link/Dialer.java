@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import tollgate.host.Loop;
 import tollgate.validator.pace.Allowance;
 
@@ -80,14 +81,13 @@ final class Dialer {
     return (member < other) == ((member + other) % 2 == 0);
   }
 
-  /** Dials everyone in random order, those for whom we are the caller first. */
-  void start() {
-    for (int peer = 0; peer < retryMicros.length; peer++) {
-      if (peer != self) {
-        long deferenceMicros = isCaller(self, peer) ? 0 : TICK_MICROS;
-        enqueue(peer, random.nextLong(TICK_MICROS) + deferenceMicros, firstTries);
-      }
-    }
+  /** Dials these in random order, those for whom we are the caller first. */
+  void start(IntStream peers) {
+    peers.forEach(
+        peer -> {
+          long deferenceMicros = isCaller(self, peer) ? 0 : TICK_MICROS;
+          enqueue(peer, random.nextLong(TICK_MICROS) + deferenceMicros, firstTries);
+        });
     scheduleTick();
   }
 

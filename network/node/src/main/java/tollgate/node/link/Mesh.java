@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -57,7 +58,7 @@ public final class Mesh implements Network {
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
     report = new LinkReport(loop, this, self, committee.size());
     Events events = new Events();
-    dialer = new Dialer(loop, random, events, self, roster.addresses().size());
+    dialer = new Dialer(loop, random, events, self, committee.size());
     Tls tls = new Tls();
     Bytes hello = Bytes.wrap(Hello.sign(roster, signer, tls.certificate()).toBytes());
     shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());
@@ -75,11 +76,19 @@ public final class Mesh implements Network {
 
   /** Starts to dial and to accept. Call it on the loop. */
   public void start(Receiver frames) {
+    startAccepting(frames);
+    startDialing(IntStream.range(0, links.length).filter(peer -> peer != self));
+  }
+
+  void startAccepting(Receiver frames) {
     receiver = frames;
     if (listener != null) {
       listener.config().setAutoRead(true);
     }
-    dialer.start();
+  }
+
+  void startDialing(IntStream peers) {
+    dialer.start(peers);
   }
 
   @Override

@@ -36,7 +36,7 @@ class DialerTest implements Dialer.Links {
 
   @Test
   void dialsEveryoneOnceAtAPaceAndThenRests() {
-    dialer.start();
+    dialer.start(IntStream.range(1, SIZE));
     world.runFor(10 * Dialer.TICK_MICROS);
     assertThat(dials.size()).isBetween(1, 10 * Dialer.DIALS_PER_TICK_MAX);
     world.runFor(60 * SECOND);
@@ -46,7 +46,7 @@ class DialerTest implements Dialer.Links {
   @Test
   void slowHandshakesSlowTheDialingAndNoneIsRepeated() {
     handshakeMicros = 30 * SECOND;
-    dialer.start();
+    dialer.start(IntStream.range(1, SIZE));
     world.runFor(Dialer.YOUNG_MICROS);
     assertThat(dials).hasSize(Dialer.YOUNG_DIALS_MAX);
     world.runFor(50 * SECOND);
@@ -58,7 +58,7 @@ class DialerTest implements Dialer.Links {
   @ValueSource(ints = {99, 333, 999})
   void theRateOfDialsDoesNotGrowWithThePeersThatAreDown(int count) {
     down.set(1, count + 1);
-    dialer.start();
+    dialer.start(IntStream.range(1, SIZE));
     world.runFor(60 * SECOND);
     dials.clear();
     world.runFor(100 * SECOND);
@@ -69,7 +69,7 @@ class DialerTest implements Dialer.Links {
   @Test
   void findsAllSoonAfterAPartitionHealsThoughOthersStayDown() {
     down.set(1, 501);
-    dialer.start();
+    dialer.start(IntStream.range(1, SIZE));
     world.runFor(60 * SECOND);
     down.clear(1, 334);
     world.runFor(Dialer.RETRY_MICROS_MAX + Dialer.DEFERENCE_MICROS + SECOND);
@@ -79,7 +79,7 @@ class DialerTest implements Dialer.Links {
   @Test
   void theCallerRedialsALostLinkAtOnceAndTheOtherSideLater() {
     down.set(500, SIZE);
-    dialer.start();
+    dialer.start(IntStream.range(1, SIZE));
     world.runFor(10 * SECOND);
     for (int peer : List.of(1, 2)) {
       linked.clear(peer);

@@ -1,15 +1,18 @@
 package tollgate.node.link;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tollgate.crypto.Committee;
+import tollgate.crypto.ValidatorKey;
 import tollgate.host.Network;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.ValidatorKeyFile;
@@ -17,47 +20,71 @@ import tollgate.node.host.ThreadLoop;
 import tollgate.schema.NetworkFile;
 
 /**
- * Plays all of a committee but validator 0, so that one machine shows what a cold start among a
- * thousand costs one validator. Each member links to validator 0 alone and returns its frames: in a
- * committee of equals, a validator gets what it sends. It prints the frames of each second by tag.
+ * Plays all of a committee but its last member, so that one machine shows what a cold start among a
+ * thousand costs one real validator. Each mirror links to that one alone and returns its frames: in
+ * a committee of equals, a validator gets what it sends. It prints each second's frames by tag.
  *
- * <p>Arguments: a host folder with the others' keys, and seconds. It is run by hand.
+ * <p>Arguments: a host folder with the mirrors' keys, and how many of them dial each second, from
+ * the first frame on. It is run by hand, and is not a test.
  */
 final class Mirrors {
   private static final Logger LINKS = Logger.getLogger("tollgate.links");
   private static final int LOOPS = 4;
 
-  private Mirrors() {}
+  private final List<ThreadLoop> loops =
+      Stream.generate(() -> new ThreadLoop(Throwable::printStackTrace)).limit(LOOPS).toList();
+  private final Map<Byte, Integer> framesByTag = new ConcurrentSkipListMap<>();
+  private final CompletableFuture<Void> firstFrame = new CompletableFuture<>();
+  private final Path folder;
+  private final Roster roster;
+  private final int real;
+
+  private Mirrors(Path folder) throws IOException {
+    this.folder = folder;
+    NetworkFile network = NetworkFile.read(folder.resolve(NetworkFile.NAME));
+    List<InetSocketAddress> addresses =
+        network.validators().stream().map(seat -> Addresses.parse(seat.peer())).toList();
+    roster = new Roster(network.newCommittee(), network.fingerprint(), addresses);
+    real = addresses.size() - 1;
+  }
 
   public static void main(String[] args) throws Exception {
     LINKS.setLevel(Level.OFF);
-    Path folder = Path.of(args[0]);
-    NetworkFile network = NetworkFile.read(folder.resolve(NetworkFile.NAME));
-    Committee committee = network.newCommittee();
-    List<InetSocketAddress> addresses =
-        network.validators().stream().map(seat -> Addresses.parse(seat.peer())).toList();
-    Roster roster = new Roster(committee, network.fingerprint(), addresses.subList(0, 1));
-    List<ThreadLoop> loops =
-        Stream.generate(() -> new ThreadLoop(Throwable::printStackTrace)).limit(LOOPS).toList();
-    Map<Byte, Integer> framesByTag = new ConcurrentSkipListMap<>();
-    List<Runnable> starts = new ArrayList<>();
-    for (int member = 1; member < committee.size(); member++) {
-      ThreadLoop loop = loops.get(member % LOOPS);
-      Path key = folder.resolve("validator-" + member + ".key");
-      Mesh mesh = new Mesh(loop, roster, ValidatorKeyFile.read(key));
-      mesh.bind(Addresses.resolve(addresses.get(member)));
-      Network.Receiver mirror =
-          (peer, frame) -> {
-            framesByTag.merge(frame[0], 1, Integer::sum);
-            mesh.send(peer, frame);
-          };
-      starts.add(() -> loop.after(0, () -> mesh.start(mirror)));
-    }
-    starts.forEach(Runnable::run);
-    for (int second = 1; second <= Integer.parseInt(args[1]); second++) {
+    Mirrors all = new Mirrors(Path.of(args[0]));
+    long gapMicros = 1_000_000 / Integer.parseInt(args[1]);
+    IntStream.range(0, all.real).parallel().forEach(member -> all.play(member, gapMicros));
+    System.out.println("listening");
+    all.firstFrame.join();
+    for (int second = 1; ; second++) {
       Thread.sleep(1_000);
-      System.out.println(second + " s: " + framesByTag);
-      framesByTag.clear();
+      System.out.println(second + " s: " + all.framesByTag);
+      all.framesByTag.clear();
+    }
+  }
+
+  private void play(int member, long gapMicros) {
+    ThreadLoop loop = loops.get(member % LOOPS);
+    Mesh mesh = new Mesh(loop, roster, key(member));
+    mesh.bind(Addresses.resolve(roster.addresses().get(member)));
+    Network.Receiver mirror =
+        (peer, frame) -> {
+          firstFrame.complete(null);
+          framesByTag.merge(frame[0], 1, Integer::sum);
+          mesh.send(peer, frame);
+        };
+    loop.after(0, () -> mesh.startAccepting(mirror));
+    // A real peer dials those whose caller it is before the others.
+    long turn = (member + (Dialer.isCaller(member, real) ? 0 : real)) / 2;
+    var _ =
+        firstFrame.thenRun(
+            () -> loop.after(turn * gapMicros, () -> mesh.startDialing(IntStream.of(real))));
+  }
+
+  private ValidatorKey key(int member) {
+    try {
+      return ValidatorKeyFile.read(folder.resolve("validator-" + member + ".key"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
