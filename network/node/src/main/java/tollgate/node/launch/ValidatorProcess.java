@@ -29,6 +29,9 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   /** The variable that adds JVM options for validators. Each {@code %i} becomes the index. */
   public static final String OPTIONS_VARIABLE = "TOLLGATE_NODE_OPTS";
 
+  /** The variable in which the launcher names the cache that training made, if there is one. */
+  public static final String CACHE_VARIABLE = "TOLLGATE_NODE_CACHE";
+
   private static final Duration STOP_TIME_MAX = Duration.ofSeconds(15);
   private static final int GC_THREADS_MAX = 4;
 
@@ -79,6 +82,8 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
       command.addAll(List.of("taskset", "-c", list));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Optional.ofNullable(System.getenv(CACHE_VARIABLE))
+        .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
     command.addAll(jvmOptions(share));
     command.addAll(List.of(NodeMain.class.getName(), configFile().toString()));
     ProcessBuilder builder =

@@ -12,6 +12,7 @@ public final class Commands {
           new Entry("validator-key", ValidatorKeyCommand.class),
           new Entry("genesis", GenesisCommand.class),
           new Entry("format", FormatCommand.class),
+          new Entry("train", TrainCommand.class),
           new Entry("node", NodeCommand.class),
           new Entry("inventory", InventoryCommand.class),
           new Entry("host", HostCommand.class));
