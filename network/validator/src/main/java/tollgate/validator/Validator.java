@@ -79,7 +79,7 @@ public final class Validator implements Network.Receiver {
     consensus = new Consensus(host, committee, signer, settings.tuning(), new Ordered());
     self = committee.indexOf(signer.identity()).orElseThrow();
     Verdicts verdicts = new Verdicts(committee.domain());
-    var seat = new BlockChecks.Seat(self, committee.size(), settings.busyPerSecond());
+    var seat = new BlockChecks.Seat(committee, self, settings.busyPerSecond());
     checks = new BlockChecks(host, seat, verdicts, metrics, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted);
     Peers peers = new Peers(host, committee, self);

@@ -13,6 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.consensus.Block;
+import tollgate.crypto.Committee;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.metrics.Count;
@@ -53,7 +54,7 @@ public final class BlockChecks {
   }
 
   /** Our place in the committee, and the rate from which it shares out signatures. */
-  public record Seat(int self, int committeeSize, int busyPerSecond) {}
+  public record Seat(Committee committee, int self, int busyPerSecond) {}
 
   private final Loop loop;
   private final Verdicts verdicts;
@@ -74,8 +75,8 @@ public final class BlockChecks {
     this.verdicts = verdicts;
     this.metrics = metrics;
     this.onChecked = onChecked;
-    this.endorsers = new Endorsers(seat.committeeSize());
-    this.rota = new Rota(host, seat.self(), seat.committeeSize(), seat.busyPerSecond(), endorsers);
+    this.endorsers = new Endorsers(seat.committee());
+    this.rota = new Rota(host, seat, endorsers);
   }
 
   /** Spares a second check of a payload whose entries our own door has checked. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
 
 /** Who has lately endorsed which payloads. Safety rests on this count, and on nothing else here. */
 final class Endorsers {
@@ -18,12 +19,12 @@ final class Endorsers {
   private final Map<Hash, BitSet> byPayload = new HashMap<>();
   private final List<Queue<Hash>> byPeer;
 
-  Endorsers(int committeeSize) {
-    this.needed = committeeSize / 3 + 1;
-    this.byPeer = Stream.<Queue<Hash>>generate(ArrayDeque::new).limit(committeeSize).toList();
+  Endorsers(Committee committee) {
+    this.needed = Math.max(committee.size() / 3 + 1, 2 * committee.quorum() - committee.size());
+    this.byPeer = Stream.<Queue<Hash>>generate(ArrayDeque::new).limit(committee.size()).toList();
   }
 
-  /** More than a third of the committee, so one of them is honest. */
+  /** More than a third, and no fewer than it would take to fork history. One of them is honest. */
   int needed() {
     return needed;
   }

@@ -33,11 +33,11 @@ final class Rota {
   private long windowEntries;
   private boolean isBusy;
 
-  Rota(Host host, int self, int size, int busyPerSecond, Endorsers endorsers) {
+  Rota(Host host, BlockChecks.Seat seat, Endorsers endorsers) {
     this.host = host;
-    this.self = self;
-    this.size = size;
-    this.busyPerSecond = busyPerSecond;
+    this.self = seat.self();
+    this.size = seat.committee().size();
+    this.busyPerSecond = seat.busyPerSecond();
     this.endorsers = endorsers;
     this.heardUntilMicros = new long[size];
     this.passedOverUntilMicros = new long[size];

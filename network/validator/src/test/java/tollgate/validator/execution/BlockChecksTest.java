@@ -12,6 +12,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.consensus.Block;
+import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.SigningKey;
@@ -39,8 +40,8 @@ class BlockChecksTest {
   private long nonce;
 
   @ParameterizedTest
-  @CsvSource({"4, 2", "6, 3", "7, 3", "16, 6", "32, 11"})
-  void signaturesAreTakenOnTrustOnlyFromMoreThanAThird(int size, int needed) {
+  @CsvSource({"4, 2", "6, 4", "7, 3", "8, 4", "9, 5", "12, 6", "16, 6", "32, 12"})
+  void signaturesAreTakenOnTrustOnlyFromMoreThanCanLie(int size, int needed) {
     BlockChecks checks = busyChecks(size);
     Block doubted = forged();
     Block trusted = forged();
@@ -103,7 +104,7 @@ class BlockChecksTest {
 
   @Test
   void aPeerPushesOutOnlyItsOwnEndorsements() {
-    Endorsers endorsers = new Endorsers(4);
+    Endorsers endorsers = new Endorsers(committeeOf(4));
     endorsers.add(1, Hash.ZERO);
     endorsers.add(2, Hash.ZERO);
     for (int i = 1; i < Endorsers.REMEMBERED_MAX; i++) {
@@ -132,12 +133,16 @@ class BlockChecksTest {
           }
         };
     Host host = new Host(new FakeLoop(world), network, new MemoryDisk(), world.random());
-    var seat = new BlockChecks.Seat(0, size, 0);
+    var seat = new BlockChecks.Seat(committeeOf(size), 0, 0);
     BlockChecks checks = new BlockChecks(host, seat, new Verdicts(DOMAIN), metrics, _ -> {});
     world.runFor(10 * MOMENT_MICROS);
     resultOf(checks, block());
     endorsedByUs.clear();
     return checks;
+  }
+
+  private static Committee committeeOf(int size) {
+    return FakeSignatures.committee(DOMAIN, size, List.of("here"));
   }
 
   private CheckedBlock resultOf(BlockChecks checks, Block block) {
