@@ -153,3 +153,12 @@ class Story:
 def denial(kind: str, at_ms: int, id_: bytes, error: str, code: int) -> Exchange:
     body = json.dumps({"error": {"code": error}}).encode()
     return Exchange(kind, 1, id_.hex(), at_ms, at_ms, code, body)
+
+
+def page(
+    at_ms: int, receipts: list[tuple[bytes, int]], is_last: bool = False, cursor: str = ""
+) -> Exchange:
+    """Of the shared purse's history."""
+    items = [{"id": i.hex(), "height": at, "cursor": f"{cursor}{at}"} for i, at in receipts]
+    body = json.dumps({"receipts": items, "more": not is_last}).encode()
+    return Exchange("history", 1, SHARED.hex(), at_ms, at_ms, 200, body)

@@ -6,7 +6,7 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from tests.story import PAID, Story, denial, transfer
+from tests.story import PAID, Story, denial, page, transfer
 from witness import diary, record
 from witness.closing import Closer
 from witness.evidence import Evidence
@@ -42,6 +42,9 @@ class StoryApi(Api):
     def lookup(self, validator: int, id_: str) -> Exchange:
         return denial("lookup", 0, PAID, "unknown", 404)
 
+    def history(self, validator: int, purse: bytes) -> Exchange:
+        return page(0, [])
+
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
         return self._story.balances(validator, 0, 1)
 
@@ -62,7 +65,7 @@ class ClosingTest(unittest.TestCase):
     def test_short_and_refused_pages_leave_no_gap_and_every_validator_is_heard(self) -> None:
         with closing(Recorder(self.file)) as recorder:
             recorder.write(Header(len(HOSTS)))
-            Closer(StoryApi(recorder), opening_height=3).close([], [Signed(PAID.hex(), b"", 0)])
+            Closer(StoryApi(recorder), opening_height=3).close([PAID], [Signed(PAID.hex(), b"", 0)])
         evidence = Evidence.of(record.read(self.file), [])
         heights = [cut.checkpoint.height for cut in evidence.history]
         self.assertEqual(heights, list(range(4, HEIGHTS + 1)))

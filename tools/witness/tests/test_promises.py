@@ -3,7 +3,19 @@
 import unittest
 from dataclasses import replace
 
-from tests.story import FORGED, LATER, PAID, PAYEE, PAYER, SHARED, Story, denial, transfer
+from tests.story import (
+    FORGED,
+    LATER,
+    PAID,
+    PAYEE,
+    PAYER,
+    REFUSED,
+    SHARED,
+    Story,
+    denial,
+    page,
+    transfer,
+)
 from witness.devnet import ROOT
 from witness.evidence import Evidence, LoadAnswer
 from witness.record import Fault, Header
@@ -22,6 +34,7 @@ class PromisesTest(unittest.TestCase):
 
     def test_an_honest_record_is_clean_and_tests_every_promise(self) -> None:
         self.story.load = [LoadAnswer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
+        self.story.lines = [page(20_300, [(LATER, 4), (REFUSED, 2)])]
         report = self.story.report()
         self.assertTrue(report.is_clean(), report.text())
         untested = [name for name, looks in report.findings.items() if not looks]
@@ -62,6 +75,17 @@ class PromisesTest(unittest.TestCase):
     def test_a_validator_that_lacks_a_receipt_at_the_close(self) -> None:
         self.story.lines = [denial("lookup", 20_300, PAID, "unknown", 404)]
         self.assert_breaks("saved")
+
+    def test_a_page_with_a_gap_an_early_end_or_cursors_of_its_own(self) -> None:
+        whole = [(LATER, 4), (REFUSED, 2), (PAID, 1)]
+        for spoiled in (
+            page(20_400, whole[::2]),
+            page(20_400, whole[:2], is_last=True),
+            page(20_400, [], is_last=True),
+            page(20_400, whole, cursor="own"),
+        ):
+            self.story.lines = [page(20_300, whole, is_last=True), spoiled]
+            self.assert_breaks("pages-leave-nothing-out")
 
     def test_a_second_verdict(self) -> None:
         self.story.cuts[2] = self.story.cuts[1]

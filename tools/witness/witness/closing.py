@@ -61,6 +61,7 @@ class Closer:
         starts = range(0, len(purses), _PURSES_A_READ)
         _insist(lambda at: api.balances(self._turn(), purses[at : at + _PURSES_A_READ], 0), starts)
         self._look_up(confirmed)
+        _insist(lambda validator: api.history(validator, own_purses[0]), range(api.size))
         _insist(api.latest, range(api.size))
         self._read_history(await_ready(api))
 

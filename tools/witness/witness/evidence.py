@@ -78,6 +78,8 @@ class Evidence:
     faults: list[Fault] = field(default_factory=list)
     shown: list[Shown] = field(default_factory=list)
     denied: list[Exchange] = field(default_factory=list)
+    pages: list[Exchange] = field(default_factory=list)
+    """Of a purse's history, which is its validator's word."""
     unproved: list[str] = field(default_factory=list)
     history: list[Cut] = field(default_factory=list)
 
@@ -96,6 +98,8 @@ class Evidence:
                     evidence.faults.append(line)
                 case Closing():
                     evidence.closing_ms = line.at_ms
+                case Exchange(code=200, kind="history"):
+                    evidence.pages.append(line)
                 case Exchange(code=200):
                     evidence._take(line)
                 case Exchange() if line.code >= 400:

@@ -114,6 +114,10 @@ class Api:
     def cuts(self, validator: int, heights: range) -> Exchange:
         return self._ask("cuts", validator, f"/v1/cuts?from={heights.start}&limit={len(heights)}")
 
+    def history(self, validator: int, purse: bytes) -> Exchange:
+        path = f"/v1/purses/{purse.hex()}/history?limit=20"
+        return self._ask("history", validator, path, purse.hex())
+
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
         body = b"\1" + nat(len(addresses)) + b"".join(addresses)
         path = f"/v1/balances?minHeight={height_min}"
@@ -123,7 +127,9 @@ class Api:
         self, kind: str, validator: int, path: str, subject: str = "", body: bytes | None = None
     ) -> Exchange:
         connection = self._connection(validator)
-        headers = {} if kind == "status" else {"Accept": _BINARY, "Content-Type": _BINARY}
+        headers = (
+            {} if kind in ("status", "history") else {"Accept": _BINARY, "Content-Type": _BINARY}
+        )
         sent_ms = now_ms()
         try:
             connection.request("POST" if body else "GET", path, body, headers)

@@ -1,5 +1,6 @@
 """There is one history, and it keeps all that any client was told."""
 
+import json
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -54,6 +55,23 @@ def saved(evidence: Evidence) -> Iterator[Finding]:
             id_ = bytes.fromhex(asked.subject)
             if id_ in confirmed and asked.got_ms - evidence.payments[id_].signed_ms < _KEPT_MS:
                 yield f"validator {asked.validator} lacks the receipt of {asked.subject}"
+
+
+def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
+    """A page of a purse's history has no gap, and a cursor means the same on every validator."""
+    cursors: dict[tuple[str, int], str] = {}
+    newest_first = [r for cut in evidence.history for r in cut.receipts][::-1]
+    for purse in {asked.subject for asked in evidence.pages}:
+        address = bytes.fromhex(purse)
+        expected = [(r.id.hex(), r.height) for r in newest_first if r.concerns(address)]
+        for asked in (each for each in evidence.pages if each.subject == purse):
+            page = json.loads(asked.body)
+            given = {(each["id"], each["height"]): each["cursor"] for each in page["receipts"]}
+            start = next((at for at, each in enumerate(expected) if each in given), 0)
+            end = start + len(given) if page["more"] else None
+            is_whole = list(given) == expected[start:end]
+            agrees = all(cursors.setdefault(each, own) == own for each, own in given.items())
+            yield expect(is_whole and agrees, f"validator {asked.validator}'s history of {purse}")
 
 
 def judged_once(evidence: Evidence) -> Iterator[Finding]:

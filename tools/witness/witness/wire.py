@@ -110,6 +110,11 @@ class Receipt:
     shortfall: tuple[bytes, int] | None = None
     """The purse that fell short, and the demand on it."""
 
+    def concerns(self, purse: bytes) -> bool:
+        """Events aside."""
+        amounts = [*self.debits, *self.credits, *filter(None, [self.shortfall])]
+        return any(each == purse for each, _ in amounts)
+
 
 @dataclass(frozen=True, slots=True)
 class Votes:
