@@ -234,6 +234,7 @@ final class Agreement {
   private void declineIfLeader() {
     if (leader() == context.self()
         && recovery.standing() != Standing.READY
+        && recovery.hasUnlostQuorum()
         && context.microsSince(declinedMicros) > context.forCommittee(DECLINE_MICROS)) {
       declinedMicros = context.nowMicros();
       context.peers().sendToAll(new Decline(context.terms().termOf(certificates.currentView())));

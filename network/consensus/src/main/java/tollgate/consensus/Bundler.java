@@ -3,6 +3,8 @@ package tollgate.consensus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tollgate.consensus.Message.Blocks;
@@ -12,25 +14,31 @@ import tollgate.consensus.Roster.Duty;
 /**
  * Carries blocks to everyone in bundles, since a message costs far more than its bytes.
  *
- * <p>A block goes to its group's bundler, who sends what it has collected to its own group and to
- * one member of each other group, who passes it on.
+ * <p>A block goes to its group's bundler, who sends what it has collected to the leader and to one
+ * member of each group, who passes it on. Only the leader needs blocks early. So small bundles all
+ * go to each group's own bundler, who passes them on as one when the next cut comes. Large ones
+ * would be too much for one member, and are passed on at once by any.
  */
 final class Bundler {
   private static final int BYTES_MAX = 1 << 20;
+  private static final int SMALL_BYTES_MAX = 4 << 10;
+
+  /** The longest that a small bundle waits for others to join it, if no cut comes first. */
+  private static final long HOLD_MICROS = 25_000;
 
   /** With more groups than this, bundles go less often, so that their total rate stays the same. */
   private static final int GROUPS_AT_FULL_PACE = 4;
 
   private final Context context;
   private final Supplier<Roster> roster;
-  private List<Block> collected = new ArrayList<>();
-  private int collectedBytes;
-  private long sentMicros = Peers.LONG_AGO;
-  private boolean isDue;
+  private final IntSupplier leader;
+  private final Batch outward = new Batch(this::sendOut);
+  private final Batch inward = new Batch(this::sendIn);
 
-  Bundler(Context context, Supplier<Roster> roster) {
+  Bundler(Context context, Supplier<Roster> roster, IntSupplier leader) {
     this.context = context;
     this.roster = roster;
+    this.leader = leader;
   }
 
   /** Sends blocks of ours on their way. */
@@ -39,13 +47,9 @@ final class Bundler {
       context.peers().sendToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
-    int bundler =
-        Arrays.stream(roster.get().onDuty(context.ownGroup(), Duty.BUNDLE))
-            .filter(context.peers()::isLinked)
-            .findFirst()
-            .orElse(context.self());
+    int bundler = bundlerOf(context.ownGroup());
     if (bundler == context.self()) {
-      blocks.forEach(this::collect);
+      passOn(Hop.TO_BUNDLER, blocks);
     } else {
       context.peers().send(bundler, new Blocks(Hop.TO_BUNDLER, blocks));
     }
@@ -54,46 +58,98 @@ final class Bundler {
   /** Passes on blocks that we have verified, as their sender asked. */
   void passOn(Hop hop, List<Block> blocks) {
     if (hop == Hop.TO_BUNDLER) {
-      blocks.forEach(this::collect);
-    } else if (hop == Hop.TO_FORWARDER && !blocks.isEmpty()) {
-      context.peers().sendToGroup(new Blocks(Hop.LAST, blocks), 0);
+      outward.add(blocks, Math.max(0, outwardMicros() - context.microsSince(outward.sentMicros)));
+    } else if (hop == Hop.TO_FORWARDER) {
+      inward.add(blocks, context.pace().stretch(HOLD_MICROS));
+      if (!isSmall(blocks)) {
+        inward.send();
+      }
     }
   }
 
-  private void collect(Block block) {
-    collected.add(block);
-    collectedBytes += block.sizeBytes();
-    if (collectedBytes >= BYTES_MAX || collected.size() >= Cut.BLOCKS_MAX) {
-      send();
-    } else if (!isDue) {
-      isDue = true;
-      long paceMicros =
-          context.pace().stretch(context.tuning().bundleMicros())
-              * Math.max(GROUPS_AT_FULL_PACE, context.groups().count())
-              / GROUPS_AT_FULL_PACE;
-      context.loop().after(Math.max(0, paceMicros - context.microsSince(sentMicros)), this::onDue);
-    }
+  void onProposal() {
+    inward.send();
   }
 
-  private void onDue() {
-    isDue = false;
-    if (!collected.isEmpty()) {
-      send();
-    }
+  private long outwardMicros() {
+    return context.pace().stretch(context.tuning().bundleMicros())
+        * Math.max(GROUPS_AT_FULL_PACE, context.groups().count())
+        / GROUPS_AT_FULL_PACE;
   }
 
-  private void send() {
-    Roster current = roster.get();
+  private void sendOut(List<Block> blocks) {
+    boolean isSmall = isSmall(blocks);
     int[] forwarders =
         IntStream.range(0, context.groups().count())
             .filter(group -> group != context.ownGroup())
-            .map(group -> context.peers().pick(current.present(group)))
+            .map(
+                group ->
+                    isSmall ? bundlerOf(group) : context.peers().pick(roster.get().present(group)))
             .toArray();
-    context.peers().send(forwarders, new Blocks(Hop.TO_FORWARDER, collected));
-    context.peers().sendToGroup(new Blocks(Hop.LAST, collected), 0);
+    int leading = leader.getAsInt();
+    if (Arrays.stream(forwarders).noneMatch(forwarder -> forwarder == leading)) {
+      context.peers().send(leading, new Blocks(Hop.LAST, blocks));
+    }
+    context.peers().send(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
+    passOn(Hop.TO_FORWARDER, blocks);
     context.counters().count("bundles_sent");
-    collected = new ArrayList<>();
-    collectedBytes = 0;
-    sentMicros = context.nowMicros();
+  }
+
+  private void sendIn(List<Block> blocks) {
+    context.peers().sendToGroup(new Blocks(Hop.LAST, blocks), 0);
+    context.counters().count("bundles_passed_on");
+  }
+
+  private int bundlerOf(int group) {
+    Roster current = roster.get();
+    return Arrays.stream(current.onDuty(group, Duty.BUNDLE))
+        .filter(context.peers()::isLinked)
+        .findFirst()
+        .orElseGet(() -> context.peers().pick(current.present(group)));
+  }
+
+  private static boolean isSmall(List<Block> blocks) {
+    return blocks.stream().mapToInt(Block::sizeBytes).sum() <= SMALL_BYTES_MAX;
+  }
+
+  /** Blocks that leave together, when the first has waited long enough or there is no more room. */
+  private final class Batch {
+    private final Consumer<List<Block>> receiver;
+    private List<Block> blocks = new ArrayList<>();
+    private int sizeBytes;
+    private long sentMicros = Peers.LONG_AGO;
+
+    Batch(Consumer<List<Block>> receiver) {
+      this.receiver = receiver;
+    }
+
+    void add(List<Block> added, long waitMicros) {
+      for (Block block : added) {
+        if (blocks.isEmpty()) {
+          context.loop().after(waitMicros, () -> sendIfFirstIs(block));
+        }
+        blocks.add(block);
+        sizeBytes += block.sizeBytes();
+        if (sizeBytes >= BYTES_MAX || blocks.size() >= Cut.BLOCKS_MAX) {
+          send();
+        }
+      }
+    }
+
+    void send() {
+      List<Block> leaving = blocks;
+      if (!leaving.isEmpty()) {
+        blocks = new ArrayList<>();
+        sizeBytes = 0;
+        sentMicros = context.nowMicros();
+        receiver.accept(leaving);
+      }
+    }
+
+    private void sendIfFirstIs(Block block) {
+      if (!blocks.isEmpty() && blocks.getFirst().id().equals(block.id())) {
+        send();
+      }
+    }
   }
 }

@@ -26,7 +26,8 @@ final class Lanes {
     bundler =
         new Bundler(
             context,
-            () -> rosters.newest(context.terms().reachOf(order.certificates().currentView())));
+            () -> rosters.newest(context.terms().reachOf(order.certificates().currentView())),
+            () -> context.terms().leaderOf(order.certificates().currentView()));
     ownLane = new OwnLane(context, application, order.chain(), order.blocks(), bundler);
     picker = new Picker(context, application, order, delivery);
   }
@@ -74,6 +75,7 @@ final class Lanes {
 
   void onProposal(Cut cut) {
     rosters.onCut(cut);
+    bundler.onProposal();
     ownLane.onProposal(cut);
   }
 

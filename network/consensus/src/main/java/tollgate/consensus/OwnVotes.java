@@ -1,10 +1,12 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tollgate.consensus.Message.Appeal;
 import tollgate.consensus.Message.Vote;
 import tollgate.consensus.Roster.Duty;
@@ -13,14 +15,11 @@ import tollgate.crypto.Votes;
 
 /**
  * Signs and sends our votes, and sees them through: first to our relays, then to the {@link
- * Stewards} if no certificate overtakes them in time, and at last to everyone.
+ * Stewards} if no certificate overtakes them in time, and at last to everyone in turn.
  */
 final class OwnVotes {
   private static final long PATIENCE_MICROS = 500_000;
-
-  /** Appeals to everyone come seldom enough that each validator hears at most 100 a second. */
-  private static final long WIDE_MICROS_PER_MEMBER = 10_000;
-
+  private static final int OTHERS_PER_APPEAL = 50;
   private static final int APPEAL_VOTES_MAX = 32;
 
   private record Sent(Votes vote, long atMicros) {}
@@ -32,13 +31,14 @@ final class OwnVotes {
   private final Map<Ballot, Sent> open = new LinkedHashMap<>();
   private final Map<Ballot.Kind, Long> certifiedMicros = new EnumMap<>(Ballot.Kind.class);
   private long appealedMicros = Peers.LONG_AGO;
-  private long appealedWidelyMicros = Peers.LONG_AGO;
+  private int nextInTurn;
 
   OwnVotes(Context context, Certificates certificates, Relay relay, Clocks clocks) {
     this.context = context;
     this.certificates = certificates;
     this.relay = relay;
     this.clocks = clocks;
+    nextInTurn = context.self();
   }
 
   Votes sign(Ballot ballot) {
@@ -77,7 +77,7 @@ final class OwnVotes {
   }
 
   void onTick() {
-    long patienceMicros = context.forCommittee(context.pace().stretch(PATIENCE_MICROS));
+    long patienceMicros = patienceMicros();
     if (context.microsSince(appealedMicros) > patienceMicros && stuckMicros() > patienceMicros) {
       appeal();
     }
@@ -104,21 +104,28 @@ final class OwnVotes {
     if (votes.size() > APPEAL_VOTES_MAX) {
       votes.subList(APPEAL_VOTES_MAX / 2, votes.size() - APPEAL_VOTES_MAX / 2).clear();
     }
-    Appeal appeal = new Appeal(certificates.frontier(), votes, clocks.ownMs());
-    if (context.usesRelays() && !haveStewardsFailed()) {
-      context.counters().count("appeals");
-      int size = context.committee().size();
-      context.peers().send(Stewards.of(context.terms(), size, certificates.currentView()), appeal);
-    } else {
-      appealedWidelyMicros = appealedMicros;
-      context.counters().count("appeals_to_all");
-      context.peers().sendToAll(appeal);
-    }
+    context.counters().count("appeals");
+    context.peers().send(audience(), new Appeal(certificates.frontier(), votes, clocks.ownMs()));
   }
 
-  private boolean haveStewardsFailed() {
-    long gapMicros = WIDE_MICROS_PER_MEMBER * context.committee().size();
-    return stuckMicros() > gapMicros / 2 && context.microsSince(appealedWidelyMicros) > gapMicros;
+  /**
+   * The stewards. While votes stay stuck, also the next few of everyone, in case those are down.
+   */
+  private int[] audience() {
+    int size = context.committee().size();
+    boolean isWidening = !context.usesRelays() || stuckMicros() > patienceMicros();
+    int first = nextInTurn;
+    int count = isWidening ? Math.min(size, OTHERS_PER_APPEAL) : 0;
+    nextInTurn = (first + count) % size;
+    return IntStream.concat(
+            Arrays.stream(Stewards.of(context.terms(), size, certificates.currentView())),
+            IntStream.range(first, first + count).map(i -> i % size))
+        .distinct()
+        .toArray();
+  }
+
+  private long patienceMicros() {
+    return context.forCommittee(context.pace().stretch(PATIENCE_MICROS));
   }
 
   private static String stageOf(Ballot ballot) {

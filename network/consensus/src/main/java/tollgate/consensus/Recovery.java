@@ -145,7 +145,7 @@ final class Recovery {
     return context.microsSince(startMicros) > STALL_MICROS && hasUnlostQuorum();
   }
 
-  private boolean hasUnlostQuorum() {
+  boolean hasUnlostQuorum() {
     return answeredUnlost.cardinality() >= context.committee().quorum() - 1;
   }
 

@@ -37,6 +37,8 @@ final class Cluster {
     {2, 78, 86, 237}, {78, 2, 147, 166}, {86, 147, 2, 171}, {237, 166, 171, 2}
   };
 
+  private static final int BATCH_BYTES = 32 << 10;
+
   private record Slot(int voter, Ballot.Kind kind, long number) {}
 
   final World world;
@@ -146,7 +148,7 @@ final class Cluster {
         default -> {}
       }
     }
-    costs.charge(Costs.SEND_MICROS);
+    costs.charge(Costs.SEND_MICROS + Costs.BYTE_MICROS * frame.length);
     return isCut.test(from, to)
         ? FakeLinks.Weather.LOST
         : get(from).core.taskMicros()
@@ -203,7 +205,7 @@ final class Cluster {
           (peer, frame) ->
               core.submit(
                   () -> {
-                    costs.charge(Costs.RECEIVE_MICROS);
+                    costs.charge(Costs.RECEIVE_MICROS + Costs.BYTE_MICROS * frame.length);
                     consensus.onFrame(peer, frame);
                   }));
       consensus.start(snapshot);
@@ -246,7 +248,7 @@ final class Cluster {
     }
 
     void submit() {
-      submit(0);
+      submit(costs.scale() > 0 ? Costs.DEPLOYMENT_BYTES : 0);
     }
 
     void submit(int paddingBytes) {
@@ -260,9 +262,9 @@ final class Cluster {
     public Optional<byte[]> nextPayload(int bytesMax) {
       List<Long> numbers = new ArrayList<>();
       int paddingBytes = 0;
-      while (!queue.isEmpty() && paddingBytes == 0) {
+      while (!queue.isEmpty() && paddingBytes < BATCH_BYTES) {
         numbers.add(queue.remove());
-        paddingBytes = queuedPaddingBytes.remove(numbers.getLast());
+        paddingBytes += queuedPaddingBytes.remove(numbers.getLast());
       }
       Encoder out = new Encoder().list(numbers, (number, to) -> to.nat(number));
       return numbers.isEmpty()

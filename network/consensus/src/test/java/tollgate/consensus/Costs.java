@@ -15,6 +15,8 @@ final class Costs {
   static final double HAND_OFF_MICROS = 100;
   static final double SEND_MICROS = 28;
   static final double RECEIVE_MICROS = 25;
+  static final double BYTE_MICROS = 0.004;
+  static final int DEPLOYMENT_BYTES = 310;
   static final double CHECK_DEPLOYMENT_MICROS = 50;
   static final double RUN_DEPLOYMENT_MICROS = 70;
   static final double COLLECTION_MICROS = 14_000;

@@ -20,9 +20,8 @@ final class StrainTest {
     cluster.world.runFor(10 * SECOND);
     long asksAndAnswers = 2 * SIZE / 2;
     long reminders = 2 * 10 * 4;
-    long leadersDeclines = 2 * 10 * 5;
     assertThat(cluster.links.framesSent() / cluster.live().size())
-        .isLessThan(asksAndAnswers + reminders + leadersDeclines);
+        .isLessThan(asksAndAnswers + reminders);
 
     late.forEach(Cluster.Member::start);
     cluster.awaitReady();
@@ -33,11 +32,12 @@ final class StrainTest {
     cluster.awaitReady();
     cluster.load(100, 1);
     cluster.assertAllServed();
-    cluster.leader().loop.kill();
-    cluster.load(100, 2);
-    cluster.assertAllServed();
-    assertThat(total(cluster, "skip_votes")).isGreaterThan(2 * SIZE / 3);
-    assertThat(total(cluster, "appeals_to_all")).isZero();
+    Cluster.Member leader = cluster.leader();
+    long frames = cluster.links.framesSent();
+    leader.loop.kill();
+    cluster.world.runUntil(() -> cluster.leader() != leader, SECOND);
+    assertThat(cluster.leader()).isNotSameAs(leader);
+    assertThat((cluster.links.framesSent() - frames) / SIZE).isLessThan(SIZE / 2);
   }
 
   @Test
@@ -49,7 +49,7 @@ final class StrainTest {
     leader.loop.kill();
     cluster.load(100, 1);
     cluster.assertAllServed();
-    assertThat(total(cluster, "appeals_to_all")).isPositive();
+    assertThat(cluster.leader()).isNotSameAs(leader);
   }
 
   @Test
@@ -67,11 +67,5 @@ final class StrainTest {
     long height = cluster.height();
     cluster.load(rate, 2);
     return (cluster.height() - height) / 2;
-  }
-
-  private static long total(Cluster cluster, String event) {
-    return cluster.live().stream()
-        .mapToLong(member -> member.consensus.status().counters().getOrDefault(event, 0L))
-        .sum();
   }
 }
