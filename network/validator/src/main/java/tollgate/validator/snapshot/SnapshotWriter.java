@@ -14,8 +14,13 @@ import tollgate.state.LedgerView;
 public final class SnapshotWriter {
   private static final long PAUSE_MICROS_MAX = 200_000;
 
-  /** The share of the interval between snapshots over which one is spread. */
-  private static final int SPREAD_DIVISOR = 4;
+  /**
+   * The share of the interval between snapshots over which one is spread. It is drawn anew each
+   * time, or all validators would sync one file and delete another at the same moment.
+   */
+  private static final double SPREAD_MIN = 0.15;
+
+  private static final double SPREAD_MAX = 0.3;
 
   private final Host host;
   private final Snapshots snapshots;
@@ -70,8 +75,8 @@ public final class SnapshotWriter {
       this.view = view;
       this.draft = draft;
       this.height = height;
-      this.pauseMicros =
-          Math.min(PAUSE_MICROS_MAX, intervalMs * 1000 / SPREAD_DIVISOR / (view.chunkCount() + 1));
+      double spreadMicros = intervalMs * 1000 * host.random().nextDouble(SPREAD_MIN, SPREAD_MAX);
+      this.pauseMicros = Math.min(PAUSE_MICROS_MAX, (long) spreadMicros / (view.chunkCount() + 1));
     }
 
     void writeFrom(int chunk) {
