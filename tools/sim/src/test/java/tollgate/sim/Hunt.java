@@ -1,16 +1,20 @@
 package tollgate.sim;
 
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import tollgate.sim.faults.Fault;
 
-/** Runs the first small seeds that draw a named fault, until one fails. */
-public final class Hunt implements Function<String, Optional<String>> {
+/**
+ * Runs the first small seeds that draw a named fault, until one fails in the way that is sought.
+ * One bug may show in several ways, and which comes first changes with any change of timing.
+ */
+public final class Hunt implements BiFunction<String, String, Optional<String>> {
   private static final int SEEDS_MAX = 60;
 
   @Override
-  public Optional<String> apply(String fault) {
+  public Optional<String> apply(String fault, String sought) {
     return LongStream.iterate(1, seed -> seed + 1)
         .mapToObj(Scenario::of)
         .filter(it -> it.size() <= 5 && it.faults().contains(Fault.valueOf(fault)))
@@ -18,6 +22,7 @@ public final class Hunt implements Function<String, Optional<String>> {
         .map(Simulation::run)
         .filter(outcome -> outcome.failure() != null)
         .map(outcome -> "seed " + outcome.scenario().seed() + ": " + outcome.failure())
+        .filter(Pattern.compile(sought).asPredicate())
         .findFirst();
   }
 }

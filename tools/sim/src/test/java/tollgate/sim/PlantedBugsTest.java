@@ -7,7 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,8 +28,8 @@ class PlantedBugsTest {
         CONSENSUS + "Recovery.java",
         "boolean mayVote() {",
         "boolean mayVote() { if (standing == Standing.LOST) return true;");
-    assertThat(hunt(Fault.WIPE_IN_A_STALL))
-        .containsPattern("lost disk had reached|two cuts|both skipped");
+    assertThat(hunt(Fault.WIPE_IN_A_STALL, "lost disk had reached|two cuts|both skipped"))
+        .isPresent();
   }
 
   @Test
@@ -38,7 +38,7 @@ class PlantedBugsTest {
         CONSENSUS + "Voter.java",
         "voteLog.whenSynced(() -> ownVotes.send(vote));",
         "ownVotes.send(vote);");
-    assertThat(hunt(Fault.POWER_CUT_EVERYWHERE)).containsPattern("two cuts|both skipped|forked");
+    assertThat(hunt(Fault.POWER_CUT_EVERYWHERE, "two cuts|both skipped|forked")).isPresent();
   }
 
   @Test
@@ -47,7 +47,7 @@ class PlantedBugsTest {
         "foundation/crypto/src/main/java/tollgate/crypto/Committee.java",
         "2 * size() / 3 + 1",
         "2 * size() / 3");
-    assertThat(hunt(Fault.PARTITION)).containsPattern("forked|halted");
+    assertThat(hunt(Fault.PARTITION, "forked|halted")).isPresent();
   }
 
   @Test
@@ -56,7 +56,7 @@ class PlantedBugsTest {
         "ledger/merge/src/main/java/tollgate/merge/Merge.java",
         "if (totals[purse] > balances[purse]) {",
         "if (purse != 1 && totals[purse] > balances[purse]) {");
-    assertThat(hunt(Fault.KILL)).containsPattern("invariant broken|OVERDRAFT");
+    assertThat(hunt(Fault.KILL, "invariant broken|OVERDRAFT")).isPresent();
   }
 
   private void plant(String file, String right, String wrong) throws IOException {
@@ -72,9 +72,9 @@ class PlantedBugsTest {
   }
 
   @SuppressWarnings("unchecked") // Hunt itself is another class in the other loader.
-  private String hunt(Fault fault) throws ReflectiveOperationException {
+  private Optional<String> hunt(Fault fault, String sought) throws ReflectiveOperationException {
     Object hunt = new Patching().loadClass(Hunt.class.getName()).getConstructor().newInstance();
-    return ((Function<String, Optional<String>>) hunt).apply(fault.name()).orElse("none");
+    return ((BiFunction<String, String, Optional<String>>) hunt).apply(fault.name(), sought);
   }
 
   /** Loads all of Tollgate afresh, the patched classes in place of the real ones. */
