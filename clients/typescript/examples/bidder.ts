@@ -2,8 +2,8 @@
 // It exits with 0 if it won.
 import { readFileSync } from "node:fs";
 import {
-  ApiError,
   Client,
+  eventsFrom,
   parseNetwork,
   Program,
   Purse,
@@ -40,35 +40,19 @@ async function bid(lot: string, amount: bigint): Promise<Receipt> {
   }
 }
 
-/**
- * Waits while a bid is in escrow. Anyone can emit "outbid" or "won" to this purse, so an event
- * needs support from the ledger: an outbid amount comes back, and a sold lot's name is retired.
- */
+/** Waits while a bid is in escrow. Anyone can emit "won" to this purse, so only the auction counts. */
 async function outcome(lot: string, amount: bigint, placed: Receipt): Promise<"outbid" | "won"> {
   const name = JSON.stringify(lot);
   let isPlaced = false;
   // The bid may be beaten in its own cut, so the stream starts just below it.
   for await (const { receipt } of client.events(me, placed.height - 1)) {
-    isPlaced ||= receipt.id === placed.id;
     const told = (value: string) =>
-      isPlaced && receipt.events.some((event) => event.topic === me && event.value === value);
-    const isRefunded = receipt.credits.some(
-      ({ purse, tokens }) => purse === me && tokens >= amount,
-    );
-    if (told(`("outbid", ${name})`) && isRefunded) return "outbid";
-    if (told(`("won", ${name}, ${amount})`) && !isRefunded && (await isClosed(receipt.height)))
-      return "won";
+      eventsFrom(receipt, auction.pin).some((event) => event.topic === me && event.value === value);
+    if (isPlaced && told(`("outbid", ${name})`)) return "outbid";
+    if (isPlaced && told(`("won", ${name}, ${amount})`)) return "won";
+    isPlaced ||= receipt.id === placed.id;
   }
   throw new Error("the stream ended");
-}
-
-async function isClosed(height: number): Promise<boolean> {
-  try {
-    return (await client.published(auction, height)).pin !== auction.pin;
-  } catch (error) {
-    if (error instanceof ApiError && error.code === "unknown") return true;
-    throw error;
-  }
 }
 
 for (const amount of amounts.map(BigInt)) {

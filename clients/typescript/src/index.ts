@@ -16,6 +16,8 @@ export { type Balance, type Certified, verifyBalance, verifyReceipt } from "./pr
 export { Purse } from "./purse.js";
 export {
   type Amount,
+  type Event,
+  eventsFrom,
   type Fault,
   type FinalReceipt,
   isFinal,

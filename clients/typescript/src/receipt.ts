@@ -13,6 +13,7 @@ export type Refusal = Readonly<
   | { code: "expired"; untilMs: number }
   | { code: "import-retired" | "import-missing"; import: Import }
   | { code: "type-conflict"; name: string }
+  | { code: "no-room"; what: string }
 >;
 
 export interface Fault {
@@ -24,6 +25,17 @@ export interface Fault {
   readonly column: number;
 }
 
+/** A value announced to whoever follows `topic`. Any program can announce anything to any topic. */
+export interface Event {
+  readonly topic: Hash;
+  readonly value: string;
+  /**
+   * The deployment that wrote the code of the `emit`, and its first signer's address. It is absent
+   * in cuts that ran under the rules of 0.1.0.
+   */
+  readonly emitter?: { readonly deployment: Hash; readonly signer: Hash };
+}
+
 interface Facts {
   readonly id: Hash;
   readonly height: number;
@@ -32,6 +44,8 @@ interface Facts {
   /** The fuel that the proof reserves. */
   readonly bound: bigint;
   readonly reductions: bigint;
+  /** What a crowded ledger took from the payer besides: the deposit comes back, the fee does not. */
+  readonly surcharge: Readonly<Record<"deposit" | "fee", bigint>>;
   /** What became of the tokens that it reserved. */
   readonly charge: Readonly<Record<"spent" | "held" | "returned" | "paid", bigint>>;
   readonly debits: readonly Amount[];
@@ -39,8 +53,8 @@ interface Facts {
   readonly burnt: bigint;
   readonly output: readonly string[];
   readonly errorOutput: readonly string[];
-  /** Any program can emit anything to any topic, so an event alone is no evidence. */
-  readonly events: readonly { readonly topic: Hash; readonly value: string }[];
+  /** Read them with {@link eventsFrom}, since an event is worth no more than its emitter's word. */
+  readonly events: readonly Event[];
   readonly faults: readonly Fault[];
   /** The published names that it imported or published. */
   readonly names: readonly Name[];
@@ -57,8 +71,17 @@ export function isFinal(receipt: Receipt): receipt is FinalReceipt {
   return receipt.status !== "running" && receipt.status !== "follow-up";
 }
 
+/** The events that one deployment's code emitted, such as the one that an import pins. */
+export function eventsFrom(receipt: Receipt, deployment: Hash): Event[] {
+  return receipt.events.filter(({ emitter }) => emitter?.deployment === deployment);
+}
+
 export function decodeReceipt(from: Decoder): Receipt {
-  from.version(1, "the receipt");
+  const version = from.u8();
+  demand(
+    version === 1 || version === 2,
+    `the receipt has version ${version}, but this release reads 1 and 2`,
+  );
   const id = from.hash();
   const status = from.tag(["executed", "running", "refused", "faulted", "follow-up"] as const);
   const facts: Facts = {
@@ -68,6 +91,8 @@ export function decodeReceipt(from: Decoder): Receipt {
     program: from.hash(),
     bound: from.tokens(),
     reductions: from.tokens(),
+    surcharge:
+      version === 1 ? { deposit: 0n, fee: 0n } : { deposit: from.tokens(), fee: from.tokens() },
     charge: {
       spent: from.tokens(),
       held: from.tokens(),
@@ -79,7 +104,7 @@ export function decodeReceipt(from: Decoder): Receipt {
     burnt: from.tokens(),
     output: from.list(() => from.text()),
     errorOutput: from.list(() => from.text()),
-    events: from.list(() => ({ topic: from.hash(), value: from.text() })),
+    events: from.list(() => decodeEvent(from, version)),
     faults: from.list(decodeFault),
     names: from.list(decodeName),
   };
@@ -91,6 +116,13 @@ export function decodeReceipt(from: Decoder): Receipt {
 
 function decodeAmount(from: Decoder): Amount {
   return { purse: from.hash(), tokens: from.tokens() };
+}
+
+function decodeEvent(from: Decoder, version: number): Event {
+  const event = { topic: from.hash(), value: from.text() };
+  return version > 1 && from.bool()
+    ? { ...event, emitter: { deployment: from.hash(), signer: from.hash() } }
+    : event;
 }
 
 function decodeFault(from: Decoder): Fault {
@@ -112,6 +144,7 @@ function decodeRefusal(from: Decoder): Refusal {
     "import-retired",
     "import-missing",
     "type-conflict",
+    "no-room",
   ] as const);
   switch (code) {
     case "short-of-funds":
@@ -131,5 +164,7 @@ function decodeRefusal(from: Decoder): Refusal {
       return { code, import: decodeImport(from) };
     case "type-conflict":
       return { code, name: from.text() };
+    case "no-room":
+      return { code, what: from.text() };
   }
 }

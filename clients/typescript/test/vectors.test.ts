@@ -16,6 +16,7 @@ import {
 } from "../src/index.js";
 import { verifies } from "../src/key.js";
 import { ERROR_CODES } from "../src/problem.js";
+import { decodeReceipt, eventsFrom } from "../src/receipt.js";
 import { at, ledger, network } from "./vectors.js";
 
 const committee = new Committee(network);
@@ -100,6 +101,16 @@ test("deployments built here have Java's bytes", () => {
   );
   assert.deepEqual(at(built, 1).awaitedSigners, [second.publicKey]);
   assert.equal(at(built, 0).isAuthorized({ ...network, epoch: 1 }), false);
+});
+
+test("a receipt of the second version gives its surcharge and its events' emitters", () => {
+  for (const { bytes, deposit, fee, emitter, refusal } of ledger.secondVersionReceipts) {
+    const receipt = decodeReceipt(new Decoder(hex.decode(bytes)));
+    assert.deepEqual(receipt.surcharge, { deposit: BigInt(deposit), fee: BigInt(fee) });
+    assert.equal(receipt.status === "refused" ? receipt.refusal.code : null, refusal);
+    assert.equal(eventsFrom(receipt, emitter ?? receipt.id).length, emitter ? 1 : 0);
+    assert.deepEqual(eventsFrom(receipt, receipt.id), []);
+  }
 });
 
 test("receipts and balances get Java's verdicts", () => {

@@ -32,6 +32,13 @@ interface Ledger {
     valid: boolean;
     bytes: string;
   }[];
+  secondVersionReceipts: {
+    deposit: number;
+    fee: number;
+    emitter: string | null;
+    refusal: string | null;
+    bytes: string;
+  }[];
   certifiedBalances: { address: string; balance: number; valid: boolean; bytes: string }[];
 }
 

@@ -126,6 +126,10 @@ final class Activation implements Patterns.Slots {
     return payees;
   }
 
+  boolean retires() {
+    return effects.stream().anyMatch(Effect.Retire.class::isInstance);
+  }
+
   /** The place in the source that a fault would name. */
   int at() {
     return at;

@@ -53,8 +53,12 @@ final class Books {
 
   /** Puts what follows down to the deployment behind a run. */
   void turnTo(Run run) {
-    if (current == null || !current.deployment().equals(run.deployment())) {
-      current = reportOf(run.deployment());
+    turnTo(run.deployment());
+  }
+
+  void turnTo(Hash deployment) {
+    if (current == null || !current.deployment().equals(deployment)) {
+      current = reportOf(deployment);
     }
   }
 

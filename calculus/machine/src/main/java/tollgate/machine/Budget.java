@@ -64,11 +64,38 @@ public record Budget(
         sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, roomBytes, count);
   }
 
+  /** The last sixteenth is never booked. It is for calls that wait in a queue. */
+  Tariff roomTariff() {
+    return new Tariff(roomBytes / 8 * 5, roomBytes / 16 * 15);
+  }
+
+  Tariff purseTariff() {
+    return new Tariff(pursesMax / 6 * 5, pursesMax);
+  }
+
+  /** The most room that one deployment may book. */
+  long floorBytesMax() {
+    return roomBytes / 8;
+  }
+
+  /** What all programs' code may come to before large ones are held back. */
+  long programBytesMax() {
+    return roomBytes / 4;
+  }
+
+  /** How many places for purses may be taken by paying an address that was not booked. */
+  long unbookedPursesMax(Rules rules) {
+    return rules == Rules.V1 ? pursesMax : purseTariff().free();
+  }
+
   /**
-   * What one signer's programs may grow to, if all would then keep so much. It shrinks as the room
-   * fills, so that the last quarter is left to those who keep little.
+   * What one signer's programs may grow to past their floors, if all would then keep so much. It
+   * shrinks as the room fills, and ends where room begins to have a price.
    */
-  long shareBytes(long totalBytes) {
+  long shareBytes(long totalBytes, Rules rules) {
+    if (rules != Rules.V1 && totalBytes > roomTariff().free()) {
+      return 0;
+    }
     if (totalBytes <= roomBytes / 2) {
       return roomBytes / 8;
     }

@@ -13,6 +13,7 @@ final class Cut {
   private final Primitives primitives = new Primitives(meter);
   private final Books books;
   private final Queues queues;
+  private final Reservations reservations;
 
   Cut(State state, long height, long timeMs) {
     this.state = state;
@@ -20,6 +21,7 @@ final class Cut {
     this.timeMs = timeMs;
     this.books = new Books(state, meter);
     this.queues = new Queues(state);
+    this.reservations = new Reservations(state, books);
   }
 
   State state() {
@@ -44,6 +46,10 @@ final class Cut {
 
   Books books() {
     return books;
+  }
+
+  Reservations reservations() {
+    return reservations;
   }
 
   Queues queues() {

@@ -26,7 +26,9 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     CONTINUATION,
     TIMER,
     /** Work in the carry queue. */
-    QUEUED
+    QUEUED,
+    /** The deposit for a program's room. */
+    DEPOSIT
   }
 
   /** The runs of tokens that one search looks at, since it delays the next cut. */
@@ -61,6 +63,8 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     return switch (term) {
       case Message _ -> at(amount, Kind.MESSAGE, term);
       case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());
+      case Term.Reservation it ->
+          in(amount, Kind.DEPOSIT, it.deployment(), it.program(), Position.NONE);
       case Task task ->
           switch (task.work()) {
             case Task.Arrival arrival -> at(amount, Kind.QUEUED, arrival.term());

@@ -9,21 +9,30 @@ import tollgate.machine.value.Fault;
 
 /**
  * Keeps the number of purses under its ceiling through one cut. The home of held tokens counts as a
- * purse already, so that going home needs no room and can never fail.
+ * purse already, so that going home needs no room and can never fail. So does a pinned address.
  */
 final class Homes {
   private final Purses purses;
   private final Set<Hash> ofHeldTokens;
+  private final Set<Hash> pinned;
+  private final long count;
   private final long vacancies;
   private final Set<Hash> opened = new HashSet<>();
 
   /** A look-up misses the cache, so none is made while there is room even if all are new. */
   private final List<Hash> notLookedUp = new ArrayList<>();
 
-  Homes(Purses purses, Set<Hash> ofHeldTokens, long pursesMax) {
+  /**
+   * Counts the places before a cut.
+   *
+   * @param unbookedMax how many there may be before a program can open only those that it booked
+   */
+  Homes(Purses purses, Set<Hash> ofHeldTokens, Set<Hash> pinned, long unbookedMax) {
     this.purses = purses;
     this.ofHeldTokens = ofHeldTokens;
-    this.vacancies = Math.max(0, pursesMax - purses.count() - ofHeldTokens.size());
+    this.pinned = pinned;
+    this.count = purses.count() + ofHeldTokens.size() + pinned.size();
+    this.vacancies = Math.max(0, unbookedMax - count);
   }
 
   static Fault fault() {
@@ -31,29 +40,42 @@ final class Homes {
         Fault.Reason.NO_ROOM, "the ledger has no room for another purse; pay one that has tokens");
   }
 
+  /** The purses that had a balance before the cut. */
+  long purses() {
+    return purses.count();
+  }
+
+  /** The places that were taken before the cut. An address can count in each of the three ways. */
+  long count() {
+    return count;
+  }
+
   boolean haveRoomFor(List<Hash> payees) {
-    if (opened.size() + notLookedUp.size() + payees.size() <= vacancies) {
+    if (payees.isEmpty() || opened.size() + notLookedUp.size() + payees.size() <= vacancies) {
       return true;
     }
     opened.addAll(newAmong(notLookedUp));
     notLookedUp.clear();
-    return opened.size() + newAmong(payees).size() <= vacancies;
+    int more = newAmong(payees).size();
+    return more == 0 || opened.size() + more <= vacancies;
   }
 
-  /** Counts the payees of an activation that is published. */
+  /** Counts addresses that were booked, or the payees of an activation that is published. */
   void open(List<Hash> payees) {
-    notLookedUp.addAll(payees);
+    if (!payees.isEmpty()) {
+      notLookedUp.addAll(payees);
+    }
   }
 
-  private Set<Hash> newAmong(List<Hash> addresses) {
-    Set<Hash> found = new HashSet<>();
-    for (Hash address : addresses) {
-      if (!opened.contains(address)
-          && !ofHeldTokens.contains(address)
-          && !purses.contains(address)) {
-        found.add(address);
-      }
-    }
-    return found;
+  /** Those that have no place, each once. */
+  List<Hash> newAmong(List<Hash> addresses) {
+    return addresses.stream().filter(address -> !hasPlace(address)).distinct().toList();
+  }
+
+  private boolean hasPlace(Hash address) {
+    return opened.contains(address)
+        || ofHeldTokens.contains(address)
+        || pinned.contains(address)
+        || purses.contains(address);
   }
 }

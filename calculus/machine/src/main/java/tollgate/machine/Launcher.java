@@ -29,13 +29,17 @@ final class Launcher {
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
-    Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(instance.demand()));
+    List<Instance.Claim> demand = deployment.demand();
+    Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
     Code code = codeOf(instance.program(), cut);
     Author author = new Author(serial, id, code, deployment.signers(), instance.labels());
     run.addNames(instance.labels().size());
     cut.state().add(run);
     cut.books().turnTo(run);
-    cut.books().debit(instance.demand());
+    cut.books().debit(demand);
+    if (deployment.booking() != null) {
+      cut.reservations().begin(author, instance.purses().getFirst(), deployment.booking());
+    }
 
     Stack hand = Stack.of(id, instance.purses().getFirst(), instance.fuel());
     Rope frame = rootFrame(deployment, author);

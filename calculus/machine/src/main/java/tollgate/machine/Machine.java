@@ -54,28 +54,44 @@ public final class Machine {
     return new Machine(budget, State.restore(records));
   }
 
+  /**
+   * Opens the bookings for the next cut, or for a dry run.
+   *
+   * @param supply the tokens at genesis, which set the prices
+   */
+  public Bookings bookings(Rules rules, Purses purses, long supply) {
+    Homes homes =
+        new Homes(
+            purses,
+            heldByPurse.keySet(),
+            state.reserved().pinned(),
+            budget.unbookedPursesMax(rules));
+    return new Bookings(state, budget, rules, homes, supply);
+  }
+
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
-  public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
+  public Outcome run(long height, long timeMs, List<Accepted> accepted, Bookings bookings) {
     Cut cut = new Cut(state, height, timeMs);
-    Scheduler scheduler = scheduler(cut, purses);
+    Scheduler scheduler = scheduler(cut, bookings);
     scheduler.begin(accepted.size());
     for (Accepted deployment : accepted) {
       launcher.launch(deployment, cut);
       scheduler.serveNewcomer();
     }
     scheduler.serveCarried();
-    return commit(cut.books());
+    return commit(cut);
   }
 
   /**
    * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
    * not be that of one which has run.
    */
-  public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
+  public Progress dryRun(long height, long timeMs, Accepted deployment, Bookings bookings) {
     try {
       Cut cut = new Cut(state, height, timeMs);
+      Scheduler scheduler = scheduler(cut, bookings);
       launcher.launch(deployment, cut);
-      scheduler(cut, purses).serveAlone();
+      scheduler.serveAlone();
       return cut.books().progress().getFirst();
     } finally {
       state.undo();
@@ -182,17 +198,22 @@ public final class Machine {
     return Census.of(state.terms());
   }
 
-  private Scheduler scheduler(Cut cut, Purses purses) {
-    return new Scheduler(cut, budget, new Homes(purses, heldByPurse.keySet(), budget.pursesMax()));
+  private Scheduler scheduler(Cut cut, Bookings bookings) {
+    state.occupancy().promise(bookings.bookedBytes());
+    return new Scheduler(cut, budget, bookings.rules(), bookings.homes());
   }
 
-  private Outcome commit(Books books) {
+  private Outcome commit(Cut cut) {
+    Books books = cut.books();
+    Map<Hash, byte @Nullable []> records = state.commit(state.counters());
+    cut.reservations().settle(budget);
     List<Progress> progress = books.progress();
     Counters counters = books.close(heldByPurse);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     heldByRunning = null;
-    List<Outcome.Change> changes = new ArrayList<>();
-    state.commit(counters).forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
+    records.putAll(state.commit(counters));
+    List<Outcome.Change> changes = new ArrayList<>(records.size());
+    records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings());
   }
 }

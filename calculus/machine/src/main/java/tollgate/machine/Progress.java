@@ -48,6 +48,8 @@ public record Progress(
    *
    * @param topic a purse's address, or the {@link tollgate.machine.value.Author#topic} of a
    *     published name
+   * @param emitter the deployment that wrote the code which announced it
+   * @param signer that deployment's first signer
    */
-  public record Event(Hash topic, String text) {}
+  public record Event(Hash topic, String text, Hash emitter, Hash signer) {}
 }

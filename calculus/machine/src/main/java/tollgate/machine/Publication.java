@@ -29,6 +29,11 @@ public final class Publication {
     return name.type();
   }
 
+  /** The serial of its deployment. */
+  long owner() {
+    return name.owner().serial();
+  }
+
   Value sendOnly() {
     return Bundle.of(name, true, false);
   }

@@ -25,7 +25,7 @@ final class Publisher {
   private final Rendezvous rendezvous;
   private final Leftovers leftovers;
   private long deferAfterTicks;
-  private boolean mustPass;
+  private Room.Grant grant = Room.Grant.NONE;
 
   Publisher(Cut cut, Rendezvous rendezvous, Leftovers leftovers) {
     this.cut = cut;
@@ -42,7 +42,7 @@ final class Publisher {
    * earlier bidders left with the auction's state stay there.
    */
   void publish(Activation activation, Room.Grant grant) {
-    mustPass = grant == Room.Grant.PASS;
+    this.grant = grant;
     activation.run().addNames(activation.namesMade());
     Stack hand = books.burn(activation.hand(), activation.steps());
     Stack.Halves spare = hand.split(hand.tokens() - activation.promised());
@@ -106,7 +106,7 @@ final class Publisher {
       case Effect.Drop drop -> books.sendHome(drop.stack());
       case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
       case Effect.Emit emit ->
-          emit.topics().forEach(topic -> books.report().emit(topic, emit.text()));
+          emit.topics().forEach(topic -> books.report().emit(topic, emit.text(), author));
       case Effect.Publish name ->
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->
@@ -157,8 +157,8 @@ final class Publisher {
   }
 
   private void deliver(Term term, Activation activation) {
-    if (mustPass) {
-      rendezvous.pass(term, activation.run());
+    if (grant != Room.Grant.KEEP) {
+      rendezvous.arrive(term, activation.run(), grant);
     } else if (meter.ticks() < deferAfterTicks) {
       rendezvous.arrive(term, activation.run());
     } else {

@@ -82,23 +82,21 @@ final class Rendezvous {
 
   /** Takes a message or continuation that is not in the state. What it wakes belongs to the run. */
   void arrive(Term term, Run run) {
-    arrive(term, run, true);
+    arrive(term, run, Room.Grant.KEEP);
   }
 
-  /** The same for a term that there is no room for. It is turned away if it would have to wait. */
-  void pass(Term term, Run run) {
-    arrive(term, run, false);
-  }
-
-  private void arrive(Term term, Run run, boolean mayWait) {
+  /**
+   * The same, but the term is turned away if it would have to wait in a way that was not granted.
+   */
+  void arrive(Term term, Run run, Room.Grant grant) {
     meter.count(ARRIVAL_TICKS);
     meter.allow(SEARCH_TICKS_MAX);
     Refusal refusal =
         isReshaped(term)
             ? Refusal.RESHAPED
             : term instanceof Message message
-                ? send(message, run, mayWait)
-                : park((Continuation) term, run, mayWait);
+                ? send(message, run, grant)
+                : park((Continuation) term, run, grant == Room.Grant.KEEP);
     if (refusal != null) {
       cut.books().turnAway(term, new Fault(refusal.reason, refusal.detail));
     }
@@ -123,7 +121,7 @@ final class Rendezvous {
     return false;
   }
 
-  private @Nullable Refusal send(Message message, Run run, boolean mayWait) {
+  private @Nullable Refusal send(Message message, Run run, Room.Grant grant) {
     Port port = message.port();
     if (port.isConsole()) {
       cut.books().print(message.values(), port.isOf(SystemName.STDERR));
@@ -134,11 +132,11 @@ final class Rendezvous {
     if (published != null && isCall && state.directory().retired(published.owner().id()) != null) {
       return Refusal.RETIRED;
     }
-    Offer offer = new Offer(message, run, mayWait);
+    Offer offer = new Offer(message, run, grant != Room.Grant.PASS);
     Refusal refusal;
     try {
       offer.toWaiting();
-      Refusal ifWanted = mayWait ? null : Refusal.NO_ROOM;
+      Refusal ifWanted = grant == Room.Grant.KEEP ? null : Refusal.NO_ROOM;
       refusal = isCall && !offer.isWanted ? Refusal.NO_CONTRACT : ifWanted;
     } catch (Fault overrun) {
       refusal = Refusal.CROWDED;
@@ -240,15 +238,15 @@ final class Rendezvous {
   private final class Offer {
     private final Message message;
     private final Run run;
-    private final boolean mayWait;
+    private final boolean mayQueue;
     private boolean isParked;
     private boolean isTaken;
 
     /** Whether a join would take it once its other messages come. */
     private boolean isWanted;
 
-    Offer(Message message, Run run, boolean mayWait) {
-      this.mayWait = mayWait;
+    Offer(Message message, Run run, boolean mayQueue) {
+      this.mayQueue = mayQueue;
       this.message = message;
       this.run = run;
     }
@@ -261,7 +259,7 @@ final class Rendezvous {
         if (next == null) {
           return;
         }
-        if (!mayWait && isBusy(next)) {
+        if (!mayQueue && isBusy(next)) {
           isWanted = true;
           return;
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Account.Fate;
+import tollgate.machine.value.Author;
 
 /** One deployment's {@link Progress} while the cut runs. */
 final class Report {
@@ -69,10 +70,10 @@ final class Report {
     (isError ? errorOutput : output).add(line);
   }
 
-  void emit(Hash topic, String text) {
+  void emit(Hash topic, String text, Author author) {
     if (hasRoom()) {
       textChars += LINE_OVERHEAD_CHARS + text.length();
-      events.add(new Progress.Event(topic, text));
+      events.add(new Progress.Event(topic, text, author.id(), author.deployer()));
     }
   }
 

@@ -30,17 +30,21 @@ final class Room {
 
   enum Grant {
     KEEP,
-    /** Its one send or receive must meet a partner at once. */
+    /** Its one send or receive must meet a partner at once, who may be busy. */
+    QUEUE,
+    /** The same, and the partner may not be busy. */
     PASS,
     NONE
   }
 
   private final State state;
   private final Budget budget;
+  private final Rules rules;
 
-  Room(State state, Budget budget) {
+  Room(State state, Budget budget, Rules rules) {
     this.state = state;
     this.budget = budget;
+    this.rules = rules;
   }
 
   static Fault fault() {
@@ -76,7 +80,12 @@ final class Room {
       return Grant.KEEP;
     }
     boolean isSmall = bytes <= Math.max(PASSING_BYTES_MAX, freedBytes(work, author, Term.NO_RUN));
-    return terms == 1 && isSmall && mayPass(last, author) ? Grant.PASS : Grant.NONE;
+    if (terms > 1 || !isSmall || !mayPass(last, author)) {
+      return Grant.NONE;
+    }
+    boolean mayQueue =
+        rules != Rules.V1 && state.occupancy().takenBytes() + bytes <= budget.roomBytes();
+    return mayQueue ? Grant.QUEUE : Grant.PASS;
   }
 
   /** Makes a deployment a resident, if it may keep so much more. */
@@ -87,7 +96,8 @@ final class Room {
     }
     Occupancy.Use use = occupancy.with(author, moreBytes);
     boolean fits =
-        use.signerBytes() <= budget.shareBytes(use.totalBytes()) && hasRoomFor(author.code());
+        use.signerBytes() <= budget.shareBytes(use.totalBytes(), rules)
+            && hasRoomFor(author.code());
     if (fits) {
       occupancy.admit(author);
     }
@@ -111,7 +121,7 @@ final class Room {
     }
     Occupancy occupancy = state.occupancy();
     return occupancy.bytesOf(author.deployer()) + bytes
-        <= budget.shareBytes(occupancy.totalBytes() + bytes);
+        <= budget.shareBytes(occupancy.takenBytes() + bytes, rules);
   }
 
   /** Large programs have a room of their own, so a flood of them leaves the rest alone. */
@@ -119,7 +129,7 @@ final class Room {
     Occupancy occupancy = state.occupancy();
     return code.footprint() <= SMALL_PROGRAM_BYTES_MAX
         || occupancy.code(code.program().hash()) != null
-        || occupancy.programBytes() + code.footprint() <= budget.roomBytes() / 4;
+        || occupancy.programBytes() + code.footprint() <= budget.programBytesMax();
   }
 
   /** A quote that is run waits in its writer's queue, and counts against its writer. */

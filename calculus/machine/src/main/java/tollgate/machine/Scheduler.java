@@ -21,6 +21,7 @@ final class Scheduler {
   private final State state;
   private final Meter meter;
   private final Budget budget;
+  private final Rules rules;
   private final Rendezvous rendezvous;
   private final Publisher publisher;
   private final Leftovers leftovers;
@@ -29,12 +30,13 @@ final class Scheduler {
   private long sharedTicksLeft;
   private int newcomersLeft;
 
-  Scheduler(Cut cut, Budget budget, Homes homes) {
+  Scheduler(Cut cut, Budget budget, Rules rules, Homes homes) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();
     this.budget = budget;
-    this.room = new Room(state, budget);
+    this.rules = rules;
+    this.room = new Room(state, budget, rules);
     this.homes = homes;
     this.leftovers = new Leftovers(cut);
     this.rendezvous = new Rendezvous(cut, leftovers);
@@ -149,6 +151,7 @@ final class Scheduler {
       fault = Room.fault();
     }
     state.remove(task);
+    boolean reachedItsEnd = fault == null;
     List<Hash> payees = activation.payees();
     if (fault == null && !homes.haveRoomFor(payees)) {
       fault = Homes.fault();
@@ -156,6 +159,10 @@ final class Scheduler {
     Room.Grant grant = fault == null ? room.grant(activation, task.work()) : Room.Grant.NONE;
     if (grant == Room.Grant.NONE) {
       publisher.unwind(activation, task.work(), fault == null ? Room.fault() : fault);
+      // Its last act cannot be tried again. If it did not end, no one could free what it holds.
+      if (reachedItsEnd && rules != Rules.V1 && activation.retires()) {
+        leftovers.retire(activation.author(), run);
+      }
     } else {
       homes.open(payees);
       publisher.publish(activation, grant);

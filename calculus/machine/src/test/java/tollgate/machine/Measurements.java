@@ -82,7 +82,7 @@ final class Measurements {
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      changes += world.machine.run(cut + 2, cut + 100, bids, Purses.NONE).changes().size();
+      changes += world.machine.run(cut + 2, cut + 100, bids, world.bookings()).changes().size();
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
     }

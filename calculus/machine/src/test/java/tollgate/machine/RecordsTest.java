@@ -114,8 +114,9 @@ class RecordsTest {
     for (String source :
         List.of("import close\nclose!()", "@\"c\"!(1) at 5 | for (<- @1) { Nil }")) {
       Accepted accepted = tried.prepare("ada", tried.prove(source));
-      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted, Purses.NONE);
-      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted, Purses.NONE)).isEqualTo(foreseen);
+      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted, tried.bookings());
+      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted, tried.bookings()))
+          .isEqualTo(foreseen);
 
       tried.deploy("ada", source);
       untouched.deploy("ada", source);

@@ -19,7 +19,8 @@ import tollgate.machine.state.Occupancy;
 import tollgate.machine.value.Fault;
 
 /**
- * The ceiling on what programs keep. {@link World} checks after every cut that no token is lost.
+ * The ceiling on what programs keep without a booking, which under the first rules is all of it.
+ * {@link World} checks after every cut that no token is lost.
  */
 class RoomTest {
   private static final long ROOM_BYTES = 128 << 20;
@@ -46,7 +47,7 @@ class RoomTest {
       }
       """;
 
-  private World world = new World(BUDGET);
+  private World world = new World(BUDGET).under(Rules.V1);
 
   private static String hog(String term) {
     return """
@@ -95,7 +96,7 @@ class RoomTest {
     assertThat(
             List.of(ROOM_BYTES / 2, ROOM_BYTES / 4 * 3, ROOM_BYTES).stream()
                 .flatMap(edge -> List.of(edge, edge + 1).stream())
-                .map(BUDGET::shareBytes))
+                .map(total -> BUDGET.shareBytes(total, Rules.V1)))
         .containsExactly(16L << 20, 2L << 20, 2L << 20, 128L << 10, 128L << 10, 0L);
   }
 

@@ -47,6 +47,7 @@ final class World {
   private final TreeSet<Hash> signers = new TreeSet<>();
   private boolean restartsAfterEachCut;
   private long height;
+  private Rules rules = Rules.LATEST;
 
   World(Budget budget) {
     this.budget = budget;
@@ -59,6 +60,11 @@ final class World {
 
   static Hash address(String name) {
     return Hash.ofText("address of " + name);
+  }
+
+  World under(Rules other) {
+    rules = other;
+    return this;
   }
 
   World restartingAfterEachCut() {
@@ -103,6 +109,11 @@ final class World {
     return new Accepted(id, instance, imports, List.of(address(signer)));
   }
 
+  /** Nothing is booked here, so every deployment has only its signer's share. */
+  Bookings bookings() {
+    return machine.bookings(rules, Purses.NONE, 0);
+  }
+
   Outcome cut() {
     return cutAt(timeMs + CUT_MS);
   }
@@ -110,7 +121,7 @@ final class World {
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
     long startNanos = Measurements.cpuNanos();
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), Purses.NONE);
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), bookings());
     lastCutNanos = Measurements.cpuNanos() - startNanos;
     pending.clear();
     Encoder seen = new Encoder().hash(trace).hash(outcome.pairings()).text("" + outcome.progress());

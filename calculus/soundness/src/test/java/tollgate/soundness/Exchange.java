@@ -22,6 +22,7 @@ import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Publication;
 import tollgate.machine.Purses;
+import tollgate.machine.Rules;
 import tollgate.machine.value.Fault;
 
 /**
@@ -99,7 +100,12 @@ final class Exchange {
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted), Purses.NONE);
+    Outcome outcome =
+        machine.run(
+            ++height,
+            timeMs,
+            List.copyOf(accepted),
+            machine.bookings(Rules.LATEST, Purses.NONE, 0));
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

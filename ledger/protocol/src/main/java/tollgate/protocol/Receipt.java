@@ -22,11 +22,16 @@ public record Receipt(
     Hash program,
     long bound,
     long reductions,
+    Surcharge surcharge,
     Charge charge,
     Movements movements,
     Effects effects,
     @Nullable Refusal refusal) {
-  public static final int VERSION = 1;
+  /** A receipt has the lowest version that can say all of it, so 0.1.0's keep their bytes. */
+  private static final int FIRST_VERSION = 1;
+
+  /** It adds the surcharge, emitters and the refusal {@code no-room}. */
+  private static final int SECOND_VERSION = 2;
 
   private static final Status[] STATUSES = Status.values();
 
@@ -53,8 +58,45 @@ public record Receipt(
         (status == Status.REFUSED) == (refusal != null), "only a refused receipt has a refusal");
   }
 
+  /** One with no surcharge. */
+  public Receipt(
+      Hash id,
+      Status status,
+      long height,
+      long timeMs,
+      Hash program,
+      long bound,
+      long reductions,
+      Charge charge,
+      Movements movements,
+      Effects effects,
+      @Nullable Refusal refusal) {
+    this(
+        id,
+        status,
+        height,
+        timeMs,
+        program,
+        bound,
+        reductions,
+        Surcharge.NONE,
+        charge,
+        movements,
+        effects,
+        refusal);
+  }
+
   public static Receipt decode(Decoder in) {
-    in.version(VERSION, "the receipt");
+    int version = in.u8();
+    Require.that(
+        version == FIRST_VERSION || version == SECOND_VERSION,
+        "the receipt has a version that this release cannot read");
+    Receipt receipt = decodeBody(in, version == SECOND_VERSION);
+    Require.that(receipt.version() == version, "a receipt has the lowest version that fits it");
+    return receipt;
+  }
+
+  private static Receipt decodeBody(Decoder in, boolean isSecond) {
     return new Receipt(
         in.hash(),
         in.tag(STATUSES),
@@ -63,16 +105,22 @@ public record Receipt(
         in.hash(),
         in.nat(),
         in.nat(),
+        isSecond ? Surcharge.decode(in) : Surcharge.NONE,
         Charge.decode(in),
         Movements.decode(in),
-        Effects.decode(in),
+        Effects.decode(in, isSecond),
         in.bool() ? Refusal.decode(in) : null);
   }
 
   public Encoder encode(Encoder out) {
-    out.u8(VERSION).hash(id).tag(status).nat(height).nat(timeMs);
+    int version = version();
+    boolean isSecond = version == SECOND_VERSION;
+    out.u8(version).hash(id).tag(status).nat(height).nat(timeMs);
     out.hash(program).nat(bound).nat(reductions);
-    effects.encode(movements.encode(charge.encode(out))).bool(refusal != null);
+    if (isSecond) {
+      surcharge.encode(out);
+    }
+    effects.encode(movements.encode(charge.encode(out)), isSecond).bool(refusal != null);
     if (refusal != null) {
       refusal.encode(out);
     }
@@ -81,5 +129,13 @@ public record Receipt(
 
   public byte[] toBytes() {
     return encode(new Encoder(384)).toArray();
+  }
+
+  private int version() {
+    boolean needsSecond =
+        !surcharge.equals(Surcharge.NONE)
+            || refusal instanceof Refusal.NoRoom
+            || effects.nameEmitters();
+    return needsSecond ? SECOND_VERSION : FIRST_VERSION;
   }
 }

@@ -35,6 +35,9 @@ public sealed interface Refusal {
   /** The program's proof takes a name to have another type than the ledger records. */
   record TypeConflict(String name) implements Refusal {}
 
+  /** The validators have no room for what it could keep, or for a purse that it could open. */
+  record NoRoom(String what) implements Refusal {}
+
   /** A name that stays the same across releases. */
   default String code() {
     return switch (this) {
@@ -44,6 +47,7 @@ public sealed interface Refusal {
       case ImportRetired _ -> "import-retired";
       case ImportMissing _ -> "import-missing";
       case TypeConflict _ -> "type-conflict";
+      case NoRoom _ -> "no-room";
     };
   }
 
@@ -57,6 +61,7 @@ public sealed interface Refusal {
       case ImportRetired(Import wanted) -> describe(wanted) + " is retired or was never published";
       case ImportMissing(Import wanted) -> describe(wanted) + " is unknown";
       case TypeConflict(String name) -> name + " has another type than the program declares";
+      case NoRoom(String what) -> "the ledger has no room for " + what;
     };
   }
 
@@ -69,6 +74,7 @@ public sealed interface Refusal {
       case ImportRetired(Import wanted) -> wanted.encode(out.u8(3));
       case ImportMissing(Import wanted) -> wanted.encode(out.u8(4));
       case TypeConflict(String name) -> out.u8(5).text(name);
+      case NoRoom(String what) -> out.u8(6).text(what);
     }
   }
 
@@ -81,6 +87,7 @@ public sealed interface Refusal {
       case 3 -> new ImportRetired(Import.decode(in));
       case 4 -> new ImportMissing(Import.decode(in));
       case 5 -> new TypeConflict(in.text(in.remaining()));
+      case 6 -> new NoRoom(in.text(in.remaining()));
       default -> throw new MalformedException("unknown refusal " + tag);
     };
   }

@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
+import tollgate.machine.Bookings;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
 import tollgate.machine.Purses;
+import tollgate.machine.Rules;
 import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.state.store.Store;
@@ -34,8 +37,12 @@ record Books(
         new ProgramTable(store));
   }
 
+  Bookings bookings(Rules rules, Checkpoint last) {
+    return machine.bookings(rules, purses(), last.supply().genesis());
+  }
+
   /** A cut's balances are written after the machine has run it, so these are from before it. */
-  Purses purses() {
+  private Purses purses() {
     return new Purses() {
       @Override
       public long count() {
@@ -54,11 +61,13 @@ record Books(
   }
 
   /** For a call whose imports the merge has found. */
-  Accepted toAccepted(Hash id, Call call) {
+  Accepted toAccepted(Hash id, Candidate candidate) {
+    Call call = candidate.call();
     List<Publication> imports = new ArrayList<>(call.intent().imports().size());
     for (Import wanted : call.intent().imports()) {
       imports.add(published(wanted.name()).orElseThrow());
     }
-    return new Accepted(id, call.instance(), imports, call.parties().signers());
+    return new Accepted(
+        id, call.instance(), imports, call.parties().signers(), candidate.booking());
   }
 }

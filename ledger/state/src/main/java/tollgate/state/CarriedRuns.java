@@ -146,6 +146,7 @@ final class CarriedRuns {
         soFar.program(),
         soFar.bound(),
         soFar.reductions(),
+        soFar.surcharge(),
         soFar.charge(),
         soFar.movements(),
         effects,

@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
+import tollgate.machine.Bookings;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
@@ -17,7 +18,6 @@ import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
-import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
@@ -30,17 +30,21 @@ import tollgate.state.store.RecordKind;
 final class CutRun {
   private final Books books;
   private final Cut cut;
+  private final Checkpoint previous;
+  private final Bookings bookings;
   private final Receipts writer;
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
   private final List<Dropped> dropped = new ArrayList<>();
   private final List<Accepted> accepted = new ArrayList<>();
-  private final Map<Hash, Call> awaitingProgress = new HashMap<>();
+  private final Map<Hash, Candidate> awaitingProgress = new HashMap<>();
   private final List<Receipt> refusals = new ArrayList<>();
 
-  CutRun(Books books, Cut cut) {
+  CutRun(Books books, Checkpoint previous, Cut cut) {
     this.books = books;
     this.cut = cut;
-    this.writer = new Receipts(cut.height(), cut.timeMs());
+    this.previous = previous;
+    this.bookings = books.bookings(cut.rules(), previous);
+    this.writer = new Receipts(cut.height(), cut.timeMs(), cut.rules());
     for (Cut.Lane lane : cut.lanes()) {
       for (Cut.Entry entry : lane.entries()) {
         if (entry.attached() != null) {
@@ -50,15 +54,17 @@ final class CutRun {
     }
   }
 
-  Applied after(Checkpoint previous) {
+  Applied apply() {
     books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
-        MergeOrder.of(books.delayed().candidatesAt(cut.height()), takeInLanes(), cut.height());
-    List<Ruling> rulings = Merge.judge(order, cut.timeMs(), new CutStanding(books, cut.timeMs()));
+        MergeOrder.of(
+            books.delayed().candidatesAt(cut.height(), bookings), takeInLanes(), cut.height());
+    List<Ruling> rulings =
+        Merge.judge(order, cut.timeMs(), new CutStanding(books, bookings, cut.timeMs()));
     for (int position = 0; position < order.size(); position++) {
       enact(rulings.get(position), order.get(position), position);
     }
-    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, books.purses());
+    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, bookings);
     List<Receipt> receipts = receipts(outcome.progress());
     writeDown(receipts, outcome.changes());
     ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts);
@@ -119,7 +125,8 @@ final class CutRun {
       return Dropped.Reason.INVALID;
     }
     candidates.add(
-        new Candidate(admitted.call(), cut.timeMs(), new Candidate.Origin(lane, authorized)));
+        Candidate.of(
+            admitted.call(), cut.timeMs(), new Candidate.Origin(lane, authorized), bookings));
     return null;
   }
 
@@ -132,12 +139,12 @@ final class CutRun {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
 
-        accepted.add(books.toAccepted(candidate.id(), candidate.call()));
-        awaitingProgress.put(candidate.id(), candidate.call());
+        accepted.add(books.toAccepted(candidate.id(), candidate));
+        awaitingProgress.put(candidate.id(), candidate);
       }
       case Ruling.Refuse refuse -> {
         markJudged(candidate);
-        refusals.add(writer.refused(candidate.call(), refuse.refusal()));
+        refusals.add(writer.refused(candidate, refuse.refusal()));
       }
       case Ruling.Plain.DELAY -> {
         if (origin != null) {
@@ -176,15 +183,15 @@ final class CutRun {
     if (progress.phase() == Progress.Phase.LATER) {
       return writer.followUp(progress);
     }
-    Call call = awaitingProgress.remove(progress.deployment());
+    Candidate started = awaitingProgress.remove(progress.deployment());
     Receipt receipt =
-        call != null
-            ? writer.started(call, progress)
+        started != null
+            ? writer.started(started, progress)
             : writer.continued(books.carried().soFar(progress.deployment()), progress);
     if (progress.phase() == Progress.Phase.RUNNING) {
       return books.carried().carry(receipt);
     }
-    if (call == null) {
+    if (started == null) {
       books.carried().end(receipt.id());
     }
     return receipt;

@@ -12,6 +12,8 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
+import tollgate.machine.Booking;
+import tollgate.machine.Bookings;
 import tollgate.machine.Publication;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
@@ -25,13 +27,15 @@ final class CutStanding implements Standing<Candidate> {
   static final long IMPORT_WAIT_MS_MAX = 30_000;
 
   private final Books books;
+  private final Bookings bookings;
   private final long timeMs;
   private final Ruling whenReady;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
 
-  CutStanding(Books books, long timeMs) {
+  CutStanding(Books books, Bookings bookings, long timeMs) {
     this.books = books;
+    this.bookings = bookings;
     this.timeMs = timeMs;
     this.whenReady = books.machine().isOverloaded() ? DELAY : ACCEPT;
   }
@@ -71,11 +75,15 @@ final class CutStanding implements Standing<Candidate> {
         return refuse(new Refusal.TypeConflict(describe(open.name())));
       }
     }
-    return whenReady;
+    Booking booking = candidate.booking();
+    return booking == null ? whenReady : examine(booking, candidate);
   }
 
   @Override
   public void onAccepted(Candidate candidate) {
+    if (candidate.booking() != null) {
+      bookings.take(candidate.booking());
+    }
     for (Header.Open open : header(candidate).opens()) {
       for (Shape shape : open.type().shapes()) {
         declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
@@ -83,12 +91,29 @@ final class CutStanding implements Standing<Candidate> {
     }
   }
 
+  private Ruling examine(Booking booking, Candidate candidate) {
+    // Its keys were trusted with one program, and could burn it in fees by naming new addresses.
+    if (booking.fee() > 0
+        && candidate.call().intent().purses().getFirst().policy().program() != null) {
+      return refuse(
+          new Refusal.NoRoom(
+              "another purse, unless a payer that any program may spend pays a fee"));
+    }
+    return switch (bookings.examine(booking)) {
+      case FITS -> whenReady;
+      case NOT_YET -> DELAY;
+      case NO_ROOM -> refuse(new Refusal.NoRoom("what this program could keep"));
+      case NO_PURSES -> refuse(new Refusal.NoRoom("another purse"));
+    };
+  }
+
   private Ruling examine(Import wanted, ChannelType assumed, Candidate importer) {
     Optional<Publication> found = books.published(wanted.name());
     if (found.isPresent() && found.get().deployment().equals(wanted.pin())) {
-      return allowsSends(found.get().type(), assumed)
-          ? ACCEPT
-          : refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
+      if (!allowsSends(found.get().type(), assumed)) {
+        return refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
+      }
+      return importer.booking() != null && bookings.mustWaitFor(found.get()) ? DELAY : ACCEPT;
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {

@@ -11,6 +11,8 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Bookings;
+import tollgate.machine.Need;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.state.store.RecordKind;
@@ -22,7 +24,7 @@ import tollgate.state.store.Store;
  */
 final class DelayedQueue {
   /** The height and position in the merge order at which it was first delayed. */
-  private record Waiting(long height, int position, Candidate candidate) {}
+  private record Waiting(long height, int position, long sinceMs, Call call, Need need) {}
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -39,16 +41,21 @@ final class DelayedQueue {
     return queue.size();
   }
 
-  List<Candidate> candidatesAt(long height) {
+  List<Candidate> candidatesAt(long height, Bookings bookings) {
     List<Candidate> candidates = new ArrayList<>(queue.size());
     for (Waiting waiting : queue.values()) {
-      candidates.add(waiting.candidate().delayedFor(height - waiting.height()));
+      long cuts = height - waiting.height();
+      candidates.add(
+          Candidate.priced(
+              waiting.call(), waiting.need(), cuts, waiting.sinceMs(), null, bookings));
     }
     return candidates;
   }
 
   void add(Candidate candidate, long height, int position) {
-    queue.put(candidate.id(), new Waiting(height, position, candidate.delayedFor(0)));
+    queue.put(
+        candidate.id(),
+        new Waiting(height, position, candidate.sinceMs(), candidate.call(), candidate.need()));
     Encoder out = new Encoder(2048);
     out.nat(height).nat(position).nat(candidate.sinceMs());
     candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
@@ -64,7 +71,7 @@ final class DelayedQueue {
     records.stream()
         .map(record -> Decoder.whole(record, in -> decode(in, checker)))
         .sorted(Comparator.comparingLong(Waiting::height).thenComparingInt(Waiting::position))
-        .forEachOrdered(waiting -> queue.put(waiting.candidate().id(), waiting));
+        .forEachOrdered(waiting -> queue.put(waiting.call().id(), waiting));
   }
 
   private static Waiting decode(Decoder in, Function<byte[], VerifiedProgram> checker) {
@@ -73,6 +80,6 @@ final class DelayedQueue {
     long sinceMs = in.nat();
     Call call =
         Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
-    return new Waiting(height, position, new Candidate(call, sinceMs, null));
+    return new Waiting(height, position, sinceMs, call, Candidate.needOf(call));
   }
 }

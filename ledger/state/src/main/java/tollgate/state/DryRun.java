@@ -3,6 +3,8 @@ package tollgate.state;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
+import tollgate.machine.Bookings;
+import tollgate.machine.Rules;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -14,31 +16,36 @@ import tollgate.protocol.Window;
 /** Foretells one deployment's receipt, and changes nothing. */
 final class DryRun {
   private final Books books;
+  private final Bookings bookings;
   private final long timeMs;
   private final Receipts writer;
 
-  DryRun(Books books, Checkpoint last) {
+  DryRun(Books books, Checkpoint last, Rules rules) {
     this.books = books;
+    this.bookings = books.bookings(rules, last);
     this.timeMs = last.timeMs();
-    this.writer = new Receipts(last.height() + 1, timeMs);
+    this.writer = new Receipts(last.height() + 1, timeMs, rules);
   }
 
   Receipt of(Call call) {
-    Candidate impatient = new Candidate(call, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
-    if (new CutStanding(books, timeMs).examine(impatient) instanceof Ruling.Refuse refuse) {
-      return writer.refused(call, refuse.refusal());
+    Candidate impatient =
+        Candidate.of(call, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null, bookings);
+    CutStanding standing = new CutStanding(books, bookings, timeMs);
+    if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
+      return writer.refused(impatient, refuse.refusal());
     }
-    for (Amount part : call.demand()) {
+    for (Amount part : impatient.demand().amounts()) {
       long balance = books.store().balance(part.purse());
       if (part.tokens() > balance) {
         long outstanding = books.machine().heldByRunning(part.purse());
         return writer.refused(
-            call, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
+            impatient, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
       }
     }
-    Accepted accepted = books.toAccepted(unusedId(call), call);
+    standing.onAccepted(impatient);
+    Accepted accepted = books.toAccepted(unusedId(call), impatient);
     return writer.started(
-        call, books.machine().dryRun(writer.height(), timeMs, accepted, books.purses()));
+        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, bookings));
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

@@ -13,6 +13,7 @@ import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
+import tollgate.machine.Rules;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -28,6 +29,9 @@ import tollgate.state.store.Store;
 public final class Ledger {
   private final Books books;
   private Checkpoint checkpoint;
+
+  /** Those of the last cut. Only a dry run goes by them. */
+  private Rules rules = Rules.LATEST;
 
   /** How many of each thing the ledger keeps, beside balances and the machine's terms. */
   public record Sizes(int judgedIds, int delayed, int running, int programs, long treeBytes) {}
@@ -61,7 +65,8 @@ public final class Ledger {
   public Applied apply(Cut cut) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
-    Applied applied = new CutRun(books, cut).after(checkpoint);
+    Applied applied = new CutRun(books, checkpoint, cut).apply();
+    rules = cut.rules();
     checkpoint = applied.checkpoint();
     return applied;
   }
@@ -155,6 +160,6 @@ public final class Ledger {
    * not wait. Its window is not looked at, and nothing changes.
    */
   public Receipt dryRun(Call call) {
-    return new DryRun(books, checkpoint).of(call);
+    return new DryRun(books, checkpoint, rules).of(call);
   }
 }

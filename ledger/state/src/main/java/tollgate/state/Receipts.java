@@ -8,6 +8,7 @@ import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
+import tollgate.machine.Rules;
 import tollgate.machine.value.Fault;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -20,13 +21,14 @@ import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
 
 /** Writes the receipts of one cut from what the merge and the machine report. */
-record Receipts(long height, long timeMs) {
+record Receipts(long height, long timeMs, Rules rules) {
   private static final List<String> FAULT_CODES =
       Arrays.stream(Fault.Reason.values())
           .map(reason -> reason.name().toLowerCase(Locale.ROOT).replace('_', '-'))
           .toList();
 
-  Receipt refused(Call call, Refusal refusal) {
+  Receipt refused(Candidate candidate, Refusal refusal) {
+    Call call = candidate.call();
     Effects effects = new Effects(List.of(), List.of(), List.of(), List.of(), call.names());
     return new Receipt(
         call.id(),
@@ -36,6 +38,7 @@ record Receipts(long height, long timeMs) {
         call.program().hash(),
         call.bound(),
         0,
+        candidate.surcharge(),
         Charge.NONE,
         Movements.NONE,
         effects,
@@ -43,7 +46,8 @@ record Receipts(long height, long timeMs) {
   }
 
   /** For the cut that accepted the call. */
-  Receipt started(Call call, Progress progress) {
+  Receipt started(Candidate candidate, Progress progress) {
+    Call call = candidate.call();
     Effects effects = effects(progress, call.names());
     return new Receipt(
         call.id(),
@@ -53,8 +57,9 @@ record Receipts(long height, long timeMs) {
         call.program().hash(),
         call.bound(),
         progress.reductions(),
+        candidate.surcharge(),
         charge(progress),
-        movements(call.demand(), progress),
+        movements(candidate.demand().amounts(), progress),
         effects,
         null);
   }
@@ -70,6 +75,7 @@ record Receipts(long height, long timeMs) {
         soFar.program(),
         soFar.bound(),
         soFar.reductions() + progress.reductions(),
+        soFar.surcharge(),
         charge(progress),
         movements(List.of(), progress),
         effects,
@@ -110,13 +116,20 @@ record Receipts(long height, long timeMs) {
         progress.reductions());
   }
 
-  private static Effects effects(Progress progress, List<Name> names) {
+  private Effects effects(Progress progress, List<Name> names) {
     return new Effects(
         progress.output(),
         progress.errorOutput(),
-        map(progress.events(), event -> new Effects.Event(event.topic(), event.text())),
+        map(progress.events(), this::event),
         map(progress.notices(), Receipts::fault),
         names);
+  }
+
+  private Effects.Event event(Progress.Event event) {
+    return new Effects.Event(
+        event.topic(),
+        event.text(),
+        rules == Rules.V1 ? null : new Effects.Emitter(event.emitter(), event.signer()));
   }
 
   private static Effects.Fault fault(Notice notice) {

@@ -21,13 +21,17 @@ import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.Rules;
+import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Effects;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Name;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
@@ -52,6 +56,7 @@ final class Exchange {
   final Ledger ledger;
   final List<Receipt> receipts = new ArrayList<>();
   long nowMs = 1_000_000;
+  Rules rules = Rules.LATEST;
 
   private final Budget budget;
   private final Map<Hash, Receipt> answers = new HashMap<>();
@@ -60,9 +65,13 @@ final class Exchange {
   private boolean isChecked = true;
 
   Exchange(Budget budget) {
+    this(budget, FUEL);
+  }
+
+  Exchange(Budget budget, long fuel) {
     List<Amount> balances = new ArrayList<>();
     for (int user = 0; user < USERS; user++) {
-      balances.add(new Amount(main(user).address(), FUEL));
+      balances.add(new Amount(main(user).address(), fuel));
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
     this.budget = budget;
@@ -72,6 +81,11 @@ final class Exchange {
   /** For measuring: no copy is restored, and no receipt is kept. */
   Exchange withoutChecks() {
     isChecked = false;
+    return this;
+  }
+
+  Exchange under(Rules other) {
+    rules = other;
     return this;
   }
 
@@ -111,10 +125,14 @@ final class Exchange {
 
   /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
   Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
+    return deploy(user, main(user), source, more);
+  }
+
+  Cut.Entry deploy(int user, Purse payer, String source, UnaryOperator<Intent.Builder> more) {
     VerifiedProgram program = pinned.containsKey(source) ? pinned.get(source) : prove(source);
     Intent.Builder builder =
         Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
-    builder.signer(key(user).publicKey()).purse(main(user));
+    builder.signer(key(user).publicKey()).purse(payer);
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     Deployment deployment =
         Deployment.unsigned(more.apply(builder).build())
@@ -133,22 +151,71 @@ final class Exchange {
 
   /** User 0 sells. */
   Cut.Entry auction(String lot, long lastsMs) {
+    return auction(lot, lastsMs, wallet(0));
+  }
+
+  Cut.Entry auction(String lot, long lastsMs, Purse proceeds) {
     return deploy(
         0,
         example("auction.rho"),
         new Data.Text(lot),
-        address(wallet(0)),
+        address(proceeds),
         new Data.Int(1),
         new Data.Int(nowMs + lastsMs));
   }
 
   Cut.Entry bid(int user, String lot, Cut.Entry auction, long amount) {
-    Import name = new Import(main(0).address(), "bid/" + lot, auction.authorized().id());
+    return call(
+        user, example("bid.rho"), auction, "bid/" + lot, new Data.Text(lot), new Data.Int(amount));
+  }
+
+  /** User 1 opens it, for a minute. */
+  Cut.Entry lane(String lane, long roomBytes) {
     return deploy(
+        1,
+        example("lane.rho"),
+        new Data.Text(lane),
+        new Data.Int(nowMs + 60_000),
+        new Data.Int(roomBytes));
+  }
+
+  Cut.Entry post(int user, Cut.Entry opening, String lane, String load, long price) {
+    Data[] arguments = {new Data.Text(lane), new Data.Text(load), new Data.Int(price)};
+    return call(user, example("post-load.rho"), opening, "post/" + lane, arguments);
+  }
+
+  Cut.Entry claim(int user, Cut.Entry opening, String lane, Purse carrier) {
+    return call(
         user,
-        example("bid.rho"),
-        builder ->
-            builder.importing(name).arguments(List.of(new Data.Text(lot), new Data.Int(amount))));
+        example("claim-load.rho"),
+        opening,
+        "claim/" + lane,
+        new Data.Text(lane),
+        address(carrier));
+  }
+
+  /** A call to a program that is not among the examples, proved against what it has published. */
+  Cut.Entry callOf(int user, String source, Cut.Entry callee, String label) {
+    Name name = new Name(callee.authorized().parties().caller(), label);
+    Imports imports = Imports.NONE.orLookup(_ -> ledger.published(name).map(PublishedName::type));
+    pinned.put(
+        source, Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
+    return call(user, source, callee, label);
+  }
+
+  private Cut.Entry call(
+      int user, String source, Cut.Entry callee, String label, Data... arguments) {
+    Import name =
+        new Import(callee.authorized().parties().caller(), label, callee.authorized().id());
+    return deploy(user, source, builder -> builder.importing(name).arguments(List.of(arguments)));
+  }
+
+  Receipt dryRun(Cut.Entry entry) {
+    return ledger.dryRun(Admitted.check(entry.authorized(), entry.attached()).orThrow().call());
+  }
+
+  static List<String> faults(Receipt receipt) {
+    return receipt.effects().faults().stream().map(Effects.Fault::code).toList();
   }
 
   /** A cut of one lane. */
@@ -164,7 +231,8 @@ final class Exchange {
             height,
             Hash.ofText("cut " + height),
             nowMs,
-            IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList());
+            IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList(),
+            rules);
     if (!isChecked) {
       return ledger.apply(cut);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.kernel.check.Checker;
 import tollgate.machine.Budget;
+import tollgate.machine.Rules;
 import tollgate.protocol.Checkpoint;
 
 /**
@@ -19,15 +20,38 @@ import tollgate.protocol.Checkpoint;
  * vectors/}.
  */
 class HistoryVectorsTest {
-  private final Exchange exchange = new Exchange(Budget.DEFAULT);
+  private static final Budget CROWDED =
+      Budget.DEFAULT.withRoom(256 << 10).withPursesMax(2 * Exchange.USERS + 3);
+
+  private Exchange exchange;
   private final List<String> lines = new ArrayList<>();
 
   @Test
-  void anAuctionGivesTheCommittedRoots() throws IOException {
+  void anAuctionGivesTheCommittedRootsUnderEachVersionOfTheRules() throws IOException {
     Path vectors = Path.of(System.getProperty("tollgate.root"), "vectors", "history.txt");
     List<String> committed = Files.readAllLines(vectors);
-    committed.stream().filter(line -> line.startsWith("program ")).forEach(this::usePinned);
+    List<String> programs = committed.stream().filter(line -> line.startsWith("program ")).toList();
+    lines.addAll(programs);
+    play(new Exchange(Budget.DEFAULT).under(Rules.V1), programs);
+    lines.add("rules 2, with room and purses crowded");
+    play(new Exchange(CROWDED).under(Rules.V2), programs);
+    assertThat(exchange.receipts)
+        .anyMatch(it -> it.surcharge().deposit() > 0)
+        .anyMatch(it -> it.surcharge().fee() > 0);
 
+    Files.write(Path.of("target", "history.txt"), lines);
+    assertThat(lines).isEqualTo(committed);
+  }
+
+  private void play(Exchange fresh, List<String> programs) {
+    exchange = fresh;
+    programs.forEach(this::usePinned);
+    if (exchange.rules != Rules.V1) {
+      cut(exchange.auction("first", 60_000), exchange.transfer(7, Exchange.USERS, 1));
+      for (int i = 0; i < 3; i++) {
+        cut(exchange.auction("more " + i, 60_000));
+      }
+    }
     Cut.Entry auction = exchange.auction("lot", 4 * Exchange.CUT_MS);
     cut(auction, exchange.bid(1, "lot", auction, 30));
     cut(exchange.bid(2, "lot", auction, 50), exchange.transfer(3, 4, 600));
@@ -36,14 +60,11 @@ class HistoryVectorsTest {
     cut(exchange.bid(3, "lot", auction, 70));
 
     assertThat(exchange.money(0)).isEqualTo(Exchange.MONEY + 50);
-    Files.write(Path.of("target", "history.txt"), lines);
-    assertThat(lines).isEqualTo(committed);
   }
 
   private void usePinned(String line) {
     String[] words = line.split(" ", -1);
     exchange.pin(words[1], Checker.check(HexFormat.of().parseHex(words[2])).orThrow());
-    lines.add(line);
   }
 
   private void cut(Cut.Entry... entries) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,6 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
-import tollgate.protocol.Call;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
@@ -111,7 +111,8 @@ class LedgerTest {
     List<Cut.Entry> flood = new ArrayList<>(List.of(transfer));
     IntStream.range(0, 150)
         .forEach(i -> flood.add(exchange.deploy(2, filler.replace("%d", "" + i))));
-    exchange.cutOf(List.of(flood));
+    // One cut can book room for only some twenty programs of this size.
+    flood.stream().gather(Gatherers.windowFixed(15)).forEach(some -> exchange.cutOf(List.of(some)));
     exchange.settle();
     assertThat(flood).extracting(exchange::fate).containsOnly("EXECUTED");
     List<Integer> kept =
@@ -219,14 +220,14 @@ class LedgerTest {
   @Test
   void aDryRunForetellsTheReceiptAndChangesNothing() {
     Cut.Entry auction = exchange.auction("lot", 10_000);
-    assertThat(dryRun(exchange.bid(1, "lot", auction, 5)).refusal().code())
+    assertThat(exchange.dryRun(exchange.bid(1, "lot", auction, 5)).refusal().code())
         .isEqualTo("import-missing");
     exchange.cut(auction);
-    assertThat(dryRun(exchange.bid(1, "lot", auction, MONEY + 1)).refusal().code())
+    assertThat(exchange.dryRun(exchange.bid(1, "lot", auction, MONEY + 1)).refusal().code())
         .isEqualTo("short-of-funds");
     Cut.Entry bid = exchange.bid(1, "lot", auction, 5);
-    dryRun(exchange.bid(2, "lot", auction, 500));
-    Receipt foretold = dryRun(bid);
+    exchange.dryRun(exchange.bid(2, "lot", auction, 500));
+    Receipt foretold = exchange.dryRun(bid);
     assertThat(cutAt(exchange.nowMs, bid).receipts()).containsExactly(foretold);
   }
 
@@ -239,16 +240,11 @@ class LedgerTest {
             1, MergeCasesTest.SPEND_TEN, address(wallet(2)), new Data.Int(50), new Data.Int(40));
     exchange.cut(auction, slow);
 
-    assertThat(List.of(dryRun(auction), dryRun(slow)))
+    assertThat(List.of(exchange.dryRun(auction), exchange.dryRun(slow)))
         .extracting(Receipt::id)
         .containsExactly(auction.authorized().id(), slow.authorized().id());
     exchange.settle();
     assertThat(exchange.money(2)).isEqualTo(MONEY + 10);
-  }
-
-  private Receipt dryRun(Cut.Entry entry) {
-    return exchange.ledger.dryRun(
-        Call.of(entry.authorized().deployment().intent(), entry.attached()).orThrow());
   }
 
   @Test
@@ -338,7 +334,7 @@ class LedgerTest {
           .ints(dryRunsPerCut, Math.max(0, known.size() - 24), known.size())
           .mapToObj(known::get)
           .filter(entry -> entry.attached() != null)
-          .forEach(this::dryRun);
+          .forEach(exchange::dryRun);
       assertThat(exchange.ledger.keptBytes()).isEqualTo(keptBytes);
       checkpoints.add(exchange.cutOf(List.of(entries)).checkpoint());
     }

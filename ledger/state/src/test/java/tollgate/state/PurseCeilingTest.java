@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.state.Exchange.MONEY;
 import static tollgate.state.Exchange.USERS;
 import static tollgate.state.Exchange.address;
+import static tollgate.state.Exchange.faults;
 import static tollgate.state.Exchange.wallet;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
-import tollgate.protocol.Admitted;
-import tollgate.protocol.Effects;
-import tollgate.protocol.Receipt;
+import tollgate.machine.Rules;
 
-/** Every cut here also runs on a copy restored from a snapshot, which must agree. */
+/**
+ * The first rules, which stored cuts are replayed by. {@link BookedPursesTest} has the present
+ * ones.
+ */
 class PurseCeilingTest {
   private static final int AT_GENESIS = 2 * USERS;
 
@@ -43,11 +45,7 @@ class PurseCeilingTest {
   private Exchange exchange = withVacancies(0);
 
   private static Exchange withVacancies(int count) {
-    return new Exchange(Budget.DEFAULT.withPursesMax(AT_GENESIS + count));
-  }
-
-  private static List<String> faults(Receipt receipt) {
-    return receipt.effects().faults().stream().map(Effects.Fault::code).toList();
+    return new Exchange(Budget.DEFAULT.withPursesMax(AT_GENESIS + count)).under(Rules.V1);
   }
 
   /** Runs a cut, and gives each entry's faults. */
@@ -155,13 +153,8 @@ class PurseCeilingTest {
   @Test
   void aDryRunForetellsItAndTakesNoRoom() {
     exchange = withVacancies(1);
-    assertThat(faults(dryRun(exchange.transfer(1, BEN, 5)))).isEmpty();
+    assertThat(faults(exchange.dryRun(exchange.transfer(1, BEN, 5)))).isEmpty();
     assertThat(outcomes(exchange.transfer(1, ANN, 5))).containsExactly("ok");
-    assertThat(faults(dryRun(exchange.transfer(1, BEN, 5)))).containsExactly("no-room");
-  }
-
-  private Receipt dryRun(Cut.Entry entry) {
-    return exchange.ledger.dryRun(
-        Admitted.check(entry.authorized(), entry.attached()).orThrow().call());
+    assertThat(faults(exchange.dryRun(exchange.transfer(1, BEN, 5)))).containsExactly("no-room");
   }
 }

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.machine.Budget;
+import tollgate.machine.Rules;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
@@ -23,7 +24,7 @@ class ReleasedCutsTest {
   private static final Budget BUDGET =
       Budget.DEFAULT.withRoom(64 << 20).withPursesMax(2 * Exchange.USERS + 12);
 
-  private final Exchange exchange = new Exchange(BUDGET);
+  private final Exchange exchange = new Exchange(BUDGET).under(Rules.V1);
 
   @Test
   void everyCheckpointIsTheReleasedOne() throws IOException {

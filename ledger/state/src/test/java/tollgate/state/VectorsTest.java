@@ -44,6 +44,7 @@ import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Surcharge;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -82,6 +83,7 @@ class VectorsTest {
     addDeployments();
     addProofs();
     addSnapshot();
+    addSecondVersionReceipts();
     String text = json.writerWithDefaultPrettyPrinter().writeValueAsString(vectors) + "\n";
     Files.writeString(Path.of("target", "ledger.json"), text);
     Path committed = Path.of(System.getProperty("tollgate.root"), "vectors", "ledger.json");
@@ -206,6 +208,35 @@ class VectorsTest {
         .put("bytes", hex(proof::encode));
   }
 
+  private void addSecondVersionReceipts() {
+    Hash purse = PURSES.getFirst().address();
+    Effects.Event event =
+        new Effects.Event(purse, "\"won\"", new Effects.Emitter(LOT.pin(), purse));
+    Receipt ran =
+        new Receipt(
+            Hash.ofText("ran"),
+            Receipt.Status.EXECUTED,
+            1,
+            TIME_MS,
+            PROGRAM,
+            200,
+            30,
+            new Surcharge(1000, 256),
+            new Charge(30, 1000, 170, 256),
+            Movements.NONE,
+            new Effects(List.of(), List.of(), List.of(event), List.of(), List.of()),
+            null);
+    for (Receipt receipt : List.of(ran, refused(new Refusal.NoRoom("another purse")))) {
+      assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode)).isEqualTo(receipt);
+      row("secondVersionReceipts")
+          .put("deposit", receipt.surcharge().deposit())
+          .put("fee", receipt.surcharge().fee())
+          .put("emitter", receipt.refusal() == null ? LOT.pin().toString() : null)
+          .put("refusal", receipt.refusal() == null ? null : receipt.refusal().code())
+          .put("bytes", hex(receipt::encode));
+    }
+  }
+
   private void addSnapshot() {
     Store store = new Store();
     store.move(PURSES.getFirst().address(), 0, 1000);
@@ -228,7 +259,7 @@ class VectorsTest {
         new Effects(
             List.of("\"won\"", "(1, \"é\")"),
             List.of("\"late\""),
-            List.of(new Effects.Event(purse, "\"outbid\"")),
+            List.of(new Effects.Event(purse, "\"outbid\"", null)),
             List.of(
                 new Effects.Fault(
                     Effects.Fault.Kind.BOUNCE, "no-contract", "no match", PROGRAM, 3, 14)),

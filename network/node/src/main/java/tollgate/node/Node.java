@@ -58,7 +58,14 @@ final class Node {
 
     Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
     Settings settings =
-        Settings.STANDARD.withRetention(config.archive() ? Retention.ARCHIVE : Retention.STANDARD);
+        Settings.STANDARD
+            .withRetention(config.archive() ? Retention.ARCHIVE : Retention.STANDARD)
+            .withRules2FromMs(network.rules2FromMs());
+    if (network.rules2FromMs() == NetworkFile.NEVER) {
+      LOG.log(
+          Level.WARNING,
+          "the network runs the rules of 0.1.0. CHANGELOG.md says how to change that");
+    }
     validator = new Validator(host, committee, files.key(), genesis, settings);
     LOG.log(
         Level.INFO,

@@ -19,11 +19,17 @@ import tollgate.crypto.PublicKey;
 /**
  * The public description of a network. It holds no secret, and is all that a client trusts.
  *
+ * @param rules2FromMs the cut time from which the second rules apply: 0 in a network that was
+ *     founded with them, and {@link #NEVER} in one of release 0.1.0 until its operators agree on a
+ *     time
  * @param validators in committee order
  */
-public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
+public record NetworkFile(
+    Hash networkId, long epoch, Funding funding, long rules2FromMs, List<Seat> validators) {
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
+
+  public static final long NEVER = Long.MAX_VALUE;
 
   private static final String FORMAT = "tollgate-network";
   private static final int VERSION = 1;
@@ -78,6 +84,11 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
     }
   }
 
+  /** A network that is founded with this release. */
+  public NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
+    this(networkId, epoch, funding, 0, validators);
+  }
+
   /** Reads a network file, or the one in a folder. */
   public static NetworkFile read(Path fileOrFolder) throws IOException {
     Path file = Files.isDirectory(fileOrFolder) ? fileOrFolder.resolve(NAME) : fileOrFolder;
@@ -90,6 +101,7 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
         json.get("networkId").hash(),
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
+        json.find("rules2FromMs").map(JsonValue::nat).orElse(NEVER),
         json.get("validators").list(Seat::fromJson));
   }
 
@@ -100,6 +112,7 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
         "networkId", networkId,
         "epoch", epoch,
         "funding", funding,
+        "rules2FromMs", rules2FromMs == NEVER ? null : rules2FromMs,
         "validators", validators.stream().map(Seat::toJson).toList());
   }
 
@@ -116,7 +129,10 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
     return validators.stream().map(Seat::member).toList();
   }
 
-  /** A hash of all that validators must agree on, which is everything but the addresses. */
+  /**
+   * A hash of all that validators must agree on to link. It leaves out the addresses, and a time
+   * for new rules, which they take up one at a time.
+   */
   public Hash fingerprint() {
     Encoder out = new Encoder().u8(VERSION).hash(networkId).nat(epoch);
     out.nat(funding.developmentPurses()).hash(funding.balancesHash().orElse(Hash.ZERO));
@@ -124,7 +140,7 @@ public record NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat
       member.identity().encode(out);
       out.bytes(member.voteKey().array()).text(member.region());
     }
-    return out.digest();
+    return (rules2FromMs == 0 ? out.text("rules 2") : out).digest();
   }
 
   /** Decompresses every vote key, so keep the result. */

@@ -38,6 +38,8 @@ public final class Shapes {
         receipt.bound(),
         "reductions",
         receipt.reductions(),
+        "surcharge",
+        receipt.surcharge().tokens() == 0 ? null : receipt.surcharge(),
         "charge",
         receipt.charge(),
         "output",
@@ -123,7 +125,7 @@ public final class Shapes {
       case Refusal.QueueFull full -> json.put("purse", full.purse());
       case Refusal.ImportRetired(Import wanted) -> json.put("import", wanted);
       case Refusal.ImportMissing(Import wanted) -> json.put("import", wanted);
-      case Refusal.Expired _, Refusal.TypeConflict _ -> {}
+      case Refusal.Expired _, Refusal.TypeConflict _, Refusal.NoRoom _ -> {}
     }
     return json;
   }

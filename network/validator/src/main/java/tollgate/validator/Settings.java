@@ -1,6 +1,7 @@
 package tollgate.validator;
 
 import tollgate.consensus.Tuning;
+import tollgate.machine.Rules;
 import tollgate.validator.history.Retention;
 
 /**
@@ -10,11 +11,17 @@ import tollgate.validator.history.Retention;
  *     fetched only at a height that several peers offer.
  * @param busyPerSecond the deployments a second from which a small committee shares out the
  *     checking of signatures
+ * @param rules2FromMs the cut time from which the second rules apply. It must be the same
+ *     everywhere
  */
 public record Settings(
-    Tuning tuning, Retention retention, long snapshotIntervalMs, int busyPerSecond) {
+    Tuning tuning,
+    Retention retention,
+    long snapshotIntervalMs,
+    int busyPerSecond,
+    long rules2FromMs) {
   public static final Settings STANDARD =
-      new Settings(Tuning.STANDARD, Retention.STANDARD, 60_000, 2_000);
+      new Settings(Tuning.STANDARD, Retention.STANDARD, 60_000, 2_000, 0);
 
   public Settings {
     if (snapshotIntervalMs <= 0) {
@@ -23,14 +30,22 @@ public record Settings(
   }
 
   public Settings withRetention(Retention other) {
-    return new Settings(tuning, other, snapshotIntervalMs, busyPerSecond);
+    return new Settings(tuning, other, snapshotIntervalMs, busyPerSecond, rules2FromMs);
   }
 
   public Settings withSnapshotIntervalMs(long other) {
-    return new Settings(tuning, retention, other, busyPerSecond);
+    return new Settings(tuning, retention, other, busyPerSecond, rules2FromMs);
   }
 
   public Settings withBusyPerSecond(int other) {
-    return new Settings(tuning, retention, snapshotIntervalMs, other);
+    return new Settings(tuning, retention, snapshotIntervalMs, other, rules2FromMs);
+  }
+
+  public Settings withRules2FromMs(long other) {
+    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, other);
+  }
+
+  Rules rulesAt(long cutTimeMs) {
+    return cutTimeMs < rules2FromMs ? Rules.V1 : Rules.V2;
   }
 }

@@ -8,6 +8,7 @@ import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Surcharge;
 import tollgate.schema.Json;
 
 /** A receipt for people to read. */
@@ -29,15 +30,22 @@ public final class ReceiptText {
       lines.add(row("bound", count(receipt.bound())));
       lines.add(row("charge", describe(receipt.charge())));
     }
+    Surcharge surcharge = receipt.surcharge();
+    if (surcharge.tokens() > 0) {
+      lines.add(
+          row(
+              "surcharge",
+              count(surcharge.deposit())
+                  + " deposit for room, "
+                  + count(surcharge.fee())
+                  + " fee for new purses"));
+    }
     receipt.movements().debits().forEach(each -> lines.add(row("debit", describe(each))));
     receipt.movements().credits().forEach(each -> lines.add(row("credit", describe(each))));
     Effects effects = receipt.effects();
     effects.output().forEach(each -> lines.add(row("output", each)));
     effects.errorOutput().forEach(each -> lines.add(row("stderr", each)));
-    effects.events().stream()
-        .map(Effects.Event::value)
-        .distinct()
-        .forEach(each -> lines.add(row("event", each)));
+    effects.events().stream().map(ReceiptText::rows).distinct().forEach(lines::add);
     effects.faults().forEach(each -> lines.add(describe(each)));
     return String.join("\n", lines);
   }
@@ -49,6 +57,14 @@ public final class ReceiptText {
 
   public static String count(long number) {
     return String.format(Locale.ROOT, "%,d", number);
+  }
+
+  /** The emitter has a line of its own, so that no value can pass for it. */
+  public static String rows(Effects.Event event) {
+    Effects.Emitter emitter = event.emitter();
+    return row("event", event.value())
+        + "\n"
+        + row("emitter", emitter == null ? "unknown" : "deployment " + emitter.deployment());
   }
 
   private static String describe(Charge charge) {

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.value.Author;
@@ -16,10 +18,12 @@ import tollgate.machine.value.Footprint;
  * the total. Between cuts it follows from the terms alone.
  *
  * <p>A deployment is a <em>resident</em> while the state refers to its code. A resident counts as
- * at least {@link #FLOOR_BYTES}, and its program counts once for its signer and once in the total.
+ * at least its floor, and its program counts once for its signer and once in the total.
  */
 public final class Occupancy {
-  /** What a resident may always keep, because it is counted whether it is used or not. */
+  /**
+   * The least floor. A resident may always keep its floor, which is counted whether used or not.
+   */
   public static final int FLOOR_BYTES = 24 * 1024;
 
   /** What a signer's deployments, and all deployments, keep or would keep. */
@@ -39,6 +43,7 @@ public final class Occupancy {
   /** A deployment that has terms, or is a resident. */
   private static final class Tenant {
     final Signer signer;
+    long floorBytes = FLOOR_BYTES;
     long termBytes;
     int holds;
 
@@ -47,7 +52,7 @@ public final class Occupancy {
     }
 
     long bytes() {
-      return holds > 0 ? Math.max(FLOOR_BYTES, termBytes) : termBytes;
+      return holds > 0 ? Math.max(floorBytes, termBytes) : termBytes;
     }
   }
 
@@ -61,13 +66,43 @@ public final class Occupancy {
   private final Map<Long, Integer> borrowers = new HashMap<>();
 
   private final List<Author> admitted = new ArrayList<>();
+  private final Reserved reserved;
+
+  /** Reservations whose deployments have kept nothing at some moment, oldest first. */
+  private final SortedMap<Long, Term.Reservation> vacated = new TreeMap<>();
+
   private long totalBytes;
   private long programBytes;
+  private long promisedBytes;
 
-  Occupancy() {}
+  Occupancy(Reserved reserved) {
+    this.reserved = reserved;
+  }
 
   public long totalBytes() {
     return totalBytes;
+  }
+
+  /** The total, with what is booked for the deployments of this cut that have yet to start. */
+  public long takenBytes() {
+    return totalBytes + promisedBytes;
+  }
+
+  /** Keeps room free for what a cut has booked. */
+  public void promise(long bytes) {
+    promisedBytes = bytes;
+  }
+
+  public boolean keepsAnything(long author) {
+    return tenants.containsKey(author);
+  }
+
+  /** The reservations that have come to keep nothing since this was last asked, oldest first. */
+  public List<Term.Reservation> takeVacated() {
+    List<Term.Reservation> ended =
+        vacated.values().stream().filter(it -> !keepsAnything(it.tenant().author())).toList();
+    vacated.clear();
+    return ended;
   }
 
   /** The part of the total that programs take. */
@@ -94,21 +129,22 @@ public final class Occupancy {
   /** Whether a resident would still be within its floor with so much more. */
   public boolean fitsFloor(Author author, long moreBytes) {
     Tenant tenant = tenants.get(author.serial());
-    return tenant != null && tenant.holds > 0 && tenant.termBytes + moreBytes <= FLOOR_BYTES;
+    return tenant != null && tenant.holds > 0 && tenant.termBytes + moreBytes <= tenant.floorBytes;
   }
 
   /** The use if a deployment were a resident, and kept so much more. */
   public Use with(Author author, long moreBytes) {
     Tenant tenant = tenants.get(author.serial());
     long termBytes = moreBytes + (tenant == null ? 0 : tenant.termBytes);
-    long growth = Math.max(FLOOR_BYTES, termBytes) - (tenant == null ? 0 : tenant.bytes());
+    long floorBytes = tenant == null ? FLOOR_BYTES : tenant.floorBytes;
+    long growth = Math.max(floorBytes, termBytes) - (tenant == null ? 0 : tenant.bytes());
     Signer signer = signers.get(author.deployer());
     Hash program = author.code().program().hash();
     boolean signerHasIt = signer != null && signer.residentsByProgram.containsKey(program);
     long codeBytes = author.code().footprint();
     return new Use(
         bytesOf(author.deployer()) + growth + (signerHasIt ? 0 : codeBytes),
-        totalBytes + growth + (programs.containsKey(program) ? 0 : codeBytes));
+        takenBytes() + growth + (programs.containsKey(program) ? 0 : codeBytes));
   }
 
   /** Makes a deployment a resident until the cut ends, when its records take over. */
@@ -119,7 +155,16 @@ public final class Occupancy {
     }
   }
 
+  /** The same for one that has just started, with the floor that was booked for it. */
+  public void admit(Author author, long floorBytes) {
+    long before = totalBytes;
+    setFloor(Keeper.of(author), floorBytes);
+    admit(author);
+    promisedBytes -= totalBytes - before;
+  }
+
   void endCut() {
+    promisedBytes = 0;
     admitted.forEach(author -> hold(author, -1));
     admitted.clear();
   }
@@ -137,6 +182,13 @@ public final class Occupancy {
 
   /** Counts a term that comes (1) or goes (-1). */
   void count(Term term, int sign) {
+    if (term instanceof Term.Reservation reservation) {
+      totalBytes += sign * reservation.footprint();
+      if (sign > 0) {
+        setFloor(reservation.tenant(), reservation.floorBytes());
+      }
+      return;
+    }
     if (!(term instanceof Task task)) {
       charge(term.keeper(), sign * term.footprint());
       return;
@@ -172,6 +224,11 @@ public final class Occupancy {
     }
     long copiedBytesMax = (long) Footprint.TERM * term.values().size();
     return isTaken ? 0 : Math.min(term.values().footprint(), copiedBytesMax);
+  }
+
+  /** A floor changes only while its deployment is no resident, so the totals stay as they are. */
+  private void setFloor(Keeper keeper, long floorBytes) {
+    tenant(keeper.author(), keeper.signer()).floorBytes = floorBytes;
   }
 
   private void charge(@Nullable Keeper keeper, long bytes) {
@@ -220,6 +277,10 @@ public final class Occupancy {
     totalBytes += tenant.bytes() - bytesBefore;
     if (tenant.bytes() == 0) {
       tenants.remove(author);
+      Term.Reservation reservation = reserved.of(author);
+      if (reservation != null) {
+        vacated.put(reservation.serial(), reservation);
+      }
       if (--tenant.signer.tenants == 0) {
         signers.remove(tenant.signer.address);
       }

@@ -78,6 +78,15 @@ final class RecordReader {
       case REGISTERED ->
           new Term.Registered(
               in.nat(), in.nat(), Keeper.read(in), in.text(in.remaining()), value());
+      case RESERVATION ->
+          new Term.Reservation(
+              in.nat(),
+              Keeper.read(in),
+              in.hash(),
+              in.hash(),
+              in.nat(),
+              in.list(in.remaining(), Decoder::hash),
+              new Stack(rope()));
       default -> new Term.Exposed(in.nat(), in.nat(), Keeper.read(in), rope());
     };
   }

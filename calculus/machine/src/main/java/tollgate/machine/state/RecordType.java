@@ -25,7 +25,8 @@ enum RecordType {
   PUBLISHED,
   RETIRED,
   REGISTERED,
-  EXPOSED;
+  EXPOSED,
+  RESERVATION;
 
   static final int VERSION = 1;
   private static final int HEAD_BYTES_MAX = 12;

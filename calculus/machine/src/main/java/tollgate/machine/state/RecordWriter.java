@@ -91,6 +91,11 @@ final class RecordWriter {
         entry.keeper().write(out.nat(entry.serial()).nat(entry.run())).text(entry.uri());
         yield draft(RecordType.REGISTERED, value(entry.value()));
       }
+      case Term.Reservation it -> {
+        it.tenant().write(out.nat(it.serial())).hash(it.deployment()).hash(it.program());
+        out.nat(it.floorBytes()).list(it.pinned(), (address, _) -> out.hash(address));
+        yield draft(RecordType.RESERVATION, rope(it.fuel().runs()));
+      }
       case Term.Exposed exposed -> {
         exposed.keeper().write(out.nat(exposed.serial()).nat(exposed.run()));
         yield draft(RecordType.EXPOSED, rope(exposed.values()));

@@ -17,7 +17,8 @@ public final class State {
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
   private final Holders holders = new Holders();
-  private final Occupancy occupancy = new Occupancy();
+  private final Reserved reserved = new Reserved();
+  private final Occupancy occupancy = new Occupancy(reserved);
   private final Records records = new Records(occupancy);
 
   /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
@@ -49,6 +50,10 @@ public final class State {
 
   public Directory directory() {
     return directory;
+  }
+
+  public Reserved reserved() {
+    return reserved;
   }
 
   public Occupancy occupancy() {
@@ -176,6 +181,7 @@ public final class State {
       case Term.Published published -> directory.add(published);
       case Term.Retired retired -> directory.add(retired);
       case Term.Registered registered -> directory.add(registered);
+      case Term.Reservation reservation -> reserved.add(reservation);
       case Term.Exposed _ -> {}
     }
     Run maker = makerOf(term);
@@ -196,6 +202,7 @@ public final class State {
       case Term.Published published -> directory.remove(published);
       case Term.Retired retired -> directory.remove(retired);
       case Term.Registered registered -> directory.remove(registered);
+      case Term.Reservation reservation -> reserved.remove(reservation);
       case Term.Exposed _ -> {}
     }
     Run maker = makerOf(term);

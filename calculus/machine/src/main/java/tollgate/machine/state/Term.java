@@ -21,7 +21,8 @@ public sealed interface Term
         Term.Published,
         Term.Retired,
         Term.Registered,
-        Term.Exposed {
+        Term.Exposed,
+        Term.Reservation {
   /** The run of a term that belongs to none. */
   long NO_RUN = 0;
 
@@ -143,4 +144,33 @@ public sealed interface Term
 
   /** Values that another run took from a run that has not ended. The names in them have escaped. */
   record Exposed(long serial, long run, Keeper keeper, Rope values) implements Term {}
+
+  /**
+   * What was booked for a deployment. It lasts for as long as the deployment keeps anything.
+   *
+   * @param pinned the addresses that have places for purses meanwhile
+   * @param fuel its deposit, which is never burnt
+   */
+  record Reservation(
+      long serial,
+      Keeper tenant,
+      Hash deployment,
+      Hash program,
+      long floorBytes,
+      List<Hash> pinned,
+      Stack fuel)
+      implements Term {
+    public static long footprint(int pins) {
+      return Footprint.TERM + (long) Footprint.PIN * pins;
+    }
+
+    @Override
+    public long footprint() {
+      return footprint(pinned.size());
+    }
+
+    public Reservation withoutDeposit() {
+      return new Reservation(serial, tenant, deployment, program, floorBytes, pinned, Stack.EMPTY);
+    }
+  }
 }

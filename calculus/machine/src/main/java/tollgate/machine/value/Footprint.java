@@ -13,6 +13,9 @@ public final class Footprint {
   /** A channel that a term may be the only one to wait on. */
   public static final int PORT = 640;
 
+  /** An address that a reservation keeps a place for. */
+  public static final int PIN = 192;
+
   static final int NUMBER = 32;
   static final int OBJECT = 96;
   static final int NAME = 224;
@@ -33,7 +36,7 @@ public final class Footprint {
     return OBJECT + (weightBytes > Shared.INLINE_BYTES_MAX ? RECORD : 0L);
   }
 
-  static long of(VerifiedProgram program) {
+  public static long of(VerifiedProgram program) {
     long sourceBytes = new Value.Text(program.program().source()).bytes();
     long codeBytes = Math.max(0, program.bytes().length - sourceBytes);
     return PROGRAM + CODE_BYTE * codeBytes + SOURCE_BYTE * sourceBytes;

@@ -20,7 +20,7 @@
  * @property {Charge} charge
  * @property {string[]} output
  * @property {string[]} errorOutput
- * @property {{topic: string, value: string}[]} events
+ * @property {{topic: string, value: string, emitter?: {deployment: string}}[]} events
  * @property {Fault[]} faults
  * @property {Name[]} names
  * @property {Amount[]} debits

@@ -15,6 +15,7 @@ const ADVICE = {
     "The deployment that should publish the name did not come in time, or retired long ago.",
   "type-conflict":
     "The ledger has another type for that name. Prove the program again against the network.",
+  "no-room": "The validators are full. Sign a new one when programs have ended or purses emptied.",
 };
 
 /** @param {Receipt} receipt */
@@ -135,7 +136,11 @@ export function effectCards({ faults, output, errorOutput, events, names, debits
     ...debits.map(({ purse, tokens }) => [hashLink("purse", purse), `−${count(tokens)}`]),
     ...credits.map(({ purse, tokens }) => [hashLink("purse", purse), `+${count(tokens)}`]),
   ];
-  const told = events.map(({ topic, value }) => [hashLink("purse", topic), el("code", value)]);
+  const told = events.map(({ topic, value, emitter }) => [
+    emitter ? hashLink("deployment", emitter.deployment) : "unknown",
+    hashLink("purse", topic),
+    el("code", value),
+  ]);
   const called = names.map(({ publisher, label }) => [
     link(["name", publisher, label], el("bdi", label)),
     hashLink("purse", publisher),
@@ -144,7 +149,7 @@ export function effectCards({ faults, output, errorOutput, events, names, debits
     faults.length > 0 && card("Faults", ...faults.map(describeFault)),
     output.length > 0 && card("Output", ...output.map((line) => el("pre", line))),
     errorOutput.length > 0 && card("Error output", ...errorOutput.map((line) => el("pre", line))),
-    told.length > 0 && card("Events", table(["To", "Value"], told)),
+    told.length > 0 && card("Events", table(["From", "To", "Value"], told)),
     called.length > 0 && card("Names", table(["Label", "Publisher"], called)),
     moves.length > 0 && card("Movements", table(["Purse", "#Tokens"], moves)),
   ];

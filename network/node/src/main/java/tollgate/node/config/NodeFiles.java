@@ -4,6 +4,7 @@ import java.io.IOException;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.node.host.DataFolder;
+import tollgate.node.host.FileDisk;
 import tollgate.node.host.SetupException;
 import tollgate.node.host.UnpackedLibraries;
 import tollgate.schema.NetworkFile;
@@ -39,7 +40,18 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
   }
 
   public DataFolder openData() throws IOException {
-    return DataFolder.open(config.data(), network.fingerprint(), key.identity());
+    DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
+    try {
+      RulesStamp.update(
+          new FileDisk(config.data()),
+          !data.disk().names().isEmpty(),
+          network.rules2FromMs(),
+          System.currentTimeMillis());
+      return data;
+    } catch (RuntimeException e) {
+      data.close();
+      throw e;
+    }
   }
 
   /**

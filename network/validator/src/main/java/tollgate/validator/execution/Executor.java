@@ -10,11 +10,13 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Invariant;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.FinalCut;
 import tollgate.host.Loop;
+import tollgate.machine.Rules;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
 import tollgate.state.Cut;
@@ -33,6 +35,7 @@ public final class Executor {
 
   private final Loop loop;
   private final BlockChecks checks;
+  private final LongFunction<Rules> rulesAt;
   private final Consumer<Executed> onExecuted;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private @Nullable Run run;
@@ -41,9 +44,11 @@ public final class Executor {
   private long executedHeight;
   private long executedTimeMs;
 
-  public Executor(Loop loop, BlockChecks checks, Consumer<Executed> onExecuted) {
+  public Executor(
+      Loop loop, BlockChecks checks, LongFunction<Rules> rulesAt, Consumer<Executed> onExecuted) {
     this.loop = loop;
     this.checks = checks;
+    this.rulesAt = rulesAt;
     this.onExecuted = onExecuted;
   }
 
@@ -130,7 +135,14 @@ public final class Executor {
     Checkpoint previous = on.ledger().checkpoint();
     tollgate.consensus.Cut agreed = cut.anchor().cut();
     Applied applied =
-        on.ledger().apply(new Cut(agreed.height(), agreed.hash(), agreed.timeMs(), lanes(blocks)));
+        on.ledger()
+            .apply(
+                new Cut(
+                    agreed.height(),
+                    agreed.hash(),
+                    agreed.timeMs(),
+                    lanes(blocks),
+                    rulesAt.apply(agreed.timeMs())));
     return new Executed(
         cut.anchor(),
         blocks,

@@ -11,7 +11,6 @@ import tollgate.cli.ReceiptText;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
-import tollgate.protocol.Effects;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -57,9 +56,9 @@ final class About {
     }
     receipt.effects().events().stream()
         .filter(event -> label != null || event.topic().equals(address))
-        .map(Effects.Event::value)
+        .map(ReceiptText::rows)
         .distinct()
-        .forEach(value -> lines.add(ReceiptText.row("event", value)));
+        .forEach(lines::add);
     receipt.effects().output().forEach(line -> lines.add(ReceiptText.row("output", line)));
     return lines.toString();
   }

@@ -20,11 +20,20 @@ final class PaymentCheck implements Check {
     this.findings = findings;
   }
 
-  /** What the merge must reserve for a deployment: its draws, and its bound from the payer. */
-  static Net demand(Subject subject, Line.Sent sent, long bound) {
+  /**
+   * What the merge must reserve for a deployment: its draws, and its bound and surcharge from the
+   * payer.
+   */
+  static Net demand(Subject subject, Line.Sent sent, Receipt receipt) {
     return new Net()
         .move(List.of(), subject.addressed(sent.planned().action().draws()))
-        .add(subject.payer(sent), bound);
+        .add(subject.payer(sent), receipt.bound() + receipt.surcharge().tokens());
+  }
+
+  /** The other kinds keep nothing, and so can be neither charged for room nor refused it. */
+  static boolean booksRoom(Line.Sent sent) {
+    Action action = sent.planned().action();
+    return action instanceof Action.Opening || action instanceof Action.Payout;
   }
 
   @Override
@@ -42,13 +51,22 @@ final class PaymentCheck implements Check {
     List<Amount> debits = receipt.movements().debits();
     if (!movedSoFar.containsKey(sent.id())) {
       Net debited = new Net().move(List.of(), debits);
-      expect(sent, "was debited", debited, demand(subject, sent, receipt.bound()));
+      expect(sent, "was debited", debited, demand(subject, sent, receipt));
+      if (receipt.surcharge().deposit() > 0) {
+        findings.checked("deposits", 1);
+        if (!booksRoom(sent)) {
+          findings.broke(
+              Promise.BALANCES_MATCH, subject.describe(sent.id()) + " was charged for room");
+        }
+      }
     }
     Net moved = movedSoFar.computeIfAbsent(sent.id(), _ -> new Net());
     moved.move(debits, receipt.movements().credits());
     if (receipt.status().isFinal()) {
       movedSoFar.remove(sent.id());
-      if (sent.planned().action() instanceof Action.Payment payment) {
+      if (receipt.surcharge().fee() > 0) {
+        findings.couldNotCheck("a payment that paid a fee, since it had a purse opened");
+      } else if (sent.planned().action() instanceof Action.Payment payment) {
         Net due = new Net().add(subject.payer(sent), -receipt.reductions());
         if (!RefusalCheck.foundNoRoom(receipt)) {
           due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));

@@ -46,15 +46,15 @@ final class RefusalCheck implements Check {
         findings.checked("refusals", 1);
         if (!receipt.movements().equals(Movements.NONE)) {
           complain(sent, cut, "and was charged", refusal);
-        } else if (!isTrue(refusal, sent, receipt.bound(), cut)) {
+        } else if (!isTrue(refusal, sent, receipt, cut)) {
           complain(sent, cut, "without cause", refusal);
         }
       }
     }
   }
 
-  private boolean isTrue(Refusal refusal, Line.Sent sent, long bound, Witness.Cut cut) {
-    Net demand = PaymentCheck.demand(subject, sent, bound);
+  private boolean isTrue(Refusal refusal, Line.Sent sent, Receipt receipt, Witness.Cut cut) {
+    Net demand = PaymentCheck.demand(subject, sent, receipt);
     long sentAtMs = subject.run().header().startMs() + sent.planned().atMs();
     return switch (refusal) {
       // One that fits the balance by itself may be delayed, but not refused.
@@ -63,6 +63,11 @@ final class RefusalCheck implements Check {
       case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
       case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
       case Refusal.ImportMissing it -> !escrows.isOpen(it.wanted().pin());
+      case Refusal.NoRoom _ -> {
+        findings.checked("refusedForRoom", 1);
+        findings.couldNotCheck("that the validators had no room, which receipts do not show");
+        yield PaymentCheck.booksRoom(sent) || receipt.surcharge().fee() > 0;
+      }
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;
     };

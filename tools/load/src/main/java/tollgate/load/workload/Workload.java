@@ -27,6 +27,9 @@ public final class Workload implements Iterable<Order> {
   /** How long after its scheduled moment a deployment may still be accepted. */
   public static final long LIFETIME_MS = 30_000;
 
+  /** The room that each lane books: some 150 loads. */
+  private static final long LANE_ROOM_BYTES = 512 * 1024;
+
   /** The programs that it deploys. */
   public static final List<Example> PROGRAMS =
       List.of(
@@ -122,7 +125,8 @@ public final class Workload implements Iterable<Order> {
           call(Example.BID, "bid/", order, it).arguments(name(it.opening()), it.amount());
       case Action.Close it ->
           call(Example.CLOSE, "close/", order, it).arguments(name(it.opening()));
-      case Action.OpenLane it -> run(Example.LANE, order).arguments(own, startMs + it.closesAtMs());
+      case Action.OpenLane it ->
+          run(Example.LANE, order).arguments(own, startMs + it.closesAtMs(), LANE_ROOM_BYTES);
       case Action.Post it ->
           call(Example.POST_LOAD, "post/", order, it)
               .arguments(name(it.opening()), own, it.price());

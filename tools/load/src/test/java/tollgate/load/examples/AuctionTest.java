@@ -32,7 +32,11 @@ class AuctionTest {
     assertThat(exchange.outputOf(bid(ANN, 120))).containsExactly("(\"leads\", \"7\", 120)");
     assertThat(exchange.gain(ANN)).isEqualTo(-120);
     assertThat(exchange.run(bid(BOB, 150)).effects().events())
-        .contains(new Effects.Event(identity(ANN), "(\"outbid\", \"7\")"));
+        .contains(
+            new Effects.Event(
+                identity(ANN),
+                "(\"outbid\", \"7\")",
+                new Effects.Emitter(auction.id(), identity(SELLER))));
     assertThat(exchange.gain(ANN)).isZero();
 
     assertThat(output(exchange.after(10_000))).containsExactly("(\"sold\", \"7\", 150)");

@@ -25,7 +25,7 @@ class SealedAuctionTest {
       exchange.run(
           by(SELLER, Example.SEALED_AUCTION)
               .arguments(
-                  "7", wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(10_000)));
+                  "7", wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(10_000), 0));
 
   @Test
   void theHighestOpenedBidPaysAndAllOtherEscrowGoesHome() {

@@ -1,0 +1,91 @@
+package tollgate.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Sort;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.Occupancy;
+import tollgate.machine.state.Term;
+import tollgate.machine.value.Footprint;
+import tollgate.machine.value.Value;
+
+/**
+ * What must be set aside for a deployment, so that no one else can make it fail. It follows from
+ * what was signed, and not from the ledger.
+ *
+ * @param floorBytes what its code may keep whatever others do, or 0 if it is {@link Plain}
+ * @param programBytes what its program counts as while it is kept
+ * @param payees the addresses among its arguments, each once
+ * @param parties the addresses of its first signer and its purses, which it may pay as well
+ */
+public record Need(
+    VerifiedProgram program,
+    long floorBytes,
+    long programBytes,
+    List<Hash> payees,
+    List<Hash> parties) {
+  /** A parameter of this name and of type {@code Nat} asks for so much more room. */
+  public static final String ROOM_PARAMETER = "roomBytes";
+
+  /** Up to here, a call with its message fits {@link Room#PASSING_BYTES_MAX}. */
+  static final int PLAIN_ARGUMENT_BYTES_MAX = 4 * 1024;
+
+  /** A loop over a list holds it in a message, in a continuation, and in the next message. */
+  private static final int ARGUMENT_COPIES = 3;
+
+  private static final int BESIDE_ARGUMENTS_BYTES = 16 * 1024;
+
+  /** More than any room, and little enough to add up and multiply by a price. */
+  private static final long ASKED_BYTES_MAX = 1L << 32;
+
+  public static Need of(Instance instance, Hash signer) {
+    VerifiedProgram program = instance.program();
+    List<Header.Parameter> parameters = program.program().header().parameters();
+    List<Hash> payees = new ArrayList<>(0);
+    long argumentBytes = 0;
+    long askedBytes = 0;
+    for (int i = 0; i < parameters.size(); i++) {
+      Header.Parameter parameter = parameters.get(i);
+      Data argument = instance.arguments().get(i);
+      argumentBytes += Value.of(argument).footprint();
+      if (parameter.sort() == Sort.Basic.NAT && parameter.name().equals(ROOM_PARAMETER)) {
+        askedBytes = Math.min(argument.size(), ASKED_BYTES_MAX);
+      } else if (parameter.sort() != Sort.Basic.BYTES) {
+        addAddresses(argument, payees);
+      }
+    }
+    List<Hash> distinct = payees.size() > 1 ? payees.stream().distinct().toList() : payees;
+    if (argumentBytes <= PLAIN_ARGUMENT_BYTES_MAX && Plain.is(program)) {
+      return new Need(program, 0, 0, distinct, List.of());
+    }
+    long leastBytes =
+        Math.max(Occupancy.FLOOR_BYTES, BESIDE_ARGUMENTS_BYTES + ARGUMENT_COPIES * argumentBytes);
+    List<Hash> parties =
+        Stream.concat(Stream.of(signer), instance.purses().stream()).distinct().toList();
+    return new Need(program, leastBytes + askedBytes, Footprint.of(program), distinct, parties);
+  }
+
+  /** Whether it may keep something, and so gets a reservation. */
+  boolean keeps() {
+    return floorBytes > 0;
+  }
+
+  /** All that its reservation counts as, but for the program. */
+  long ownBytes() {
+    return keeps() ? floorBytes + Term.Reservation.footprint(payees.size() + parties.size()) : 0;
+  }
+
+  private static void addAddresses(Data data, List<Hash> addresses) {
+    if (data instanceof Data.Blob blob && blob.size() == Hash.BYTES) {
+      addresses.add(Hash.read(blob.value().array(), 0));
+    }
+    for (Data child : data.children()) {
+      addAddresses(child, addresses);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package tollgate.machine;
+
+/**
+ * The version of the rules that a cut runs under. A validator replays its stored cuts, so a version
+ * that a release has run never changes.
+ */
+public enum Rules {
+  /** Release 0.1.0's: nothing is reserved, and room goes to whoever asks first. */
+  V1,
+  /**
+   * Room and purses are {@linkplain Bookings booked} at acceptance, and events name their emitter.
+   */
+  V2;
+
+  public static final Rules LATEST = V2;
+}
