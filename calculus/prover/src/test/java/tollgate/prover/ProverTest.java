@@ -14,8 +14,8 @@ import tollgate.codec.MalformedException;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
-import tollgate.prover.draft.Notation;
 import tollgate.prover.toll.Explanation;
 
 class ProverTest {

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
-import tollgate.prover.draft.Notation;
 
 /**
  * Each story is {@code == title}, a program, {@code --} and what the prover says of it. Run with

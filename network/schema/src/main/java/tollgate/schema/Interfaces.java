@@ -1,16 +1,13 @@
 package tollgate.schema;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
-import tollgate.kernel.Linear;
-import tollgate.kernel.Measure;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Shape;
-import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 
 /** What a caller needs to know of a program or a published name, in the language's own words. */
@@ -27,7 +24,7 @@ public final class Interfaces {
         "purses", header.purses(),
         "imports", header.imports().stream().map(Interfaces::of).toList(),
         "publications", header.publications().stream().map(each -> of(each, parameter)).toList(),
-        "fuel", describe(verified.program().fuel(), parameter),
+        "fuel", Notation.of(verified.program().fuel(), parameter),
         "source", verified.program().source());
   }
 
@@ -36,18 +33,8 @@ public final class Interfaces {
     return type.shapes().stream().map(Interfaces::of).toList();
   }
 
-  public static String describe(Sort sort) {
-    return switch (sort) {
-      case Sort.Code(long cost) -> "Proc<" + cost + ">";
-      case Sort.Chan(Shape shape) -> "Chan<" + String.join(", ", fields(shape)) + ">";
-      case Sort.Basic.TEXT -> "String";
-      case Sort.Basic.BYTES -> "ByteArray";
-      case Sort.Basic basic -> basic.name().charAt(0) + Json.word(basic).substring(1);
-    };
-  }
-
   private static Object of(Header.Parameter parameter) {
-    return Json.object("name", parameter.name(), "sort", describe(parameter.sort()));
+    return Json.object("name", parameter.name(), "sort", Notation.of(parameter.sort()));
   }
 
   private static Object of(Header.Import wanted) {
@@ -63,27 +50,7 @@ public final class Interfaces {
   }
 
   private static Object of(Shape shape) {
-    return Json.object("fields", fields(shape), "toll", describe(shape.toll(), i -> "#" + (i + 1)));
-  }
-
-  private static List<String> fields(Shape shape) {
-    return shape.fields().stream().map(Interfaces::describe).toList();
-  }
-
-  private static String describe(Linear form, IntFunction<String> variable) {
-    List<String> terms = new ArrayList<>(List.of(Long.toString(form.constant())));
-    for (Linear.Term term : form.terms()) {
-      terms.add(term.coefficient() + " * " + describe(term.measure(), variable));
-    }
-    return String.join(" + ", terms);
-  }
-
-  private static String describe(Measure measure, IntFunction<String> variable) {
-    String high = measure.high() == Measure.NONE ? "0" : "|" + variable.apply(measure.high()) + "|";
-    String low = measure.low() == Measure.NONE ? "" : " - |" + variable.apply(measure.low()) + "|";
-    String sign = measure.offset() < 0 ? " - " : " + ";
-    String offset =
-        measure.offset() == 0 ? "" : sign + Long.toString(measure.offset()).replace("-", "");
-    return low.isEmpty() && offset.isEmpty() ? high : "max(0, " + high + low + offset + ")";
+    List<String> fields = shape.fields().stream().map(Notation::of).toList();
+    return Json.object("fields", fields, "toll", Notation.tollOf(shape));
   }
 }

@@ -13,8 +13,8 @@ import java.util.Set;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Proc;
-import tollgate.prover.draft.Notation;
 import tollgate.prover.draft.Partition;
 import tollgate.prover.draft.Terms;
 

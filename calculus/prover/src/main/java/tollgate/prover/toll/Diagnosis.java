@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import tollgate.kernel.Measure;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Position;
-import tollgate.prover.draft.Notation;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.flow.Route;
 

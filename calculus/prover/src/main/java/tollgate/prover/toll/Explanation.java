@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Position;
-import tollgate.prover.draft.Notation;
 
 /** Tells, line by line, what each activation has in hand and what it spends that on. */
 public final class Explanation {

@@ -10,9 +10,9 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Sort;
 import tollgate.prover.Literals;
-import tollgate.prover.draft.Notation;
 
 /** A program's arguments as the command line gives them. */
 public final class Arguments {

@@ -23,6 +23,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
 import tollgate.kernel.Sort;
 import tollgate.kernel.check.Instance;
@@ -30,7 +31,6 @@ import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.Imports;
 import tollgate.prover.Proof;
-import tollgate.prover.draft.Notation;
 import tollgate.prover.toll.Explanation;
 import tollgate.schema.Json;
 

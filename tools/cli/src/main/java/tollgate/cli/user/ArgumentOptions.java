@@ -11,7 +11,7 @@ import tollgate.cli.language.Arguments;
 import tollgate.client.Draft;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
-import tollgate.prover.draft.Notation;
+import tollgate.kernel.Notation;
 import tollgate.schema.TextFile;
 
 /** The values that a command line gives to a program's parameters. */

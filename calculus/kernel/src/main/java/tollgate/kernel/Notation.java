@@ -1,16 +1,10 @@
-package tollgate.prover.draft;
+package tollgate.kernel;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import tollgate.kernel.ChannelType;
-import tollgate.kernel.Data;
-import tollgate.kernel.Linear;
-import tollgate.kernel.Measure;
-import tollgate.kernel.Shape;
-import tollgate.kernel.Sort;
 
 /** Writes the kernel's data, sorts and costs as a programmer would. */
 public final class Notation {
@@ -53,9 +47,11 @@ public final class Notation {
   public static String of(Shape shape) {
     String fields =
         shape.fields().stream().map(Notation::of).collect(Collectors.joining(", ", "(", ")"));
-    return shape.toll().isZero()
-        ? fields
-        : fields + " toll " + of(shape.toll(), field -> "#" + (field + 1));
+    return shape.toll().isZero() ? fields : fields + " toll " + tollOf(shape);
+  }
+
+  public static String tollOf(Shape shape) {
+    return of(shape.toll(), field -> "#" + (field + 1));
   }
 
   public static String of(ChannelType type) {
