@@ -36,6 +36,12 @@ class FormatsTest(unittest.TestCase):
                 with self.assertRaises(wire.BadProofError):
                     wire.read_certified_receipt(wire.Reader(spoiled), VALIDATORS)
 
+    def test_receipts_of_the_second_version_are_read_to_their_end(self) -> None:
+        vectors = [bytes.fromhex(each["bytes"]) for each in VECTORS["secondVersionReceipts"]]
+        receipts = [wire.read_receipt(wire.Reader(data + b"more")) for data in vectors]
+        self.assertEqual([receipt.raw for receipt in receipts], vectors)
+        self.assertEqual([receipt.refusal for receipt in receipts], [None, wire.Refusal.NO_ROOM])
+
     def test_a_certificate_holds_only_for_its_own_voters_and_network(self) -> None:
         vector, keys = VECTORS["certifiedReceipts"][0], [m["voteKey"] for m in VECTORS["committee"]]
         domain, body = VECTORS["networkId"] + "00", bytes.fromhex(vector["bytes"])

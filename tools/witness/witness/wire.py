@@ -91,6 +91,7 @@ class Refusal(IntEnum):
     IMPORT_RETIRED = 3
     IMPORT_MISSING = 4
     TYPE_CONFLICT = 5
+    NO_ROOM = 6
 
 
 @dataclass(frozen=True, slots=True)
@@ -143,16 +144,15 @@ class Checkpoint:
 
 def read_receipt(r: Reader) -> Receipt:
     start = r.at
-    r.version()
+    version = r.tag()
+    require(version in (1, 2), "a receipt of an unknown version")
     id_, status, height = r.hash(), Status(r.tag()), r.nat()
     _time, _program, _bound, reductions = r.nat(), r.hash(), r.nat(), r.nat()
+    _deposit, _fee = (r.nat(), r.nat()) if version == 2 else (0, 0)
     charge = tuple(r.nat() for _ in range(4))
     debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
-    _output, _error_output, _events = (
-        r.many(r.sized),
-        r.many(r.sized),
-        r.many(lambda: (r.hash(), r.sized())),
-    )
+    _output, _error_output = r.many(r.sized), r.many(r.sized)
+    _events = r.many(lambda: (r.hash(), r.sized(), version == 2 and r.tag() and r.take(64)))
     faults = r.many(lambda: (r.tag(), r.sized(), r.sized(), r.hash(), r.nat(), r.nat()))
     _names = r.many(lambda: (r.hash(), r.sized()))
     refusal = Refusal(r.tag()) if r.tag() else None
@@ -176,7 +176,7 @@ def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None
             r.nat()
         case Refusal.IMPORT_RETIRED | Refusal.IMPORT_MISSING:
             _publisher, _label, _pin = r.hash(), r.sized(), r.hash()
-        case Refusal.TYPE_CONFLICT:
+        case Refusal.TYPE_CONFLICT | Refusal.NO_ROOM:
             r.sized()
     return None
 
