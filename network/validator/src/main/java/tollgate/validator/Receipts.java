@@ -91,8 +91,11 @@ public final class Receipts {
     }
   }
 
+  /**
+   * A receipt that awaits its certificate will come unasked, and a vain search reads every index.
+   */
   void searchHistoryFor(Hash id) {
-    if (waiters.containsKey(id)) {
+    if (waiters.containsKey(id) && !isUncertified.test(id)) {
       history.ask(
           lookups -> lookups.receiptsOf(id),
           found -> {

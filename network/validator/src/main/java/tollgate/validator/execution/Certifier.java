@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Votes;
+import tollgate.protocol.Receipt;
 
 /** Pairs our results with the quorum's certificates, whichever comes first. */
 public final class Certifier {
@@ -49,11 +50,12 @@ public final class Certifier {
     return next == null ? 0 : next - height;
   }
 
-  /** Whether a cut that awaits its certificate has a receipt for this id. */
+  /** Whether a cut that awaits its certificate has a receipt for this id, follow-ups apart. */
   public boolean hasUncertified(Hash id) {
     return uncertified.stream()
         .flatMap(cut -> cut.applied().receipts().stream())
-        .anyMatch(receipt -> receipt.id().equals(id));
+        .anyMatch(
+            receipt -> receipt.id().equals(id) && receipt.status() != Receipt.Status.FOLLOW_UP);
   }
 
   public void onExecuted(Executed executed) {
