@@ -1,6 +1,5 @@
 package tollgate.node.link;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -8,7 +7,6 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tollgate.host.Loop;
-import tollgate.validator.pace.Allowance;
 
 /**
  * Decides when to dial whom. It paces the handshakes, so that a validator that starts among a
@@ -20,18 +18,6 @@ final class Dialer {
   static final int DIALS_PER_TICK_MAX = 8;
   static final long RETRY_MICROS_MIN = 100_000;
   static final long RETRY_MICROS_MAX = 1_600_000;
-
-  /** Only so many dials are under way at once, so the pace follows what both sides can do. */
-  static final int YOUNG_DIALS_MAX = 64;
-
-  /** An older dial goes on but is not counted, so that silent peers cannot hold up the rest. */
-  static final long YOUNG_MICROS = 1_000_000;
-
-  /** The pace after failures, to all peers together. A peer that comes back dials us itself. */
-  static final int RETRIES_PER_SECOND = 20;
-
-  /** A dial that works is a sign that a partition has healed, and lets more follow at once. */
-  private static final int RETRIES_PER_SUCCESS = 4;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -57,23 +43,22 @@ final class Dialer {
   private final long[] retryMicros;
   private final Queue<Turn> firstTries = new PriorityQueue<>(SOONEST_FIRST);
   private final Queue<Turn> retries = new PriorityQueue<>(SOONEST_FIRST);
-  private final Allowance retryAllowance;
-
-  /** The dials that are counted, each with the moment at which it no longer is. */
-  private final Queue<Turn> young = new ArrayDeque<>();
+  private final DialPace pace;
+  private final long[] dialedMicros;
 
   /** Peers that have a turn coming, or a dial under way. */
   private final BitSet pending = new BitSet();
 
   private long tickMicros = NEVER;
 
-  Dialer(Loop loop, RandomGenerator random, Links links, int self, int size) {
+  Dialer(Loop loop, RandomGenerator random, DialPace pace, Links links, int self, int size) {
     this.loop = loop;
     this.random = random;
     this.links = links;
     this.self = self;
     this.retryMicros = new long[size];
-    retryAllowance = new Allowance(RETRIES_PER_SECOND, YOUNG_DIALS_MAX, loop.nowMicros());
+    this.dialedMicros = new long[size];
+    this.pace = pace;
   }
 
   /** Which of a pair dials first. Each validator is the caller of about half of its links. */
@@ -94,10 +79,8 @@ final class Dialer {
   /** A dial gave a link, or failed. */
   void onDialEnded(int peer) {
     pending.clear(peer);
-    young.removeIf(dial -> dial.peer() == peer);
-    if (links.isLinked(peer)) {
-      retryAllowance.spend(-RETRIES_PER_SUCCESS, loop.nowMicros());
-    } else {
+    pace.onEnded(dialedMicros[peer], links.isLinked(peer));
+    if (!links.isLinked(peer)) {
       retry(peer, retries);
     }
     scheduleTick();
@@ -128,7 +111,7 @@ final class Dialer {
 
   private void scheduleTick() {
     long now = loop.nowMicros();
-    long retryDue = Math.max(dueMicros(retries), now + retryAllowance.waitMicros(1, now));
+    long retryDue = Math.max(dueMicros(retries), now + pace.microsToRetry());
     long due = Math.max(Math.min(dueMicros(firstTries), retryDue), now + TICK_MICROS);
     if (due < tickMicros) {
       tickMicros = due;
@@ -142,12 +125,10 @@ final class Dialer {
     }
     tickMicros = NEVER;
     long now = loop.nowMicros();
-    young.removeIf(dial -> dial.dueMicros() <= now);
-    int youngMax = Math.min(young.size() + DIALS_PER_TICK_MAX, YOUNG_DIALS_MAX);
-    while (young.size() < youngMax) {
+    for (int dials = 0; dials < DIALS_PER_TICK_MAX && pace.hasRoom(); dials++) {
       if (isDue(firstTries, now)) {
         dial(firstTries.remove().peer());
-      } else if (isDue(retries, now) && retryAllowance.trySpend(1, now)) {
+      } else if (isDue(retries, now) && pace.takeRetry()) {
         dial(retries.remove().peer());
       } else {
         break;
@@ -157,7 +138,7 @@ final class Dialer {
   }
 
   private void dial(int peer) {
-    young.add(new Turn(loop.nowMicros() + YOUNG_MICROS, peer));
+    dialedMicros[peer] = pace.onStarted();
     links.dial(peer);
   }
 

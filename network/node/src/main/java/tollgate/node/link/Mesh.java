@@ -47,6 +47,10 @@ public final class Mesh implements Network {
   private @Nullable Channel listener;
 
   public Mesh(ThreadLoop loop, Roster roster, Signer signer) {
+    this(loop, roster, signer, new DialPace(loop));
+  }
+
+  Mesh(ThreadLoop loop, Roster roster, Signer signer, DialPace pace) {
     Committee committee = roster.committee();
     this.loop = loop;
     this.roster = roster;
@@ -58,7 +62,7 @@ public final class Mesh implements Network {
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
     report = new LinkReport(loop, this, self, committee.size());
     Events events = new Events();
-    dialer = new Dialer(loop, random, events, self, committee.size());
+    dialer = new Dialer(loop, random, pace, events, self, committee.size());
     Tls tls = new Tls();
     Bytes hello = Bytes.wrap(Hello.sign(roster, signer, tls.certificate()).toBytes());
     shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());

@@ -18,11 +18,19 @@ class DialerTest implements Dialer.Links {
   private static final long SECOND = 1_000_000;
 
   private final World world = new World(3);
-  private final Dialer dialer = new Dialer(new FakeLoop(world), world.random(), this, 0, SIZE);
+  private final FakeLoop loop = new FakeLoop(world);
+  private final Dialer dialer = new Dialer(loop, world.random(), new DialPace(loop), this, 0, SIZE);
   private final BitSet linked = new BitSet();
   private final BitSet down = new BitSet();
   private final List<Integer> dials = new ArrayList<>();
   private long handshakeMicros = 1_000;
+  private long failureMicros = 1_000;
+
+  /** Each handshake takes this long of something that all share. */
+  private long crowdingMicros;
+
+  private long uncrowdedMicros;
+  private long slowestMicros;
 
   @Test
   void eachPairHasOneCallerAndTheWorkIsShared() {
@@ -43,15 +51,24 @@ class DialerTest implements Dialer.Links {
     assertThat(dials).hasSize(SIZE - 1).doesNotHaveDuplicates().doesNotContain(0);
   }
 
-  @Test
-  void slowHandshakesSlowTheDialingAndNoneIsRepeated() {
-    handshakeMicros = 30 * SECOND;
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 50})
+  void aCrowdedNetworkIsKeptBusyButNotFlooded(int handshakesPerSecond) {
+    crowdingMicros = SECOND / handshakesPerSecond;
     dialer.start(IntStream.range(1, SIZE));
-    world.runFor(Dialer.YOUNG_MICROS);
-    assertThat(dials).hasSize(Dialer.YOUNG_DIALS_MAX);
-    world.runFor(50 * SECOND);
+    world.runFor(SIZE * crowdingMicros + SECOND);
     assertThat(linked.cardinality()).isEqualTo(SIZE - 1);
-    assertThat(dials).doesNotHaveDuplicates();
+    assertThat(slowestMicros).isLessThan(5 * SECOND);
+  }
+
+  @Test
+  void aSilentThirdDoesNotHoldUpTheRestOverTheWidestDistance() {
+    down.set(1, 334);
+    failureMicros = 60 * SECOND;
+    handshakeMicros = 3 * 237_000;
+    dialer.start(IntStream.range(1, SIZE));
+    world.runFor(20 * SECOND);
+    assertThat(linked.cardinality()).isEqualTo(SIZE - 1 - down.cardinality());
   }
 
   @ParameterizedTest
@@ -62,7 +79,7 @@ class DialerTest implements Dialer.Links {
     world.runFor(60 * SECOND);
     dials.clear();
     world.runFor(100 * SECOND);
-    assertThat(dials.size()).isLessThanOrEqualTo(100 * Dialer.RETRIES_PER_SECOND + 1);
+    assertThat(dials.size()).isLessThanOrEqualTo(100 * DialPace.RETRIES_PER_SECOND + 1);
     assertThat(Set.copyOf(dials)).hasSize(count);
   }
 
@@ -99,8 +116,11 @@ class DialerTest implements Dialer.Links {
   @Override
   public void dial(int peer) {
     dials.add(peer);
+    uncrowdedMicros = Math.max(uncrowdedMicros, world.nowMicros()) + crowdingMicros;
+    long micros = uncrowdedMicros - world.nowMicros() + handshakeMicros;
+    slowestMicros = Math.max(slowestMicros, micros);
     world.after(
-        handshakeMicros,
+        down.get(peer) ? failureMicros : micros,
         () -> {
           linked.set(peer, !down.get(peer));
           dialer.onDialEnded(peer);

@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tollgate.crypto.ValidatorKey;
 import tollgate.host.Network;
 import tollgate.node.config.Addresses;
@@ -24,15 +23,16 @@ import tollgate.schema.NetworkFile;
  * thousand costs one real validator. Each mirror links to that one alone and returns its frames: in
  * a committee of equals, a validator gets what it sends. It prints each second's frames by tag.
  *
- * <p>Arguments: a host folder with the mirrors' keys, and how many of them dial each second, from
- * the first frame on. It is run by hand, and is not a test.
+ * <p>Its argument is a host folder with the mirrors' keys. It is run by hand, and is not a test.
  */
 final class Mirrors {
   private static final Logger LINKS = Logger.getLogger("tollgate.links");
-  private static final int LOOPS = 4;
 
-  private final List<ThreadLoop> loops =
-      Stream.generate(() -> new ThreadLoop(Throwable::printStackTrace)).limit(LOOPS).toList();
+  private final ThreadLoop loop = new ThreadLoop(Throwable::printStackTrace);
+
+  /** Shared, so that the mirrors together dial as one validator would. */
+  private final DialPace pace = new DialPace(loop);
+
   private final Map<Byte, Integer> framesByTag = new ConcurrentSkipListMap<>();
   private final CompletableFuture<Void> firstFrame = new CompletableFuture<>();
   private final Path folder;
@@ -51,8 +51,7 @@ final class Mirrors {
   public static void main(String[] args) throws Exception {
     LINKS.setLevel(Level.OFF);
     Mirrors all = new Mirrors(Path.of(args[0]));
-    long gapMicros = 1_000_000 / Integer.parseInt(args[1]);
-    IntStream.range(0, all.real).parallel().forEach(member -> all.play(member, gapMicros));
+    IntStream.range(0, all.real).parallel().forEach(all::play);
     System.out.println("listening");
     all.firstFrame.join();
     for (int second = 1; ; second++) {
@@ -62,9 +61,8 @@ final class Mirrors {
     }
   }
 
-  private void play(int member, long gapMicros) {
-    ThreadLoop loop = loops.get(member % LOOPS);
-    Mesh mesh = new Mesh(loop, roster, key(member));
+  private void play(int member) {
+    Mesh mesh = new Mesh(loop, roster, key(member), pace);
     mesh.bind(Addresses.resolve(roster.addresses().get(member)));
     Network.Receiver mirror =
         (peer, frame) -> {
@@ -73,11 +71,9 @@ final class Mirrors {
           mesh.send(peer, frame);
         };
     loop.after(0, () -> mesh.startAccepting(mirror));
-    // A real peer dials those whose caller it is before the others.
-    long turn = (member + (Dialer.isCaller(member, real) ? 0 : real)) / 2;
-    var _ =
-        firstFrame.thenRun(
-            () -> loop.after(turn * gapMicros, () -> mesh.startDialing(IntStream.of(real))));
+    if (Dialer.isCaller(member, real)) {
+      var _ = firstFrame.thenRun(() -> mesh.startDialing(IntStream.of(real)));
+    }
   }
 
   private ValidatorKey key(int member) {
