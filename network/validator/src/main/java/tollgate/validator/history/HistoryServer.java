@@ -13,7 +13,10 @@ import tollgate.validator.peers.Peers;
 /** Serves history to peers that lack it. */
 public final class HistoryServer {
   /** A batch ends with the record that passes this. One record alone may be far larger. */
-  static final int BATCH_BYTES = 512 << 10;
+  static final int BATCH_BYTES = 440 << 10;
+
+  /** An array of half a megabyte is humongous to G1, and each one may set off a collection. */
+  private static final int BUFFER_BYTES = 500 << 10;
 
   static final int BATCH_RECORDS_MAX = 512;
   static final int SLICE_BYTES_MAX = 1 << 20;
@@ -48,7 +51,7 @@ public final class HistoryServer {
   }
 
   private Message slice(long top, int offset) {
-    Encoder out = new Encoder();
+    Encoder out = new Encoder(BUFFER_BYTES);
     for (long height = top;
         shelf.holds(height) && top - height < BATCH_RECORDS_MAX && out.size() < BATCH_BYTES;
         height--) {

@@ -20,7 +20,7 @@ public final class SnapshotWriter {
    */
   private static final double SPREAD_MIN = 0.15;
 
-  private static final double SPREAD_MAX = 0.3;
+  private static final double SPREAD_MAX = 0.25;
 
   private final Host host;
   private final Snapshots snapshots;
