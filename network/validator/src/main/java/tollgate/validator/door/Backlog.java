@@ -38,11 +38,17 @@ final class Backlog {
     this.slack = Math.ceilDiv(NETWORK_SLACK, lanes);
   }
 
-  boolean hasRoom() {
+  /** Whether waits are long, or the limit has been keeping them from growing. */
+  boolean isLong() {
     long nowMicros = loop.nowMicros();
-    if (nowMicros >= limitedUntilMicros && oldestMicros(nowMicros) >= nowMicros - WAIT_MICROS) {
+    return nowMicros < limitedUntilMicros || oldestMicros(nowMicros) < nowMicros - WAIT_MICROS;
+  }
+
+  boolean hasRoom() {
+    if (!isLong()) {
       return true;
     }
+    long nowMicros = loop.nowMicros();
     forgetOldCertified(nowMicros);
     if (queuedMicros.size() + uncertified.size() < certifiedMicros.size() + slack) {
       return true;

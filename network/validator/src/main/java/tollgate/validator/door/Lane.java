@@ -110,7 +110,7 @@ public final class Lane {
   }
 
   public void onExecuted(Executed cut) {
-    reputation.learnFrom(cut, this::sourceOf);
+    reputation.learnFrom(cut, this::sourceOf, backlog.isLong());
     for (CheckedBlock block : cut.blocks()) {
       for (Entry entry : block.entries()) {
         seenElsewhere.remove(entry.id());
@@ -231,7 +231,7 @@ public final class Lane {
     }
     if (reason == Dropped.Reason.CROWDED_OUT && pending.proposals < PROPOSALS_MAX) {
       metrics.count(Count.PROPOSED_AGAIN);
-      mempool.defer(pending, executor.executedHeight() + DEFERRED_CUTS);
+      mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
       return;
     }
     mempool.remove(pending);
@@ -283,7 +283,7 @@ public final class Lane {
     public void letIn() {
       mempool.sponsor(pending);
       if (isCarriedElsewhere()) {
-        mempool.defer(pending, executor.executedHeight() + DEFERRED_CUTS);
+        mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
       } else {
         mempool.queue(pending);
       }

@@ -20,6 +20,9 @@ final class Reputation {
   /** Clients that fail over send a few copies. More than this many is a flood. */
   static final int FREE_COPIES = 3;
 
+  /** A slow network makes honest bids late and honest clients send copies, so they count less. */
+  private static final int SLOW_LENIENCE = 4;
+
   private static final int TRACKED_MAX = 4096;
 
   /**
@@ -121,7 +124,8 @@ final class Reputation {
   }
 
   /** {@code sourceOf} knows the deployments that came through our own door. */
-  void learnFrom(Executed cut, Function<Hash, OptionalLong> sourceOf) {
+  void learnFrom(Executed cut, Function<Hash, OptionalLong> sourceOf, boolean isSlow) {
+    long blame = isSlow ? Cost.TYPICAL / SLOW_LENIENCE : Cost.TYPICAL;
     int entries = cut.blocks().stream().mapToInt(block -> block.entries().size()).sum();
     Map<Hash, Shipped> shipped = HashMap.newHashMap(entries);
     for (CheckedBlock block : cut.blocks()) {
@@ -144,7 +148,7 @@ final class Reputation {
       }
       Shipped origin = shipped.remove(receipt.id());
       if (origin != null) {
-        settle(origin, sourceOf.apply(receipt.id()), wasteOf(receipt), nowMicros);
+        settle(origin, sourceOf.apply(receipt.id()), wasteOf(receipt, blame), nowMicros);
       }
     }
     for (Dropped dropped : cut.applied().dropped()) {
@@ -152,10 +156,10 @@ final class Reputation {
       if (isWaste(dropped)) {
         // Anyone can copy a stranger's deployment, so copies do not count against its payer.
         conduct.charge(dropped.lane(), Cost.TYPICAL);
-        sourceOf.apply(id).ifPresent(source -> sources.charge(source, 4 * Cost.TYPICAL, now()));
+        sourceOf.apply(id).ifPresent(source -> sources.charge(source, 4 * blame, now()));
       }
       if (dropped.reason() == Dropped.Reason.CROWDED_OUT) {
-        payers.charge(dropped.entry().payer(), Cost.TYPICAL, now());
+        payers.charge(dropped.entry().payer(), blame, now());
       }
     }
   }
@@ -182,9 +186,9 @@ final class Reputation {
   }
 
   /** A refusal costs its sender nothing. Expiry is no one's fault: the network may have stalled. */
-  private static long wasteOf(Receipt receipt) {
+  private static long wasteOf(Receipt receipt, long ofRefusal) {
     if (receipt.refusal() != null) {
-      return receipt.refusal() instanceof Refusal.Expired ? 0 : Cost.TYPICAL;
+      return receipt.refusal() instanceof Refusal.Expired ? 0 : ofRefusal;
     }
     return Math.max(0, Cost.ofSteps(Cost.stepsOf(receipt)) - Cost.LIGHT_MAX);
   }
