@@ -11,16 +11,22 @@ import tollgate.host.Loop;
  * Keeps the door from admitting more than the network gets through.
  *
  * <p>It follows our deployments from the lane's queue until a cut that holds them is certified.
- * Once one has taken over {@link #WAIT_MICROS}, no more may be under way than came out in the last
- * such time, and a few. By Little's law that holds the wait there, and the network stays busy. No
- * door needs to know the network's limit, or what the others do.
+ * Once one has taken over {@link #WAIT_MICROS}, only a window of them may be under way. In each
+ * round trip the window is scaled by the wait that is wanted over the wait that was had, and gains
+ * a little, as delay-based congestion control does it. That holds the wait just above the wanted
+ * one and keeps the network busy. No door needs to know the network's limit, or what the others do.
  */
 final class Backlog {
   /** Long enough to take in a burst, and short enough that clients send few copies. */
   static final long WAIT_MICROS = 2_500_000;
 
-  /** How many more may be under way in all lanes together, so that an idle door can begin. */
+  /** What all windows together gain in a round trip, so that an idle door can begin. */
   static final int NETWORK_SLACK = 1_200;
+
+  /** What is under way when waits turn long has proved too much, so the window opens smaller. */
+  private static final double ENTRY_SHARE = 0.6;
+
+  private static final double GROWTH_MAX = 2;
 
   private record Executed(long queuedMicros, long height) {}
 
@@ -28,7 +34,7 @@ final class Backlog {
   private final int slack;
   private final SequencedMap<Hash, Long> queuedMicros = new LinkedHashMap<>();
   private final Queue<Executed> uncertified = new ArrayDeque<>();
-  private final Queue<Long> certifiedMicros = new ArrayDeque<>();
+  private double window;
 
   /** Those who were turned away come back, so the limit outlasts the long waits. */
   private long limitedUntilMicros = Long.MIN_VALUE;
@@ -38,22 +44,23 @@ final class Backlog {
     this.slack = Math.ceilDiv(NETWORK_SLACK, lanes);
   }
 
-  /** Whether waits are long, or the limit has been keeping them from growing. */
+  /** Whether waits are long, or the window has been keeping them from growing. */
   boolean isLong() {
     long nowMicros = loop.nowMicros();
-    return nowMicros < limitedUntilMicros || oldestMicros(nowMicros) < nowMicros - WAIT_MICROS;
+    if (nowMicros - oldestMicros(nowMicros) > WAIT_MICROS) {
+      if (nowMicros >= limitedUntilMicros) {
+        window = Math.max(slack, ENTRY_SHARE * underWay());
+      }
+      limitedUntilMicros = nowMicros + WAIT_MICROS;
+    }
+    return nowMicros < limitedUntilMicros;
   }
 
   boolean hasRoom() {
-    if (!isLong()) {
+    if (!isLong() || underWay() < window) {
       return true;
     }
-    long nowMicros = loop.nowMicros();
-    forgetOldCertified(nowMicros);
-    if (queuedMicros.size() + uncertified.size() < certifiedMicros.size() + slack) {
-      return true;
-    }
-    limitedUntilMicros = nowMicros + WAIT_MICROS;
+    limitedUntilMicros = loop.nowMicros() + WAIT_MICROS;
     return false;
   }
 
@@ -70,16 +77,23 @@ final class Backlog {
   }
 
   void onCertified(long height) {
-    Long nowMicros = loop.nowMicros();
+    boolean isLimited = isLong();
+    long nowMicros = loop.nowMicros();
     while (!uncertified.isEmpty() && uncertified.element().height() <= height) {
-      uncertified.remove();
-      certifiedMicros.add(nowMicros);
+      long waitMicros = nowMicros - uncertified.remove().queuedMicros();
+      if (isLimited) {
+        double scale = Math.min(GROWTH_MAX, (double) WAIT_MICROS / waitMicros);
+        window = Math.max(slack, window + scale - 1 + slack / window);
+      }
     }
-    forgetOldCertified(nowMicros);
   }
 
   void forget(Hash id) {
     queuedMicros.remove(id);
+  }
+
+  private int underWay() {
+    return queuedMicros.size() + uncertified.size();
   }
 
   private long oldestMicros(long nowMicros) {
@@ -87,11 +101,5 @@ final class Backlog {
       return uncertified.element().queuedMicros();
     }
     return queuedMicros.isEmpty() ? nowMicros : queuedMicros.firstEntry().getValue();
-  }
-
-  private void forgetOldCertified(long nowMicros) {
-    while (!certifiedMicros.isEmpty() && certifiedMicros.element() < nowMicros - WAIT_MICROS) {
-      certifiedMicros.remove();
-    }
   }
 }

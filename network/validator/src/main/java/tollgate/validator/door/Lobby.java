@@ -3,7 +3,6 @@ package tollgate.validator.door;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 import tollgate.host.Host;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
@@ -66,23 +65,18 @@ final class Lobby {
 
   private final Host host;
   private final Metrics metrics;
-  private final Function<Claim, Standing> standingOf;
+  private final Reputation reputation;
   private final Runnable afterTick;
   private final Commons commons;
   private final Allowance laneShare;
   private final List<Place> places = new ArrayList<>();
   private boolean isTicking;
 
-  Lobby(
-      Host host,
-      int lanes,
-      Metrics metrics,
-      Function<Claim, Standing> standingOf,
-      Runnable afterTick) {
+  Lobby(Host host, int lanes, Metrics metrics, Reputation reputation, Runnable afterTick) {
     this.afterTick = afterTick;
     this.host = host;
     this.metrics = metrics;
-    this.standingOf = standingOf;
+    this.reputation = reputation;
     this.commons = new Commons(lanes, now());
     this.laneShare = new Allowance(laneCostPerSecond(lanes), LANE_BURST, now());
   }
@@ -96,7 +90,7 @@ final class Lobby {
     if (laneShare.left(now()) <= 0) {
       return false;
     }
-    Standing standing = standingOf.apply(claim);
+    Standing standing = reputation.standingOf(claim);
     if (standing == Standing.DOUBTED) {
       return places.isEmpty() && commons.isOpenTo(standing, now());
     }
@@ -128,7 +122,7 @@ final class Lobby {
 
   /** Takes a guest for whom there {@link #hasRoomFor is room}, at the expense of the worst. */
   void add(Guest guest, Claim claim) {
-    Place place = new Place(guest, claim, standingOf.apply(claim), now());
+    Place place = new Place(guest, claim, reputation.standingOf(claim), now());
     List<Place> others = new ArrayList<>(places);
     others.sort(DESERVING);
     places.add(place);
@@ -141,7 +135,7 @@ final class Lobby {
 
   /** Lets in without a wait what has been paid for otherwise, if the budget is open to it. */
   boolean tryPass(Claim claim) {
-    boolean isOpen = isOpenTo(standingOf.apply(claim));
+    boolean isOpen = isOpenTo(reputation.standingOf(claim));
     if (isOpen) {
       spend(claim.cost());
     }
@@ -177,7 +171,7 @@ final class Lobby {
 
   private void attend(Place place) {
     place.claim = place.guest.claim();
-    place.standing = standingOf.apply(place.claim);
+    place.standing = reputation.standingOf(place.claim);
     if (place.claim.isLight()) {
       letIn(place);
     } else if (now() - place.arrivedMicros >= PATIENCE_MICROS) {
@@ -213,6 +207,7 @@ final class Lobby {
   private void turnOut(Place place) {
     places.remove(place);
     metrics.count(Count.TURNED_OUT);
+    reputation.onPressing(place.claim);
     place.guest.turnOut();
   }
 

@@ -100,7 +100,7 @@ final class Reputation {
     manners.add(source, -Manners.PROVEN_SCORE, now());
   }
 
-  /** A dear claim has come while another of its source's waits. */
+  /** A dear claim has come while another of its source's waits, or has waited in vain. */
   void onPressing(Claim claim) {
     bulkSenders.charge(claim.source(), claim.cost(), now());
   }

@@ -34,7 +34,7 @@ final class Throttle {
     this.lanes = lanes;
     this.reputation = reputation;
     this.metrics = metrics;
-    this.lobby = new Lobby(host, lanes, metrics, reputation::standingOf, afterTick);
+    this.lobby = new Lobby(host, lanes, metrics, reputation, afterTick);
     this.doubted = probation(DOUBTED_COST_PER_SECOND, Denial.DOUBTED);
   }
 

@@ -24,6 +24,7 @@ final class Doors {
   private record Seat(Reputation reputation, Throttle throttle) {}
 
   final World world;
+  final List<Claim> turnedOut = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
 
   Doors(long seed, int size) {
@@ -45,6 +46,11 @@ final class Doors {
         seat.reputation().programs().onRun(program, 0, true);
       }
     }
+  }
+
+  /** Shows every door a dear entry at once. */
+  void showAll(long cost) {
+    seats.forEach(seat -> seat.throttle().onSeen(cost));
   }
 
   int any() {
@@ -120,6 +126,8 @@ final class Doors {
     }
 
     @Override
-    public void turnOut() {}
+    public void turnOut() {
+      turnedOut.add(claim);
+    }
   }
 }

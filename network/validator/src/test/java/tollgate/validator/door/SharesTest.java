@@ -41,6 +41,42 @@ class SharesTest {
   }
 
   @Test
+  void aNewcomersFirstOffenceTellsUntilItIsPardonedAndAProvenSourceHasSomeToSpare() {
+    Manners manners = new Manners();
+    manners.add(1, -1, 0);
+    assertThat(manners.of(1, Manners.PARDON_MICROS - 1)).isEqualTo(Standing.DOUBTED);
+    assertThat(manners.of(1, Manners.PARDON_MICROS)).isEqualTo(Standing.NEW);
+
+    manners.add(2, Manners.PROVEN_SCORE - 1, 0);
+    assertThat(manners.of(2, 0)).isEqualTo(Standing.NEW);
+    manners.add(2, 1, 0);
+    assertThat(manners.of(2, 0)).isEqualTo(Standing.PROVEN);
+
+    manners.add(3, 1_000, 0);
+    manners.add(3, -Manners.SCORE_MAX, 0);
+    assertThat(manners.of(3, 0)).isEqualTo(Standing.NEW);
+    manners.add(3, -1_000, 0);
+    assertThat(manners.of(3, -Manners.SCORE_MIN * Manners.PARDON_MICROS - 1))
+        .isEqualTo(Standing.DOUBTED);
+    assertThat(manners.of(3, -Manners.SCORE_MIN * Manners.PARDON_MICROS)).isEqualTo(Standing.NEW);
+  }
+
+  @Test
+  void theCommonsClosesToTheWorstStandingFirstAndItsDebtIsCapped() {
+    Commons commons = new Commons(300, 0);
+    commons.spend(Commons.BURST_SECONDS * Commons.costPerSecond(Standing.DOUBTED) - 1, 0);
+    assertThat(commons.isOpenTo(Standing.DOUBTED, 0)).isTrue();
+    commons.spend(1, 0);
+    assertThat(commons.isOpenTo(Standing.DOUBTED, 0)).isFalse();
+    assertThat(commons.isOpenTo(Standing.NEW, 0)).isTrue();
+
+    commons.spend(Long.MAX_VALUE, 0);
+    long paidUpMicros = 1_000_000 * Commons.DEBT_MAX / Commons.costPerSecond(Standing.NEW);
+    assertThat(commons.isOpenTo(Standing.NEW, paidUpMicros)).isFalse();
+    assertThat(commons.isOpenTo(Standing.NEW, paidUpMicros + 1)).isTrue();
+  }
+
+  @Test
   void aPayerMayHaveAQuietNetworkToItselfAndAThirdOfABusyOne() {
     assertThat(fractionAfter(PayerShares.QUIET_ENTRIES, 0)).isEqualTo(1);
     assertThat(fractionAfter(PayerShares.QUIET_ENTRIES + 1, 0)).isLessThan(1);

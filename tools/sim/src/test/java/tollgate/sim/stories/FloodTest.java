@@ -69,6 +69,24 @@ class FloodTest {
   }
 
   @Test
+  void aSecondCallDoesNotSmuggleInAProgramThatIsStillWaitingForItsTurn() {
+    byte[] large = Deployments.payProgram("x".repeat(60_000) + "0".repeat(16)).array();
+    Leak leak =
+        flood(
+            100,
+            door -> {
+              Bytes program = Bytes.wrap(Family.reseed(large, sent));
+              for (long call = 0; call < 2; call++) {
+                Deployment payment =
+                    rig.deployments.pay(program, hostileUser(), Hash.ZERO, 1, rig.window(30_000));
+                rig.at(door).submit(1_000 + 2L * sent + call, payment.toBytes(), _ -> {});
+              }
+            });
+
+    assertThat(leak.bytes()).isLessThan(500_000);
+  }
+
+  @Test
   void drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
     Leak leak =
         flood(
