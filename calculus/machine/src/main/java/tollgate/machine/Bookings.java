@@ -20,7 +20,9 @@ public final class Bookings {
     /** Others in this cut have taken what there is at this price. */
     NOT_YET,
     NO_ROOM,
-    NO_PURSES
+    NO_PURSES,
+    OVER_FEE_MAX,
+    OVER_DEPOSIT_MAX
   }
 
   /** A token has no unit but the supply, so the base price of a byte is this power of 2 of it. */
@@ -28,6 +30,12 @@ public final class Bookings {
 
   /** A fee is for ever, and a deposit is not, so a purse costs about five times its bytes. */
   static final int PURSE_PRICE_BYTES = 256;
+
+  /**
+   * Small bookings have a step of each cut to themselves. Room that is booked and not used is free
+   * again after the cut, so a few large ones could otherwise delay every auction, for nothing.
+   */
+  private static final int SMALL_BYTES_MAX = 128 * 1024;
 
   private final State state;
   private final Budget budget;
@@ -87,10 +95,16 @@ public final class Bookings {
     if (places > 0 && homes.purses() + places > purseTariff.full()) {
       return Answer.NO_PURSES;
     }
+    if (booking.fee() > need.feeMax()) {
+      return Answer.OVER_FEE_MAX;
+    }
+    if (booking.deposit() > need.depositMax()) {
+      return Answer.OVER_DEPOSIT_MAX;
+    }
     boolean fitsPurses =
         places == 0
             || (homes.purses() + bookedPlaces + places
-                    <= purseTariff.cutLimit(homes.purses() + places)
+                    <= purseTariff.cutLimit(homes.purses() + places, 1)
                 // In the next cut that purse exists, and costs nothing.
                 && Collections.disjoint(bookedPurses, booking.newPurses()));
     return fitsPurses && (!need.keeps() || fitsRoom(need)) ? Answer.FITS : Answer.NOT_YET;
@@ -144,9 +158,10 @@ public final class Bookings {
         programBytes > 0
             && isPastQuarter(need, bookedProgramBytes + programBytes)
             && !isPastQuarter(need, programBytes);
+    long bytes = need.ownBytes() + programBytes;
     return !isPricedTooLow
-        && keptBytes + bookedBytes + need.ownBytes() + programBytes
-            <= roomTariff.cutLimit(bytesWith(need));
+        && keptBytes + bookedBytes + bytes
+            <= roomTariff.cutLimit(bytesWith(need), bytes <= SMALL_BYTES_MAX ? 2 : 1);
   }
 
   private boolean isPastQuarter(Need need, long moreProgramBytes) {

@@ -22,15 +22,21 @@ import tollgate.machine.value.Value;
  * @param programBytes what its program counts as while it is kept
  * @param payees the addresses among its arguments, each once
  * @param parties the addresses of its first signer and its purses, which it may pay as well
+ * @param feeMax what its signers agreed to pay for new purses: nothing, unless they said so
+ * @param depositMax what they agreed to have held for room: whatever it takes, unless they said so
  */
 public record Need(
     VerifiedProgram program,
     long floorBytes,
     long programBytes,
     List<Hash> payees,
-    List<Hash> parties) {
-  /** A parameter of this name and of type {@code Nat} asks for so much more room. */
-  public static final String ROOM_PARAMETER = "roomBytes";
+    List<Hash> parties,
+    long feeMax,
+    long depositMax) {
+  // Parameters of these names and of sort Nat speak to the ledger, and are signed like any other.
+  private static final String ROOM_BYTES = "roomBytes";
+  private static final String FEE_MAX = "feeMax";
+  private static final String DEPOSIT_MAX = "depositMax";
 
   /** Up to here, a call with its message fits {@link Room#PASSING_BYTES_MAX}. */
   static final int PLAIN_ARGUMENT_BYTES_MAX = 4 * 1024;
@@ -49,29 +55,43 @@ public record Need(
     List<Hash> payees = new ArrayList<>(0);
     long argumentBytes = 0;
     long askedBytes = 0;
+    long feeMax = 0;
+    long depositMax = Long.MAX_VALUE;
     for (int i = 0; i < parameters.size(); i++) {
       Header.Parameter parameter = parameters.get(i);
       Data argument = instance.arguments().get(i);
       argumentBytes += Value.of(argument).footprint();
-      if (parameter.sort() == Sort.Basic.NAT && parameter.name().equals(ROOM_PARAMETER)) {
-        askedBytes = Math.min(argument.size(), ASKED_BYTES_MAX);
+      if (parameter.sort() == Sort.Basic.NAT) {
+        switch (parameter.name()) {
+          case ROOM_BYTES -> askedBytes = Math.min(argument.size(), ASKED_BYTES_MAX);
+          case FEE_MAX -> feeMax = argument.size();
+          case DEPOSIT_MAX -> depositMax = argument.size();
+          default -> {}
+        }
       } else if (parameter.sort() != Sort.Basic.BYTES) {
         addAddresses(argument, payees);
       }
     }
     List<Hash> distinct = payees.size() > 1 ? payees.stream().distinct().toList() : payees;
     if (argumentBytes <= PLAIN_ARGUMENT_BYTES_MAX && Plain.is(program)) {
-      return new Need(program, 0, 0, distinct, List.of());
+      return new Need(program, 0, 0, distinct, List.of(), feeMax, 0);
     }
     long leastBytes =
         Math.max(Occupancy.FLOOR_BYTES, BESIDE_ARGUMENTS_BYTES + ARGUMENT_COPIES * argumentBytes);
     List<Hash> parties =
         Stream.concat(Stream.of(signer), instance.purses().stream()).distinct().toList();
-    return new Need(program, leastBytes + askedBytes, Footprint.of(program), distinct, parties);
+    return new Need(
+        program,
+        leastBytes + askedBytes,
+        Footprint.of(program),
+        distinct,
+        parties,
+        feeMax,
+        depositMax);
   }
 
   /** Whether it may keep something, and so gets a reservation. */
-  boolean keeps() {
+  public boolean keeps() {
     return floorBytes > 0;
   }
 

@@ -17,11 +17,11 @@ record Tariff(long free, long full) {
   }
 
   /**
-   * How far one cut may go at the price of this use, which is to the end of the next step. Prices
+   * How far one cut may go at the price of this use: so many steps past the end of its own. Prices
    * come from the state before a cut, so without this a single cut could take all at the lowest.
    */
-  long cutLimit(long use) {
-    return Math.min(full, free + (stepOf(use) + 1) * stepSize());
+  long cutLimit(long use, int stepsAhead) {
+    return Math.min(full, free + (stepOf(use) + stepsAhead) * stepSize());
   }
 
   private int stepOf(long use) {

@@ -8,7 +8,8 @@ import tollgate.codec.Encoder;
  * receipt's charge and movements. A refusal says what it would have been.
  *
  * @param deposit for room. It is held, and comes back
- * @param fee for opening purses. It is paid, and does not
+ * @param fee for opening purses. It is paid, and does not. It is never over the signed {@code
+ *     feeMax}
  */
 public record Surcharge(long deposit, long fee) {
   public static final Surcharge NONE = new Surcharge(0, 0);

@@ -76,7 +76,7 @@ final class CutStanding implements Standing<Candidate> {
       }
     }
     Booking booking = candidate.booking();
-    return booking == null ? whenReady : examine(booking, candidate);
+    return booking == null ? whenReady : examine(booking);
   }
 
   @Override
@@ -91,19 +91,20 @@ final class CutStanding implements Standing<Candidate> {
     }
   }
 
-  private Ruling examine(Booking booking, Candidate candidate) {
-    // Its keys were trusted with one program, and could burn it in fees by naming new addresses.
-    if (booking.fee() > 0
-        && candidate.call().intent().purses().getFirst().policy().program() != null) {
-      return refuse(
-          new Refusal.NoRoom(
-              "another purse, unless a payer that any program may spend pays a fee"));
-    }
+  private Ruling examine(Booking booking) {
     return switch (bookings.examine(booking)) {
       case FITS -> whenReady;
       case NOT_YET -> DELAY;
       case NO_ROOM -> refuse(new Refusal.NoRoom("what this program could keep"));
       case NO_PURSES -> refuse(new Refusal.NoRoom("another purse"));
+      case OVER_FEE_MAX ->
+          refuse(
+              new Refusal.NoRoom(
+                  "the new purses among its arguments, unless its feeMax is " + booking.fee()));
+      case OVER_DEPOSIT_MAX ->
+          refuse(
+              new Refusal.NoRoom(
+                  "what this program could keep, unless its depositMax is " + booking.deposit()));
     };
   }
 

@@ -17,7 +17,6 @@ import tollgate.kernel.Data;
 import tollgate.machine.Booking;
 import tollgate.machine.Budget;
 import tollgate.machine.Rules;
-import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Surcharge;
 
@@ -31,6 +30,9 @@ class BookedPursesTest {
   private static final int ANN = USERS;
   private static final int BEN = USERS + 1;
 
+  private static final String PAY_ONE =
+      "param to: Address, feeMax: Nat\npurse wallet\ndeposit(draw(wallet, 1), to)";
+
   private final Exchange exchange = new Exchange(Budget.DEFAULT.withPursesMax(PURSES_MAX));
   private int stranger = 100;
 
@@ -40,8 +42,12 @@ class BookedPursesTest {
     return exchange.answer(entry);
   }
 
+  private Cut.Entry pay(int from, int to, long feeMax) {
+    return exchange.deploy(from, PAY_ONE, address(wallet(to)), new Data.Int(feeMax));
+  }
+
   private Receipt openOne() {
-    return run(exchange.transfer(HOG, stranger++, 1));
+    return run(pay(HOG, stranger++, FUEL));
   }
 
   private void crowd() {
@@ -74,7 +80,7 @@ class BookedPursesTest {
     assertThat(before - exchange.ledger.balance(main(HOG).address())).isEqualTo(fees + spent);
     assertThat(exchange.ledger.balance(Booking.NO_ONE)).isEqualTo(fees - 7);
 
-    Cut.Entry late = exchange.transfer(1, ANN, 5);
+    Cut.Entry late = pay(1, ANN, FUEL);
     run(late);
     assertThat(exchange.fate(late)).isEqualTo("no-room");
     assertThat(exchange.ledger.balance(main(1).address())).isEqualTo(FUEL);
@@ -83,13 +89,32 @@ class BookedPursesTest {
   }
 
   @Test
+  void noFeeIsTakenBeyondWhatWasSigned() {
+    crowd();
+    List<Cut.Entry> entries =
+        List.of(
+            exchange.transfer(1, ANN, 5),
+            exchange.openPurse(1, ANN, 255),
+            exchange.openPurse(1, ANN, 256),
+            exchange.transfer(1, ANN, 5));
+    assertThat(entries.stream().map(this::run).toList())
+        .map(it -> it.surcharge().fee())
+        .containsExactly(256L, 256L, 256L, 0L);
+    assertThat(entries)
+        .map(exchange::fate)
+        .containsExactly("no-room", "no-room", "EXECUTED", "EXECUTED");
+    assertThat(exchange.money(ANN)).isEqualTo(1 + 5);
+    assertThat(exchange.ledger.balance(Booking.NO_ONE)).isEqualTo(255);
+  }
+
+  @Test
   void twoPaymentsToOneNewAddressPayOneFee() {
     crowd();
-    List<Cut.Entry> both = List.of(exchange.transfer(1, ANN, 5), exchange.transfer(2, ANN, 5));
+    List<Cut.Entry> both = List.of(pay(1, ANN, FUEL), pay(2, ANN, FUEL));
     exchange.cutOf(List.of(both));
     exchange.settle();
     assertThat(both).map(it -> exchange.answer(it).surcharge().fee()).containsExactly(256L, 0L);
-    assertThat(exchange.money(ANN)).isEqualTo(5 + 5 + 1);
+    assertThat(exchange.money(ANN)).isEqualTo(1 + 1 + 1);
   }
 
   @Test
@@ -118,6 +143,7 @@ class BookedPursesTest {
     Cut.Entry lane = exchange.lane("A", 0);
     exchange.cut(lane);
     crowd();
+    run(exchange.openPurse(5, ANN, FUEL));
     run(exchange.claim(5, lane, "A", wallet(ANN)));
     fill();
     assertThat(faults(run(exchange.post(2, lane, "A", "load", 20)))).isEmpty();
@@ -171,18 +197,5 @@ class BookedPursesTest {
         run(exchange.deploy(1, "param digest: ByteArray\nemit(digest)", address(wallet(BEN))));
     assertThat(receipt.status()).isEqualTo(Receipt.Status.EXECUTED);
     assertThat(receipt.surcharge()).isEqualTo(Surcharge.NONE);
-  }
-
-  @Test
-  void aPurseForOneProgramIsNeverChargedAFee() {
-    String source = "param to: Address\ndeposit(draw(payer, 1), to)";
-    Purse restricted = new Purse(main(1).policy().onlyFor(Exchange.prove(source).hash()), "");
-    run(exchange.deploy(1, example("transfer.rho"), address(restricted), new Data.Int(MONEY)));
-    crowd();
-    Cut.Entry entry =
-        exchange.deploy(1, restricted, source, it -> it.arguments(List.of(address(wallet(BEN)))));
-    run(entry);
-    assertThat(exchange.fate(entry)).isEqualTo("no-room");
-    assertThat(exchange.ledger.balance(restricted.address())).isEqualTo(MONEY);
   }
 }

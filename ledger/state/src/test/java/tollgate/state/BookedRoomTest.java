@@ -126,6 +126,19 @@ class BookedRoomTest {
   }
 
   @Test
+  void noDepositIsTakenBeyondALimitThatWasSigned() {
+    fillTo(FREE_BYTES + STEP_BYTES / 2);
+    String source = "param depositMax: Nat\nfor (<- @\"never\") { Nil }";
+    long deposit = run(exchange.deploy(1, source, new Data.Int(0))).surcharge().deposit();
+    List<Cut.Entry> entries =
+        List.of(
+            exchange.deploy(1, source, new Data.Int(deposit - 1)),
+            exchange.deploy(1, source, new Data.Int(deposit)));
+    entries.forEach(this::run);
+    assertThat(entries).map(exchange::fate).containsExactly("no-room", "EXECUTED");
+  }
+
+  @Test
   void inAFullRoomWhatWasAcceptedGoesOnToItsEnd() {
     Cut.Entry auction = exchange.auction("lot", 60_000);
     Cut.Entry lane = exchange.lane("A", 200_000);
@@ -179,6 +192,19 @@ class BookedRoomTest {
     assertThat(rush).map(exchange::fate).containsOnly("EXECUTED", "no-room");
     assertThat(kept()).isBetween(FULL_BYTES - STEP_BYTES, FULL_BYTES);
     assertThat(exchange.ledger.held(main(HOG).address())).isGreaterThan(64 * STEP_BYTES);
+  }
+
+  @Test
+  void largeBookingsThatAreNeverUsedDoNotDelayAnAuction() {
+    fillTo(FREE_BYTES - STEP_BYTES);
+    String idle = "param roomBytes: Nat\nnew unused in { unused!() }";
+    List<Cut.Entry> cut = new ArrayList<>();
+    for (long bytes = STEP_BYTES; bytes > 104 << 10; bytes = bytes * 9 / 10) {
+      cut.add(exchange.deploy(HOG, idle, new Data.Int(bytes)));
+    }
+    cut.add(exchange.auction("lot", 1000));
+    exchange.cutOf(List.of(cut));
+    assertThat(cut).map(exchange::fate).contains("unanswered").endsWith("EXECUTED");
   }
 
   @Test
@@ -276,7 +302,7 @@ class BookedRoomTest {
                   payout(3, 1 + random.nextInt(60))));
       honest.addAll(cut);
       cut.addAll(List.of(sprawl(random.nextInt(8)), squat(random.nextLong(STEP_BYTES))));
-      cut.add(exchange.transfer(HOG, stranger++, 1));
+      cut.add(exchange.openPurse(HOG, stranger++, RICH));
       Collections.shuffle(cut, random);
       exchange.cutOf(List.of(cut));
       assertThat(kept()).isLessThanOrEqualTo(ROOM_BYTES);

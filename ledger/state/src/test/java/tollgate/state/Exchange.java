@@ -125,14 +125,10 @@ final class Exchange {
 
   /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
   Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
-    return deploy(user, main(user), source, more);
-  }
-
-  Cut.Entry deploy(int user, Purse payer, String source, UnaryOperator<Intent.Builder> more) {
     VerifiedProgram program = pinned.containsKey(source) ? pinned.get(source) : prove(source);
     Intent.Builder builder =
         Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
-    builder.signer(key(user).publicKey()).purse(payer);
+    builder.signer(key(user).publicKey()).purse(main(user));
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     Deployment deployment =
         Deployment.unsigned(more.apply(builder).build())
@@ -147,6 +143,10 @@ final class Exchange {
 
   Cut.Entry transfer(int from, int to, long amount) {
     return deploy(from, example("transfer.rho"), address(wallet(to)), new Data.Int(amount));
+  }
+
+  Cut.Entry openPurse(int user, int owner, long feeMax) {
+    return deploy(user, example("open-purse.rho"), address(wallet(owner)), new Data.Int(feeMax));
   }
 
   /** User 0 sells. */

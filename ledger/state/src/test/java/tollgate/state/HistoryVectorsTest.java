@@ -47,7 +47,7 @@ class HistoryVectorsTest {
     exchange = fresh;
     programs.forEach(this::usePinned);
     if (exchange.rules != Rules.V1) {
-      cut(exchange.auction("first", 60_000), exchange.transfer(7, Exchange.USERS, 1));
+      cut(exchange.auction("first", 60_000), exchange.openPurse(7, Exchange.USERS, Exchange.FUEL));
       for (int i = 0; i < 3; i++) {
         cut(exchange.auction("more " + i, 60_000));
       }

@@ -18,7 +18,8 @@ import tollgate.machine.value.Value;
 /**
  * Prints figures for the journal. Run it on this module's test class path, with {@code
  * -Dtollgate.root} and the serial collector. {@code heap} compares what hogs really keep with what
- * is counted; {@code programs} does so for code; {@code bursts} times the cuts that are not sliced.
+ * is counted; {@code programs} does so for code; {@code full} reaches both ceilings; {@code bursts}
+ * times the cuts that are not sliced.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // After an exception there is nothing left to measure.
 final class Measurements {
@@ -39,6 +40,7 @@ final class Measurements {
     switch (args[0]) {
       case "heap" -> hogs().forEach(Measurements::heap);
       case "programs" -> programs();
+      case "full" -> BothFull.measure();
       default -> IntStream.range(0, 4).forEach(_ -> bursts());
     }
   }

@@ -121,6 +121,10 @@ public record NetworkFile(
     return Json.toIndentedText(toJson());
   }
 
+  public NetworkFile withValidators(List<Seat> seats) {
+    return new NetworkFile(networkId, epoch, funding, rules2FromMs, seats);
+  }
+
   public Domain domain() {
     return new Domain(networkId, epoch);
   }

@@ -224,9 +224,7 @@ public final class Devnet {
               || portsOf(seat).stream().allMatch(LoopbackPorts::becomesFree);
       seats.add(stays ? seat : seat(seat.member(), ports));
     }
-    network =
-        new NetworkFile(
-            found.networkId(), found.epoch(), found.funding(), found.rules2FromMs(), seats);
+    network = found.withValidators(seats);
     fleet = fleetOf(folder, network);
     if (!network.equals(found)) {
       Folders.replace(folder.resolve(NetworkFile.NAME), network.toText());

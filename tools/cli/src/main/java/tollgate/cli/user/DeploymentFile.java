@@ -16,6 +16,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Notation;
+import tollgate.machine.Need;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -101,6 +102,16 @@ final class DeploymentFile {
     }
     for (var amount : call.demand()) {
       lines.add(row("takes", "up to " + count(amount.tokens()) + " from " + amount.purse()));
+    }
+    Need need = Need.of(call.instance(), call.parties().caller());
+    if (need.feeMax() > 0) {
+      lines.add(
+          row("takes", "up to " + count(need.feeMax()) + " more from the payer, for new purses"));
+    }
+    if (need.keeps() && need.depositMax() > 0) {
+      String limit =
+          need.depositMax() == Long.MAX_VALUE ? "" : " of up to " + count(need.depositMax());
+      lines.add(row("may hold", "a deposit" + limit + " of the payer's, while room is crowded"));
     }
     intent
         .signers()

@@ -2,6 +2,7 @@ package tollgate.load.audit;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ final class EscrowCheck implements Check {
   private final Map<Name, Escrow> byName = new HashMap<>();
   private final Map<Hash, Escrow> byDeployment = new HashMap<>();
   private final Set<Hash> refused = new HashSet<>();
+
+  /** For each recorded opening, its deposit less what its receipts gave its payer. */
+  private final Map<Hash, Long> depositsOwed = new HashMap<>();
+
   private long timeMs;
 
   EscrowCheck(Subject subject, Findings findings) {
@@ -53,6 +58,7 @@ final class EscrowCheck implements Check {
         refused.add(receipt.id());
         continue;
       }
+      followDeposit(receipt);
       Escrow escrow = escrowOf(receipt);
       if (escrow != null) {
         escrow.add(
@@ -72,12 +78,28 @@ final class EscrowCheck implements Check {
           if (!escrow.neverOpened()) {
             judge(subject.describe(sent.id()), opening, escrow);
           }
+          if (escrow.isClosed() && depositsOwed.getOrDefault(sent.id(), 0L) > 0) {
+            findings.broke(
+                Promise.BALANCES_MATCH,
+                subject.describe(sent.id()) + " closed and kept its deposit");
+          }
         } else if (sent.answer() != null
             && !sent.answer().refused()
             && !refused.contains(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
         }
       }
+    }
+  }
+
+  private void followDeposit(Receipt receipt) {
+    boolean pays = receipt.surcharge().deposit() > 0 && !receipt.movements().debits().isEmpty();
+    Line.Sent sent =
+        pays || depositsOwed.containsKey(receipt.id()) ? subject.sent(receipt.id()) : null;
+    if (sent != null && sent.planned().action() instanceof Action.Opening) {
+      long back = new Net().move(List.of(), receipt.movements().credits()).of(subject.payer(sent));
+      depositsOwed.merge(
+          receipt.id(), (pays ? receipt.surcharge().deposit() : 0) - back, Long::sum);
     }
   }
 

@@ -21,13 +21,13 @@ final class PaymentCheck implements Check {
   }
 
   /**
-   * What the merge must reserve for a deployment: its draws, and its bound and surcharge from the
-   * payer.
+   * What the merge must reserve for a deployment: its draws, and its bound and deposit from the
+   * payer. The workload agrees to no fee.
    */
   static Net demand(Subject subject, Line.Sent sent, Receipt receipt) {
     return new Net()
         .move(List.of(), subject.addressed(sent.planned().action().draws()))
-        .add(subject.payer(sent), receipt.bound() + receipt.surcharge().tokens());
+        .add(subject.payer(sent), receipt.bound() + receipt.surcharge().deposit());
   }
 
   /** The other kinds keep nothing, and so can be neither charged for room nor refused it. */
@@ -64,9 +64,7 @@ final class PaymentCheck implements Check {
     moved.move(debits, receipt.movements().credits());
     if (receipt.status().isFinal()) {
       movedSoFar.remove(sent.id());
-      if (receipt.surcharge().fee() > 0) {
-        findings.couldNotCheck("a payment that paid a fee, since it had a purse opened");
-      } else if (sent.planned().action() instanceof Action.Payment payment) {
+      if (sent.planned().action() instanceof Action.Payment payment) {
         Net due = new Net().add(subject.payer(sent), -receipt.reductions());
         if (!RefusalCheck.foundNoRoom(receipt)) {
           due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));

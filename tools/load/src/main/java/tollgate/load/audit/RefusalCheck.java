@@ -8,6 +8,7 @@ import tollgate.load.workload.Workload;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Surcharge;
 
 /**
  * Each refusal of a recorded deployment is justified by the history, whatever figures it quotes. It
@@ -66,7 +67,9 @@ final class RefusalCheck implements Check {
       case Refusal.NoRoom _ -> {
         findings.checked("refusedForRoom", 1);
         findings.couldNotCheck("that the validators had no room, which receipts do not show");
-        yield PaymentCheck.booksRoom(sent) || receipt.surcharge().fee() > 0;
+        // A table has a price long before it is full.
+        Surcharge quoted = receipt.surcharge();
+        yield quoted.fee() > 0 || (quoted.deposit() > 0 && PaymentCheck.booksRoom(sent));
       }
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;

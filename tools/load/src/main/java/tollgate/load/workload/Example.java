@@ -30,6 +30,7 @@ public enum Example {
   SETTLEMENT,
   PAYOUT,
   TRANSFER,
+  OPEN_PURSE,
   SPONSOR,
   QUOTE;
 

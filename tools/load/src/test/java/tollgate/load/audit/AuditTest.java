@@ -29,6 +29,7 @@ import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
+import tollgate.protocol.Surcharge;
 
 /** The true history is clean, and each planted violation is caught under its own promise. */
 class AuditTest {
@@ -151,12 +152,39 @@ class AuditTest {
             new Refusal.Expired(0),
             new Refusal.ImportRetired(auction),
             new Refusal.ImportMissing(auction),
-            new Refusal.TypeConflict("bid"))) {
+            new Refusal.TypeConflict("bid"),
+            new Refusal.NoRoom("a bid"))) {
       Receipt template = first(receipt -> receipt.refusal() != null);
       Receipt refused = with(with(template, "id", bid.id()), "refusal", excuse);
       assertThat(broken(TRUE.replacing(bid, refused)))
           .as(excuse.code())
           .contains(Promise.REFUSAL_JUSTIFIED);
+    }
+  }
+
+  @Test
+  void anOpeningIsRefusedForRoomOnlyAtAPrice() throws IOException {
+    Receipt opening = executed(Action.OpenAuction.class);
+    Receipt refused =
+        with(
+            with(first(it -> it.refusal() != null), "id", opening.id()),
+            "refusal",
+            new Refusal.NoRoom("it"));
+    assertThat(broken(TRUE.replacing(opening, refused))).contains(Promise.REFUSAL_JUSTIFIED);
+    Receipt priced = with(refused, "surcharge", new Surcharge(1, 0));
+    assertThat(broken(TRUE.replacing(opening, priced))).doesNotContain(Promise.REFUSAL_JUSTIFIED);
+  }
+
+  @Test
+  void aDepositIsKeptOrChargedToWhatKeepsNothing() throws IOException {
+    Map<Receipt, String> complaints =
+        Map.of(
+            executed(Action.OpenAuction.class), "kept its deposit", TRANSFER, "charged for room");
+    for (Receipt receipt : complaints.keySet()) {
+      Rehearsed network =
+          TRUE.replacing(receipt, with(receipt, "surcharge", new Surcharge(1_000_000, 0)));
+      assertThat(audit(network.record(Share.ALL), network).violations())
+          .anyMatch(found -> found.toString().contains(complaints.get(receipt)));
     }
   }
 
