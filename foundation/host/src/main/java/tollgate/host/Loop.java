@@ -20,7 +20,9 @@ public interface Loop {
     /** Checks what clients submit. */
     DOOR,
     /** Slow disk work: snapshots, pruning and serving old data. */
-    BULK
+    BULK,
+    /** Hashes beside {@link #EXECUTE}, while that runs a large cut. */
+    ASSIST
   }
 
   /** Microseconds since 1970 by this machine's clock, which may be wrong and may jump. */

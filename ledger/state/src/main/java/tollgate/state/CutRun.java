@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -25,6 +26,7 @@ import tollgate.protocol.Supply;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
+import tollgate.state.store.RecordWrites;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
@@ -54,7 +56,7 @@ final class CutRun {
     }
   }
 
-  Applied apply() {
+  Applied apply(Executor helper) {
     books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
         MergeOrder.of(
@@ -65,9 +67,11 @@ final class CutRun {
       enact(rulings.get(position), order.get(position), position);
     }
     Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, bookings);
+    var records = new SideJob<>(helper, () -> recordsOf(outcome.changes()));
     List<Receipt> receipts = receipts(outcome.progress());
-    writeDown(receipts, outcome.changes());
-    ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts);
+    var hashing = new SideJob<>(helper, () -> ReceiptTree.of(previous.receiptsRoot(), receipts));
+    writeDown(receipts, records);
+    ReceiptTree tree = hashing.result();
     Checkpoint checkpoint =
         new Checkpoint(
             cut.height(),
@@ -197,16 +201,15 @@ final class CutRun {
     return receipt;
   }
 
+  private static RecordWrites recordsOf(List<Outcome.Change> changes) {
+    return new RecordWrites(
+        RecordKind.MACHINE, changes.size(), i -> changes.get(i).key(), i -> changes.get(i).value());
+  }
+
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
-  private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
+  private void writeDown(List<Receipt> receipts, SideJob<RecordWrites> records) {
     new PurseChanges(receipts).writeTo(books.store());
-    books
-        .store()
-        .writeAll(
-            RecordKind.MACHINE,
-            changes.size(),
-            i -> changes.get(i).key(),
-            i -> changes.get(i).value());
+    books.store().writeAll(records.result());
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

@@ -3,6 +3,7 @@ package tollgate.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.ChannelType;
@@ -62,10 +63,16 @@ public final class Ledger {
     return checkpoint;
   }
 
+  /** Runs a cut on this thread alone. */
   public Applied apply(Cut cut) {
+    return apply(cut, _ -> {});
+  }
+
+  /** The same result, sooner if {@code helper} runs the hashing that it is offered. It need not. */
+  public Applied apply(Cut cut, Executor helper) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
-    Applied applied = new CutRun(books, checkpoint, cut).apply();
+    Applied applied = new CutRun(books, checkpoint, cut).apply(helper);
     rules = cut.rules();
     checkpoint = applied.checkpoint();
     return applied;

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
@@ -41,7 +42,8 @@ import tollgate.prover.Prover;
 
 /**
  * A small ledger to tell stories on. Every cut is also applied to a copy that was just restored
- * from a snapshot, and the two must agree; and no id may get two final receipts.
+ * from a snapshot and has a helper thread, and the two must agree; and no id may get two final
+ * receipts.
  */
 final class Exchange {
   static final int USERS = 8;
@@ -236,7 +238,7 @@ final class Exchange {
     if (!isChecked) {
       return ledger.apply(cut);
     }
-    Applied again = restored().apply(cut);
+    Applied again = restored().apply(cut, ForkJoinPool.commonPool());
     Applied applied = ledger.apply(cut);
     assertThat(again.receipts()).isEqualTo(applied.receipts());
     assertThat(again.dropped()).isEqualTo(applied.dropped());

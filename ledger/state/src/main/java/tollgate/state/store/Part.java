@@ -33,11 +33,15 @@ record Part(RecordKind kind, Hash key, int number) implements Comparable<Part> {
     return new Part(kind, key, number + 1);
   }
 
+  boolean isFollowedIn(byte[] value) {
+    return (number + 1L) * PAYLOAD_BYTES_MAX < value.length;
+  }
+
   /** This piece of a whole value. */
   byte[] blob(byte[] value) {
     int start = number * PAYLOAD_BYTES_MAX;
     int length = Math.min(PAYLOAD_BYTES_MAX, value.length - start);
-    Encoder header = encode(new Encoder(HEADER_BYTES).bool(start + length < value.length));
+    Encoder header = encode(new Encoder(HEADER_BYTES).bool(isFollowedIn(value)));
     byte[] blob = Arrays.copyOf(header.toArray(), HEADER_BYTES + length);
     System.arraycopy(value, start, blob, HEADER_BYTES, length);
     return blob;

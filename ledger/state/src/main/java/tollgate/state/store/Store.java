@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.protocol.Amount;
@@ -100,21 +99,18 @@ public final class Store {
     removeFrom(first, first.treeKey());
   }
 
-  /** {@link #put} for each key, or {@link #remove} where it has no value, faster. */
-  public void writeAll(
-      RecordKind kind, int count, IntFunction<Hash> keyAt, IntFunction<byte @Nullable []> valueAt) {
-    Hash[] treeKeys = new Hash[count];
-    Arrays.setAll(treeKeys, i -> new Part(kind, keyAt.apply(i), 0).treeKey());
+  /** {@link #put} or {@link #remove} for each key, faster. */
+  public void writeAll(RecordWrites all) {
     writeInBatches(
         RECORDS,
-        treeKeys,
+        all.treeKeys,
         i -> {
-          Part first = new Part(kind, keyAt.apply(i), 0);
-          byte[] value = valueAt.apply(i);
-          if (value == null) {
-            removeFrom(first, treeKeys[i]);
+          RecordWrites.Write write = all.writes[i];
+          if (write.value() == null || write.blob() == null) {
+            removeFrom(write.first(), all.treeKeys[i]);
           } else {
-            putFrom(first, treeKeys[i], value);
+            boolean wasFollowed = putBlob(all.treeKeys[i], write.blobHash(), write.blob());
+            putAfter(write.first(), write.value(), wasFollowed);
           }
         });
   }
@@ -162,8 +158,11 @@ public final class Store {
 
   private void putFrom(Part part, Hash treeKey, byte[] value) {
     byte[] blob = part.blob(value);
-    boolean wasFollowed = putBlob(treeKey, Hash.of(blob), blob);
-    if (Part.isFollowed(blob)) {
+    putAfter(part, value, putBlob(treeKey, Hash.of(blob), blob));
+  }
+
+  private void putAfter(Part part, byte[] value, boolean wasFollowed) {
+    if (part.isFollowedIn(value)) {
       putFrom(part.next(), part.next().treeKey(), value);
     } else if (wasFollowed) {
       removeFrom(part.next(), part.next().treeKey());

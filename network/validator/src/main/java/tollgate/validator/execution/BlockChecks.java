@@ -2,6 +2,7 @@ package tollgate.validator.execution;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,6 @@ import tollgate.validator.metrics.Stage;
  * that the {@link Rota} gives to others waits for their endorsements.
  */
 public final class BlockChecks {
-  /** How long a final block waits for endorsements, before we verify its signatures after all. */
-  static final long PATIENCE_MICROS = 200_000;
-
   private static final int BATCH_BYTES = 32 << 10;
   private static final int OWN_ENTRIES_MAX = 2048;
 
@@ -63,7 +61,7 @@ public final class BlockChecks {
   private final Endorsers endorsers;
   private final Rota rota;
   private final Map<Block, Check> notYetFinal = new HashMap<>();
-  private final Map<Hash, Check> leftToOthers = new HashMap<>();
+  private final Map<Hash, Check> leftToOthers = new LinkedHashMap<>();
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
@@ -118,9 +116,8 @@ public final class BlockChecks {
     rota.onHeard(peer);
     for (Hash payload : endorsement.payloads()) {
       endorsers.add(peer, payload);
-      Check check = endorsers.areEnoughFor(payload) ? leftToOthers.remove(payload) : null;
-      if (check != null) {
-        (check.isFinal ? urgent : early).add(check);
+      if (endorsers.areEnoughFor(payload)) {
+        takeUp(payload);
       }
     }
     checkNext();
@@ -138,27 +135,39 @@ public final class BlockChecks {
       }
       checks.add(check);
     }
-    if (!leftToOthers.isEmpty()) {
-      loop.after(PATIENCE_MICROS, () -> stopWaitingFor(checks));
-    }
     checkNext();
     return checks;
   }
 
-  private void stopWaitingFor(List<Check> checks) {
-    boolean isFirst = true;
-    for (Check check : checks) {
-      if (leftToOthers.remove(check.payload(), check)) {
-        // Passing someone over changes the rota, by which the rest were not yet shared out.
-        if (isFirst) {
-          rota.onOverdue(check.block);
-        }
-        isFirst = false;
-        metrics.count(Count.ENDORSEMENTS_OVERDUE);
-        urgent.add(check);
+  /** Whether any block waits for endorsements. */
+  boolean isWaitingForOthers() {
+    return !leftToOthers.isEmpty();
+  }
+
+  /** Verifies here whichever of these still wait, and stands in for those who kept them waiting. */
+  void stopWaitingFor(List<Check> checks) {
+    List<Check> overdue =
+        checks.stream().filter(check -> leftToOthers.remove(check.payload(), check)).toList();
+    if (overdue.isEmpty()) {
+      return;
+    }
+    metrics.count(Count.ENDORSEMENTS_OVERDUE, overdue.size());
+    urgent.addAll(overdue);
+    // Passing someone over changes the rota, so a second block would blame the wrong ones.
+    rota.onOverdue(overdue.getFirst().block);
+    for (Check check : List.copyOf(leftToOthers.values())) {
+      if (rota.isOurs(check.block)) {
+        takeUp(check.payload());
       }
     }
     checkNext();
+  }
+
+  private void takeUp(Hash payload) {
+    Check check = leftToOthers.remove(payload);
+    if (check != null) {
+      (check.isFinal ? urgent : early).add(check);
+    }
   }
 
   private void checkNext() {

@@ -28,6 +28,15 @@ public final class Executor {
   /** Enough to keep the worker busy. A question to the ledger waits behind no more than these. */
   private static final int WITH_WORKER_MAX = 2;
 
+  /** In a smaller cut, a second thread would save under 2 ms. */
+  private static final int ASSISTED_ENTRIES_MIN = 512;
+
+  /**
+   * How long a final cut waits for endorsements. Behind a backlog it waits until its turn, since
+   * verifying more would only lengthen the backlog.
+   */
+  private static final long PATIENCE_MICROS = 200_000;
+
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
   /** One ledger's life. Results from an earlier one are thrown away. */
@@ -97,6 +106,9 @@ public final class Executor {
     Invariant.check(cut.cut().height() == finalHeight + 1, "final cuts come in order");
     finalHeight++;
     waiting.add(new Waiting(cut.anchor(), checks.onFinal(cut.blocks()), loop.nowMicros()));
+    if (checks.isWaitingForOthers()) {
+      loop.after(PATIENCE_MICROS, this::runChecked);
+    }
     runChecked();
   }
 
@@ -105,9 +117,15 @@ public final class Executor {
     Run current = run;
     while (current != null
         && finalHeight - waiting.size() - executedHeight < WITH_WORKER_MAX
-        && !waiting.isEmpty()
-        && waiting.element().checks().stream().allMatch(check -> check.result() != null)) {
-      Waiting cut = waiting.remove();
+        && !waiting.isEmpty()) {
+      Waiting cut = waiting.element();
+      if (cut.checks().stream().anyMatch(check -> check.result() == null)) {
+        if (loop.nowMicros() - cut.finalMicros() >= PATIENCE_MICROS) {
+          checks.stopWaitingFor(cut.checks());
+        }
+        return;
+      }
+      waiting.remove();
       List<CheckedBlock> blocks =
           cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
       loop.work(
@@ -134,15 +152,15 @@ public final class Executor {
     long begunMicros = loop.nowMicros();
     Checkpoint previous = on.ledger().checkpoint();
     tollgate.consensus.Cut agreed = cut.anchor().cut();
+    Cut next =
+        new Cut(
+            agreed.height(),
+            agreed.hash(),
+            agreed.timeMs(),
+            lanes(blocks),
+            rulesAt.apply(agreed.timeMs()));
     Applied applied =
-        on.ledger()
-            .apply(
-                new Cut(
-                    agreed.height(),
-                    agreed.hash(),
-                    agreed.timeMs(),
-                    lanes(blocks),
-                    rulesAt.apply(agreed.timeMs())));
+        isLarge(blocks) ? on.ledger().apply(next, this::assist) : on.ledger().apply(next);
     return new Executed(
         cut.anchor(),
         blocks,
@@ -150,6 +168,14 @@ public final class Executor {
         applied,
         on.pinner().apply(on.ledger()).orElse(null),
         new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
+  }
+
+  private static boolean isLarge(List<CheckedBlock> blocks) {
+    return blocks.stream().mapToInt(block -> block.entries().size()).sum() >= ASSISTED_ENTRIES_MIN;
+  }
+
+  private void assist(Runnable job) {
+    loop.work(Loop.Worker.ASSIST, job, () -> {});
   }
 
   private void finish(Run on, Executed executed) {

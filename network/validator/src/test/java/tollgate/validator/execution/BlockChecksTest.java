@@ -87,10 +87,11 @@ class BlockChecksTest {
     blocks.forEach(checks::onBlock);
     List<BlockChecks.Check> all = checks.onFinal(blocks);
 
-    world.runFor(BlockChecks.PATIENCE_MICROS - 1);
+    world.runFor(MOMENT_MICROS);
     assertThat(endorsedByUs).hasSizeBetween(10, 30);
-    long leftToOthers = blocks.size() - endorsedByUs.size();
+    int leftToOthers = blocks.size() - endorsedByUs.size();
 
+    checks.stopWaitingFor(all);
     world.runFor(MOMENT_MICROS);
     assertThat(all).allMatch(check -> check.result() != null);
     assertThat(metrics.of(Count.ENDORSEMENTS_OVERDUE)).isEqualTo(leftToOthers);
@@ -148,7 +149,8 @@ class BlockChecksTest {
   private CheckedBlock resultOf(BlockChecks checks, Block block) {
     checks.onBlock(block);
     BlockChecks.Check check = checks.onFinal(List.of(block)).getFirst();
-    world.runFor(BlockChecks.PATIENCE_MICROS + 2 * MOMENT_MICROS);
+    checks.stopWaitingFor(List.of(check));
+    world.runFor(2 * MOMENT_MICROS);
     return check.result();
   }
 
