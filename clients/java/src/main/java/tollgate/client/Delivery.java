@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -122,6 +123,9 @@ final class Delivery implements Dispatch.Job {
   }
 
   private void onTurnedAway(Peer peer, Problem problem) {
+    if (problem.reason().equals("busy")) {
+      dispatch.onBusy();
+    }
     if (REBUFFS.contains(problem.reason()) && ++rebuffs >= dispatch.options().rebuffsMax()) {
       giveUp();
     } else {
@@ -173,7 +177,9 @@ final class Delivery implements Dispatch.Job {
     }
     current = null;
     int doublings = Math.min(setbacks++ - QUICK_RETRIES, Integer.SIZE);
-    after(doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN << doublings, PAUSE_MS_MAX), this::tryNext);
+    long pauseMs = doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN << doublings, PAUSE_MS_MAX);
+    // Those who were turned away together must not all come back together.
+    after(pauseMs / 2 + ThreadLocalRandom.current().nextLong(pauseMs + 1), this::tryNext);
   }
 
   private void hedge(Peer slow, int round) {

@@ -73,6 +73,11 @@ final class Dispatch {
     hedgeCredit = Math.min(hedgeCredit + 1, SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE);
   }
 
+  /** A network that turns deployments away has no room for copies of those that it took. */
+  void onBusy() {
+    hedgeCredit = Math.max(0, hedgeCredit - RECEIPTS_PER_HEDGE);
+  }
+
   void giveUpAll() {
     List.copyOf(open).forEach(Job::giveUp);
   }
