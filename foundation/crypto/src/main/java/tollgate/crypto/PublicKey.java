@@ -36,8 +36,6 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
           FIELD.subtract(BigInteger.ONE),
           ORDER_EIGHT_Y,
           FIELD.subtract(ORDER_EIGHT_Y));
-  private static final ThreadLocal<Signature> VERIFIER =
-      ThreadLocal.withInitial(PublicKey::newVerifier);
 
   public PublicKey {
     if (bytes.length() != BYTES) {
@@ -62,7 +60,7 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
       return false;
     }
     try {
-      Signature verifier = VERIFIER.get();
+      Signature verifier = Verifier.OF_THREAD.get();
       verifier.initVerify(new X509Form(bytes));
       verifier.update(message);
       return verifier.verify(signature);
@@ -91,11 +89,16 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
     return y.compareTo(FIELD) < 0 && !SMALL_ORDER_YS.contains(y);
   }
 
-  private static Signature newVerifier() {
-    try {
-      return Signature.getInstance("Ed25519", AmazonCorrettoCryptoProvider.INSTANCE);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
+  /** Apart, because a class that names the provider makes the JVM check its signed jar: 0.1 s. */
+  private static final class Verifier {
+    static final ThreadLocal<Signature> OF_THREAD = ThreadLocal.withInitial(Verifier::create);
+
+    private static Signature create() {
+      try {
+        return Signature.getInstance("Ed25519", AmazonCorrettoCryptoProvider.INSTANCE);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
     }
   }
 
