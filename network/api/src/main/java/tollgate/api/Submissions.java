@@ -2,7 +2,9 @@ package tollgate.api;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
@@ -58,7 +60,8 @@ final class Submissions {
       validator.submit(
           request.source(),
           deployments.get(i),
-          admission -> shipment.onAdmission(index, bytes, admission));
+          admission -> shipment.onAdmission(index, bytes, admission),
+          why -> shipment.onWithdrawn(index, why));
     }
   }
 
@@ -68,7 +71,7 @@ final class Submissions {
     private final Consumer<Progress> report;
     private final List<Answer> latest;
     private final List<Hash> ids;
-    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final Map<Integer, Subscription> subscriptions = new HashMap<>();
     private List<Answer> news = new ArrayList<>();
     private int atDoor;
     private int awaited;
@@ -101,9 +104,19 @@ final class Submissions {
       }
     }
 
+    void onWithdrawn(int index, Unavailable why) {
+      Subscription subscription = subscriptions.remove(index);
+      if (subscription != null) {
+        subscription.cancel();
+        waiters--;
+        onAwaited(new Answer.Rejected(index, Replies.problemOf(why, ErrorCode.NOT_ADMITTED)));
+      }
+    }
+
     void stopWaiting() {
-      subscriptions.forEach(Subscription::cancel);
+      subscriptions.values().forEach(Subscription::cancel);
       waiters -= subscriptions.size();
+      subscriptions.clear();
     }
 
     private void onAdmitted(int index, Hash id) {
@@ -112,13 +125,14 @@ final class Submissions {
       if (waitMs > 0 && waiters < WAITERS_MAX && !exchange.isFinished()) {
         waiters++;
         awaited++;
-        subscriptions.add(
-            validator.receipts().await(id, proof -> onReceipt(new Answer.Certified(index, proof))));
+        subscriptions.put(
+            index,
+            validator.receipts().await(id, proof -> onAwaited(new Answer.Certified(index, proof))));
       }
     }
 
     /** A cut's receipts come in one task, so a report that follows it carries them all. */
-    private void onReceipt(Answer answer) {
+    private void onAwaited(Answer answer) {
       note(answer);
       awaited--;
       if (atDoor == 0 && !isReportDue) {

@@ -25,6 +25,7 @@ import tollgate.state.Ledger;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Subscription;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.door.Door;
 import tollgate.validator.door.Lane;
@@ -125,7 +126,13 @@ public final class Validator implements Network.Receiver {
 
   /** {@code source} names the sender, among whom the door's queues are fair. */
   public void submit(long source, byte[] deployment, Consumer<Admission> answer) {
-    door.submit(source, deployment, phase().whyClosed(), answer);
+    submit(source, deployment, answer, _ -> {});
+  }
+
+  /** {@code withdrawn} hears if a dear deployment is admitted, and its turn then never comes. */
+  public void submit(
+      long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
+    door.submit(source, deployment, phase().whyClosed(), answer, withdrawn);
   }
 
   public Receipts receipts() {

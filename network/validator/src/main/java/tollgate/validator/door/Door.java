@@ -23,7 +23,7 @@ import tollgate.validator.metrics.Stage;
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {
   /** For light deployments: half the core at most for failures, and about 4,000 waiting. */
-  static final Line.Limits EXPRESS = new Line.Limits(1_000_000, 500_000, 12_000, 12, true);
+  static final Line.Limits EXPRESS = new Line.Limits(1_000_000, 500_000, 12_000, 48, true);
 
   /** For large ones. Fairness among sources alone would give a busy one a share in thousands. */
   static final Line.Limits SLOW = new Line.Limits(50_000, 100_000, 4_000, 1, false);
@@ -67,9 +67,16 @@ public final class Door {
     this.last = new Line(loop, LAST, this::check, evict);
   }
 
-  /** With {@code closed}, only bytes that are no deployment at all get another answer. */
+  /**
+   * With {@code closed}, only bytes that are no deployment at all get another answer. {@code
+   * withdrawn} hears if an admitted deployment is dropped because its turn never came.
+   */
   public void submit(
-      long source, byte[] bytes, Optional<Unavailable> closed, Consumer<Admission> answer) {
+      long source,
+      byte[] bytes,
+      Optional<Unavailable> closed,
+      Consumer<Admission> answer,
+      Consumer<Unavailable> withdrawn) {
     metrics.count(Count.SUBMITTED);
     Consumer<Admission> counted = answer.andThen(admission -> note(source, admission));
     switch (Deployment.read(bytes).then(verdicts::checkNetwork)) {
@@ -78,7 +85,13 @@ public final class Door {
       case Verdict.Valid<Deployment>(Deployment read) -> {
         Submission submission =
             new Submission(
-                source, Bytes.wrap(bytes), read, read.payer(), loop.nowMicros(), counted);
+                source,
+                Bytes.wrap(bytes),
+                read,
+                read.payer(),
+                loop.nowMicros(),
+                counted,
+                withdrawn);
         closed.ifPresentOrElse(why -> submission.turnAway(why), () -> screen(submission));
       }
     }
@@ -111,7 +124,7 @@ public final class Door {
 
   private void line(Submission submission, Claim claim) {
     long cost = submission.checkCost(lane.ledgerHasProgram(submission.deployment().programHash()));
-    if (lane.reputation().standingOf(claim) == Standing.DOUBTED) {
+    if (lane.reputation().isUnpromising(claim)) {
       last.add(submission, cost);
     } else {
       (cost <= Cost.LIGHT_MAX ? express : slow).add(submission, cost);

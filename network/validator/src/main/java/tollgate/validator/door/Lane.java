@@ -104,7 +104,7 @@ public final class Lane {
     if (block.lane() != self) {
       for (Entry entry : block.entries()) {
         seenElsewhere.put(entry.id(), true);
-        throttle.onSeen(priceOf(entry));
+        throttle.onSeen(block.lane(), priceOf(entry));
       }
     }
   }
@@ -292,6 +292,7 @@ public final class Lane {
     @Override
     public void turnOut() {
       mempool.remove(pending);
+      submission.withdrawn().accept(Denial.DEAR.answer);
     }
   }
 }

@@ -22,8 +22,8 @@ public final class LaneConduct {
   static final long HOLD_MICROS = 30_000_000;
   static final long WASTE_BURST = 2_000_000;
 
-  /** Twice what an honest door lets in of dear deployments. */
-  private static final int MARGIN = 2;
+  /** Eight times what an honest door lets in of dear deployments. */
+  private static final int MARGIN = 8;
 
   private final Loop loop;
   private final Metrics metrics;

@@ -3,6 +3,8 @@ package tollgate.validator.door;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tollgate.host.Host;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
@@ -17,8 +19,11 @@ final class Lobby {
   /** Their clients have tried several other doors by then. */
   static final long PATIENCE_MICROS = 10_000_000;
 
-  /** Our lane may take this many even shares, so a flood at one door cannot spend them all. */
-  static final int LANE_SHARES = 4;
+  /**
+   * A lane may take this many even shares of the newcomers' rate. So neither a flood at one door
+   * nor a third of the validators lying together can keep the budget spent.
+   */
+  static final int LANE_SHARES = 2;
 
   static final long LANE_BURST = 100_000;
 
@@ -69,6 +74,7 @@ final class Lobby {
   private final Runnable afterTick;
   private final Commons commons;
   private final Allowance laneShare;
+  private final List<Allowance> othersShares;
   private final List<Place> places = new ArrayList<>();
   private boolean isTicking;
 
@@ -78,11 +84,13 @@ final class Lobby {
     this.metrics = metrics;
     this.reputation = reputation;
     this.commons = new Commons(lanes, now());
-    this.laneShare = new Allowance(laneCostPerSecond(lanes), LANE_BURST, now());
+    Supplier<Allowance> share = () -> new Allowance(laneCostPerSecond(lanes), LANE_BURST, now());
+    this.laneShare = share.get();
+    this.othersShares = Stream.generate(share).limit(lanes).toList();
   }
 
   static double laneCostPerSecond(int lanes) {
-    return (double) LANE_SHARES * Commons.costPerSecond(Standing.PROVEN) / lanes;
+    return (double) LANE_SHARES * Commons.costPerSecond(Standing.NEW) / lanes;
   }
 
   /** The doubted have one place, and only while they have a chance: the rest cost no check. */
@@ -145,11 +153,19 @@ final class Lobby {
   /** Charges for a dear entry in our own lane. */
   void spend(long cost) {
     laneShare.spend(cost, now());
-    onSeen(cost);
+    charge(cost);
   }
 
-  /** Charges for a dear entry in any lane. */
-  void onSeen(long cost) {
+  /** Charges for a dear entry in another lane, unless an honest door could not have let it in. */
+  void onSeen(int lane, long cost) {
+    Allowance share = othersShares.get(lane);
+    if (share.left(now()) > 0) {
+      share.spend(cost, now());
+      charge(cost);
+    }
+  }
+
+  private void charge(long cost) {
     commons.spend(cost, now());
     metrics.count(Count.DEAR_COST_SEEN, cost);
   }

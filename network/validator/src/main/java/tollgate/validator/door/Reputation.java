@@ -13,7 +13,6 @@ import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
-import tollgate.validator.pace.Allowance;
 
 /** What sources, payers and programs have done lately, at this door and in final cuts. */
 final class Reputation {
@@ -25,38 +24,26 @@ final class Reputation {
 
   private static final int TRACKED_MAX = 4096;
 
-  /**
-   * Offences, and long runs that are denied or must wait, beyond which there are signs of a flood.
-   * One a second is forgiven.
-   */
-  static final int TROUBLES_MAX = 1;
-
-  /** A flood is remembered for this many seconds. */
-  static final int TROUBLE_DEBT_MAX = 10;
-
-  /** So many admissions make up for one trouble, so that a busy door's mishaps are no flood. */
-  private static final int TROUBLE = 4;
-
   private record Shipped(int lane, Entry entry) {}
 
   private final Loop loop;
   private final LaneConduct conduct;
   private final Manners manners = new Manners();
-  private final Standings<Long> sources = new Standings<>();
+  private final Credits<Long> sources = new Credits<>();
 
   /** Kept apart from waste, so that large deployments never cost a source its small ones. */
-  private final Standings<Long> bulkSenders = new Standings<>();
+  private final Credits<Long> bulkSenders = new Credits<>();
 
-  private final Standings<Hash> payers = new Standings<>();
+  private final Credits<Hash> payers = new Credits<>();
   private final PayerShares shares = new PayerShares();
   private final Recent<Hash, Integer> copies = new Recent<>(TRACKED_MAX);
   private final Programs programs = new Programs();
-  private final Allowance calm;
+  private final Calm calm;
 
   Reputation(Loop loop, LaneConduct conduct) {
     this.loop = loop;
     this.conduct = conduct;
-    this.calm = new Allowance(TROUBLE, TROUBLES_MAX * TROUBLE, now());
+    this.calm = new Calm(now());
   }
 
   Standing standingOf(Claim claim) {
@@ -65,6 +52,14 @@ final class Reputation {
             && payers.isGood(claim.payer(), now())
             && (claim.isLight() || bulkSenders.isGood(claim.source(), now()));
     return isGood ? manners.of(claim.source(), now()) : Standing.DOUBTED;
+  }
+
+  /**
+   * Whether its check is likely to be in vain. A sender whom the merge refuses still signs well.
+   */
+  boolean isUnpromising(Claim claim) {
+    Standing standing = claim.isLight() ? manners.of(claim.source(), now()) : standingOf(claim);
+    return standing == Standing.DOUBTED;
   }
 
   /** The fraction of a payer's submissions to admit. */
@@ -86,7 +81,7 @@ final class Reputation {
   void onLightAdmitted(long source) {
     manners.add(source, 1, now());
     bulkSenders.reward(source, now());
-    calm.spend(-1, now());
+    calm.onAdmission(now());
   }
 
   /** The source has sent something invalid or unfunded. */
@@ -112,14 +107,14 @@ final class Reputation {
     onPressing(claim);
     if (claim.isLongRun()) {
       onTrouble();
-      sources.charge(claim.source(), Standings.CREDIT / 2, now());
+      sources.charge(claim.source(), Credits.CREDIT / 2, now());
     }
   }
 
   /** Only for a claim whose signatures hold, or anyone could ruin any payer. */
   void onPayerDenied(Claim claim) {
     if (claim.isLongRun()) {
-      payers.charge(claim.payer(), Standings.CREDIT / 2, now());
+      payers.charge(claim.payer(), Credits.CREDIT / 2, now());
     }
   }
 
@@ -178,11 +173,11 @@ final class Reputation {
   }
 
   void onTrouble() {
-    calm.spendDownTo((long) -TROUBLE_DEBT_MAX * TROUBLE, TROUBLE, now());
+    calm.onTrouble(now());
   }
 
-  private boolean isCalm() {
-    return calm.left(now()) >= 0;
+  boolean isCalm() {
+    return calm.holds(now());
   }
 
   /** A refusal costs its sender nothing. Expiry is no one's fault: the network may have stalled. */

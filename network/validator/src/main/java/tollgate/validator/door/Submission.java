@@ -13,7 +13,8 @@ record Submission(
     Deployment deployment,
     Hash payer,
     long submittedMicros,
-    Consumer<Admission> answer) {
+    Consumer<Admission> answer,
+    Consumer<Unavailable> withdrawn) {
   private static final int HASHING_DIVISOR = 8;
 
   int signers() {

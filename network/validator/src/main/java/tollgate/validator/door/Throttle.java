@@ -13,7 +13,12 @@ final class Throttle {
   /** For the light deployments of senders in doubt, in all lanes together. */
   static final long DOUBTED_COST_PER_SECOND = 10_000;
 
-  /** The same for each program with no record, during a flood, from sources with none. */
+  /** What each light deployment adds to that on a calm day: a busy network has more mishaps. */
+  static final long DOUBTED_EARNED = 10;
+
+  /**
+   * In all lanes together, for each program with no record, during a flood, from sources with none.
+   */
   static final long UNTRIED_COST_PER_SECOND = 20_000;
 
   private static final int UNTRIED_MAX = 1024;
@@ -64,9 +69,9 @@ final class Throttle {
   }
 
   /** Hears of an entry in another lane's block. */
-  void onSeen(long cost) {
+  void onSeen(int lane, long cost) {
     if (cost > Cost.LIGHT_MAX) {
-      lobby.onSeen(cost);
+      lobby.onSeen(lane, cost);
     }
   }
 
@@ -95,6 +100,9 @@ final class Throttle {
               probation.allowance().spend(Math.max(claim.cost(), Cost.TYPICAL), now());
               metrics.count(Count.ADMITTED_ON_PROBATION);
             });
+    if (reputation.isCalm()) {
+      doubted.allowance().spend(-DOUBTED_EARNED, now());
+    }
     reputation.onLightAdmitted(claim.source());
     guest.letIn();
   }

@@ -49,8 +49,8 @@ final class Doors {
   }
 
   /** Shows every door a dear entry at once. */
-  void showAll(long cost) {
-    seats.forEach(seat -> seat.throttle().onSeen(cost));
+  void showAll(int lane, long cost) {
+    seats.forEach(seat -> seat.throttle().onSeen(lane, cost));
   }
 
   int any() {
@@ -86,7 +86,7 @@ final class Doors {
             to ->
                 world.after(
                     world.random().nextLong(JOURNEY_MICROS_MIN, JOURNEY_MICROS_MAX),
-                    () -> seats.get(to).throttle().onSeen(cost)));
+                    () -> seats.get(to).throttle().onSeen(from, cost)));
   }
 
   private final class Guest implements Lobby.Guest {

@@ -16,8 +16,8 @@ class SharesTest {
 
   @Test
   void aStandingForgivesARunOfRefusalsAndRecoversFromAnyDebt() {
-    Standings<Long> standings = new Standings<>();
-    standings.charge(1L, Standings.CREDIT - 1, 0);
+    Credits<Long> standings = new Credits<>();
+    standings.charge(1L, Credits.CREDIT - 1, 0);
     assertThat(standings.isGood(1L, 0)).isTrue();
     standings.charge(1L, 1, 0);
     assertThat(standings.isGood(1L, 0)).isFalse();
@@ -29,7 +29,7 @@ class SharesTest {
 
   @Test
   void oneRefusalInFourNeverLowersAStanding() {
-    Standings<Long> standings = new Standings<>();
+    Credits<Long> standings = new Credits<>();
     for (int i = 0; i < 100_000; i++) {
       if (i % 4 == 0) {
         standings.charge(1L, Cost.TYPICAL, 0);

@@ -19,7 +19,7 @@ class ThrottleTest {
 
   @Test
   void aFullLobbyTurnsOutTheLargestForASmallerOneAndDeniesItsEqual() {
-    doors.showAll(Commons.DEBT_MAX);
+    doors.showAll(1, Commons.DEBT_MAX);
     long third = Lobby.ROOM / 3;
     for (long source = 1; source <= 3; source++) {
       assertThat(submit(source, FRESH, third)).isEmpty();
@@ -33,7 +33,7 @@ class ThrottleTest {
 
   @Test
   void aGuestWhoseTurnNeverComesIsTurnedOut() {
-    doors.showAll(Long.MAX_VALUE);
+    doors.showAll(1, Long.MAX_VALUE);
     submit(1, FRESH, Cost.LIGHT_MAX + 1);
     doors.world.runFor(Lobby.PATIENCE_MICROS - 1);
     assertThat(doors.turnedOut).isEmpty();
@@ -56,11 +56,26 @@ class ThrottleTest {
   }
 
   @Test
+  void aThirdOfTheLanesLyingTogetherCannotKeepANewProgramOut() {
+    for (int second = 0; second < 70; second++) {
+      for (int liar = 1; liar < 100; liar++) {
+        doors.showAll(liar, second == 0 ? Lobby.LANE_BURST : Cost.LIGHT_MAX + 1);
+      }
+      if (second == 60) {
+        submit(1, FRESH, Cost.MIDDLING_MAX);
+      }
+      doors.world.runFor(SECOND);
+    }
+
+    assertThat(waitsMicros).singleElement().matches(wait -> wait < 2 * SECOND);
+  }
+
+  @Test
   void lightDeploymentsEarnAMiddlingOneThatDoesNotWait() {
     for (int i = 0; i < Manners.PROVEN_SCORE; i++) {
       submit(1, FAMILIAR, Cost.LIGHT_MAX);
     }
-    doors.showAll(Commons.BURST_SECONDS * Commons.costPerSecond(Standing.NEW));
+    doors.showAll(1, Commons.BURST_SECONDS * Commons.costPerSecond(Standing.NEW));
     waitsMicros.clear();
 
     submit(1, FRESH, Cost.MIDDLING_MAX);
@@ -71,14 +86,17 @@ class ThrottleTest {
   }
 
   @Test
-  void aSourceInDoubtCanMendAMistakeAtOnce() {
+  void aSourceInDoubtCanMendOneMistakeAtOnceAndNotMany() {
     doors.junk(0, 1);
     for (int i = 0; i < 100; i++) {
       assertThat(submit(1, FAMILIAR, Cost.TYPICAL)).isEmpty();
     }
 
     doors.makeFamiliar(FAMILIAR);
-    doors.junk(0, 2);
+    for (int i = 0; i < 3; i++) {
+      doors.junk(0, 2);
+    }
+    assertThat(submit(2, FAMILIAR, Cost.TYPICAL)).isEmpty();
     assertThat(submit(2, FAMILIAR, Cost.TYPICAL)).contains(Denial.DOUBTED);
   }
 
@@ -97,7 +115,7 @@ class ThrottleTest {
     assertThat(submit(3, FAMILIAR, Cost.TYPICAL)).isEmpty();
     assertThat(submit(1, FRESH, Cost.TYPICAL)).isEmpty();
 
-    doors.world.runFor(Reputation.TROUBLE_DEBT_MAX * SECOND);
+    doors.world.runFor(Calm.MEMORY_SECONDS * SECOND);
     for (long source = 4; source < 100; source++) {
       assertThat(submit(source, FRESH, Cost.TYPICAL)).isEmpty();
     }

@@ -111,6 +111,27 @@ class DoorTest {
   }
 
   @Test
+  void everyLongRunThatIsAdmittedEndsInAReceiptOrIsWithdrawn() {
+    List<Hash> served = new ArrayList<>();
+    List<Hash> withdrawn = new ArrayList<>();
+    List<Hash> sent = new ArrayList<>();
+    // Other lanes spend the budget, so that these have to wait.
+    for (int door = 1; door < 4; door++) {
+      rig.deploy(door, deployments.run(Deployments.idleProgram(800_000), door, window()));
+    }
+    for (int source = 1; source <= 10; source++) {
+      Deployment run = deployments.run(Deployments.idleProgram(800_000), source, window());
+      sent.add(run.id());
+      rig.at(0).submit(source, run.toBytes(), _ -> {}, _ -> withdrawn.add(run.id()));
+      rig.at(0).receipts().await(run.id(), _ -> served.add(run.id()));
+    }
+
+    rig.await("each has its answer", () -> served.size() + withdrawn.size() == sent.size());
+    assertThat(served).isNotEmpty().doesNotContainAnyElementsOf(withdrawn);
+    assertThat(withdrawn).isNotEmpty().hasSize((int) rig.count(0, Count.TURNED_OUT));
+  }
+
+  @Test
   void aCopyThatAnotherLaneAlreadyCarriesIsNotProposedAgain() {
     rig.cluster.weather().add((_, _, _) -> 40_000);
     Deployment payment = rig.payment();

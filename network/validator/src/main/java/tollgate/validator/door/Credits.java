@@ -4,10 +4,10 @@ import tollgate.codec.Recent;
 import tollgate.validator.pace.Allowance;
 
 /**
- * How sources, or payers, have behaved lately. Waste lowers a standing and useful deployments raise
+ * How sources, or payers, have behaved lately. Waste lowers a credit and useful deployments raise
  * it, so volume alone never hurts. Only those with something against them take up memory.
  */
-final class Standings<K extends Comparable<K>> {
+final class Credits<K extends Comparable<K>> {
   /** Forty refusals in a row are forgiven. */
   static final long CREDIT = 40 * Cost.TYPICAL;
 
