@@ -115,13 +115,17 @@ final class Room {
     if (!(effect instanceof Effect.Send send) || bytes > PASSING_BYTES_MAX) {
       return false;
     }
-    Name callee = send.port().published();
-    if (callee == null || callee.owner().serial() == author.serial() || !isData(send.fields())) {
+    if (!isCall(send, author) || !isData(send.fields())) {
       return false;
     }
     Occupancy occupancy = state.occupancy();
     return occupancy.bytesOf(author.deployer()) + bytes
         <= budget.shareBytes(occupancy.takenBytes() + bytes, rules);
+  }
+
+  private static boolean isCall(Effect.Send send, Author author) {
+    Name callee = send.port().published();
+    return callee != null && callee.owner().serial() != author.serial();
   }
 
   /** Large programs have a room of their own, so a flood of them leaves the rest alone. */
@@ -163,8 +167,10 @@ final class Room {
   private boolean mayPass(Effect effect, Author author) {
     if (effect instanceof Effect.Send send && send.term().timeMs() == null) {
       Channel channel = channelOf(send.port());
-      return channel != null
-          && channel.hasWaiting()
+      // A call that no one waits for bounces, and its receipt should give that reason.
+      boolean meetsOrBounces =
+          (channel != null && channel.hasWaiting()) || (rules != Rules.V1 && isCall(send, author));
+      return meetsOrBounces
           && !send.term().persistent()
           && (state.occupancy().isResident(author) || isData(send.fields()));
     }

@@ -162,6 +162,17 @@ class BookedRoomTest {
   }
 
   @Test
+  void aBidInTheCutOfTheCloseIsToldThatItIsLateAndNotThatTheRoomIsFull() {
+    Cut.Entry auction = exchange.auction("lot", 60_000);
+    exchange.cut(auction);
+    fillTo(FULL_BYTES);
+    exchange.nowMs += 60_000;
+    assertThat(Exchange.faults(run(exchange.bid(1, "lot", auction, 5))))
+        .containsExactly("no-contract");
+    assertThat(exchange.money(1)).isEqualTo(MONEY);
+  }
+
+  @Test
   void aCallToABusyProgramWaitsItsTurnInAFullRoom() {
     String slow =
         """
