@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tollgate.host.Loop;
@@ -66,12 +67,15 @@ final class Dialer {
     return (member < other) == ((member + other) % 2 == 0);
   }
 
-  /** Dials these in random order, those for whom we are the caller first. */
-  void start(IntStream peers) {
+  /**
+   * Dials these in random order, those for whom we are the caller first. Voting begins when a third
+   * of the links are still missing, so the near peers, who relay our votes, go before the far.
+   */
+  void start(IntStream peers, IntPredicate isNear) {
     peers.forEach(
         peer -> {
-          long deferenceMicros = isCaller(self, peer) ? 0 : TICK_MICROS;
-          enqueue(peer, random.nextLong(TICK_MICROS) + deferenceMicros, firstTries);
+          int rank = (isCaller(self, peer) ? 0 : 2) + (isNear.test(peer) ? 0 : 1);
+          enqueue(peer, rank * TICK_MICROS + random.nextLong(TICK_MICROS), firstTries);
         });
     scheduleTick();
   }

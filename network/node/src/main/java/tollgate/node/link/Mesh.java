@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
+import tollgate.crypto.Member;
 import tollgate.crypto.Signer;
 import tollgate.host.Network;
 import tollgate.node.host.SetupException;
@@ -92,7 +94,8 @@ public final class Mesh implements Network {
   }
 
   void startDialing(IntStream peers) {
-    dialer.start(peers);
+    List<Member> members = roster.committee().members();
+    dialer.start(peers, peer -> members.get(peer).region().equals(members.get(self).region()));
   }
 
   @Override

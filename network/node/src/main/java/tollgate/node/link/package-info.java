@@ -13,7 +13,8 @@
  * again. A new link replaces the old one, which may be half dead; of two that crossed, both sides
  * keep the one that the pair's <em>caller</em> dialed, and read the other a while longer, so that
  * no frame is lost. The kernel breaks a link whose bytes go unacknowledged. There are no
- * heartbeats.
+ * heartbeats. Dials keep to a {@link tollgate.node.link.DialPace}, and patience grows with the
+ * committee ({@link tollgate.node.link.Deadlines}).
  *
  * <p><b>Memory</b> is bounded for each link and for all together, in both directions: see {@link
  * tollgate.node.link.Outbox} and {@link tollgate.node.link.Inbox}.

@@ -15,6 +15,7 @@ import tollgate.host.fake.World;
 
 class DialerTest implements Dialer.Links {
   private static final int SIZE = 1_000;
+  private static final int NEAR_END = 251;
   private static final long SECOND = 1_000_000;
 
   private final World world = new World(3);
@@ -44,18 +45,19 @@ class DialerTest implements Dialer.Links {
 
   @Test
   void dialsEveryoneOnceAtAPaceAndThenRests() {
-    dialer.start(IntStream.range(1, SIZE));
+    start();
     world.runFor(10 * Dialer.TICK_MICROS);
     assertThat(dials.size()).isBetween(1, 10 * Dialer.DIALS_PER_TICK_MAX);
     world.runFor(60 * SECOND);
     assertThat(dials).hasSize(SIZE - 1).doesNotHaveDuplicates().doesNotContain(0);
+    assertThat(dials.subList(0, 125)).allMatch(peer -> peer < NEAR_END && Dialer.isCaller(0, peer));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {5, 20, 50})
   void aCrowdedNetworkIsKeptBusyButNotFlooded(int handshakesPerSecond) {
     crowdingMicros = SECOND / handshakesPerSecond;
-    dialer.start(IntStream.range(1, SIZE));
+    start();
     world.runFor(SIZE * crowdingMicros + SECOND);
     assertThat(linked.cardinality()).isEqualTo(SIZE - 1);
     assertThat(slowestMicros).isLessThan(5 * SECOND);
@@ -66,7 +68,7 @@ class DialerTest implements Dialer.Links {
     down.set(1, 334);
     failureMicros = 60 * SECOND;
     handshakeMicros = 3 * 237_000;
-    dialer.start(IntStream.range(1, SIZE));
+    start();
     world.runFor(20 * SECOND);
     assertThat(linked.cardinality()).isEqualTo(SIZE - 1 - down.cardinality());
   }
@@ -75,7 +77,7 @@ class DialerTest implements Dialer.Links {
   @ValueSource(ints = {99, 333, 999})
   void theRateOfDialsDoesNotGrowWithThePeersThatAreDown(int count) {
     down.set(1, count + 1);
-    dialer.start(IntStream.range(1, SIZE));
+    start();
     world.runFor(60 * SECOND);
     dials.clear();
     world.runFor(100 * SECOND);
@@ -86,7 +88,7 @@ class DialerTest implements Dialer.Links {
   @Test
   void findsAllSoonAfterAPartitionHealsThoughOthersStayDown() {
     down.set(1, 501);
-    dialer.start(IntStream.range(1, SIZE));
+    start();
     world.runFor(60 * SECOND);
     down.clear(1, 334);
     world.runFor(Dialer.RETRY_MICROS_MAX + Dialer.DEFERENCE_MICROS + SECOND);
@@ -96,7 +98,7 @@ class DialerTest implements Dialer.Links {
   @Test
   void theCallerRedialsALostLinkAtOnceAndTheOtherSideLater() {
     down.set(500, SIZE);
-    dialer.start(IntStream.range(1, SIZE));
+    start();
     world.runFor(10 * SECOND);
     for (int peer : List.of(1, 2)) {
       linked.clear(peer);
@@ -106,6 +108,10 @@ class DialerTest implements Dialer.Links {
     assertThat(List.of(linked.get(1), linked.get(2))).containsExactly(false, true);
     world.runFor(Dialer.DEFERENCE_MICROS);
     assertThat(linked.get(1)).isTrue();
+  }
+
+  private void start() {
+    dialer.start(IntStream.range(1, SIZE), peer -> peer < NEAR_END);
   }
 
   @Override
