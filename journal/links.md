@@ -77,7 +77,7 @@ the kernel's memory. It was packets.
 **The rig.** `Mirrors` (in the node module's tests) plays 999 members against one real validator, and returns each frame that it
 sends, since in a committee of equals a validator gets what it sends. They run in a network namespace, whose loopback passes only so many
 packets a second, both ways together (`tc qdisc add dev lo root tbf mpu 1600 burst 32k limit 300k`, at a rate of 1,600 bytes a packet). The
-validator shares a core with two busy loops. One run a row:
+validator shares a core with two busy loops. Links were counted every 5 s:
 
 | Build | Packets a second | Links of 999 |
 |---|---|---|
@@ -86,8 +86,8 @@ validator shares a core with two busy loops. One run a row:
 | Consensus asks each peer once, too | 2,000 | All in 15 s |
 | The same | 1,000 | **Stuck at 410** |
 | A window that follows the handshakes, too | 2,000 | All in 15 s |
-| The same | 1,000 | All in 30 s |
-| The same | 500 | 853 after 65 s, and rising |
+| The same | 1,000 | All in 25 s, and in 30 s |
+| The same | 500 | All in 70 s |
 
 In the first four rows the mirrors dialed 64 a second whatever happened, as a real peer then did at the least. Afterwards they shared one `DialPace`.
 
@@ -100,7 +100,8 @@ appeals a second. Both cures are in consensus; see [scale.md](scale.md). No pati
 still connecting, so the slower the network, the more were let in, and TCP's own control does nothing for a thousand connections of a few
 packets each. Now the window grows by one with each handshake that takes under 1.5 s, and shrinks by a quarter with each that takes longer. Shrinking by one,
 from a first window of 16, overshot: 7.9 s of queue in `DialerTest`'s slowest network. A dial leaves the window after 1.5 s but lives for 60,
-so silent peers delay nobody and slow work is not thrown away.
+so silent peers delay nobody and slow work is not thrown away. Dialing the whole of the own region first failed a test: when that region is
+silent, the window never grows. Near peers now only tend to come early.
 
 **Other chatter that grew with the committee.** Redials of 333 dead peers came to about 190 a second by their timers, and now share 20. Keepalive
 would have probed 999 links every 20 s from both ends, all at the same moment; the idle time now grows with the committee, and is drawn at random.

@@ -3,6 +3,7 @@ package tollgate.node.host;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,7 +18,16 @@ public final class UnpackedLibraries {
   private UnpackedLibraries() {}
 
   /** Deletes the copy that this process has loaded, which stays in memory. */
-  public static void delete() throws IOException {
+  public static void delete() {
+    try {
+      deleteLoaded();
+    } catch (IOException e) {
+      System.getLogger("tollgate.node")
+          .log(Level.WARNING, "cannot tidy the temporary folder: " + e);
+    }
+  }
+
+  private static void deleteLoaded() throws IOException {
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     List<Path> libraries =
         Files.readAllLines(Path.of("/proc/self/maps"), ISO_8859_1).stream()

@@ -68,14 +68,16 @@ final class Dialer {
   }
 
   /**
-   * Dials these in random order, those for whom we are the caller first. Voting begins when a third
-   * of the links are still missing, so the near peers, who relay our votes, go before the far.
+   * Dials these in random order, those for whom we are the caller first. Voting begins while a
+   * third of the links are missing, so near peers, who relay our votes, come early. Some far ones
+   * come among them, or a silent region would keep the window from growing.
    */
   void start(IntStream peers, IntPredicate isNear) {
     peers.forEach(
         peer -> {
-          int rank = (isCaller(self, peer) ? 0 : 2) + (isNear.test(peer) ? 0 : 1);
-          enqueue(peer, rank * TICK_MICROS + random.nextLong(TICK_MICROS), firstTries);
+          long spreadMicros = isNear.test(peer) ? TICK_MICROS / 2 : TICK_MICROS;
+          long deferenceMicros = isCaller(self, peer) ? 0 : TICK_MICROS;
+          enqueue(peer, random.nextLong(spreadMicros) + deferenceMicros, firstTries);
         });
     scheduleTick();
   }

@@ -5,7 +5,9 @@ import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -29,6 +31,9 @@ public final class Mesh implements Network {
   /** Generous, since a starved validator that gave up would only have the same work to do again. */
   private static final long HANDSHAKE_MICROS_MAX = 60_000_000;
 
+  /** When those are full, one of this age gives way to a new one. */
+  private static final long STALE_HANDSHAKE_MICROS = 5_000_000;
+
   /** A link crossed with another if it opened no later than this after the other came up. */
   private static final long CROSSING_MICROS = 3_000_000;
 
@@ -43,7 +48,7 @@ public final class Mesh implements Network {
   private final long[] linkedMicros;
   private final @Nullable Link[] retired;
   private final Set<Link> dialedHandshakes = new HashSet<>();
-  private final Set<Link> acceptedHandshakes = new HashSet<>();
+  private final SequencedSet<Link> acceptedHandshakes = new LinkedHashSet<>();
   private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
   private Receiver receiver = (_, _) -> {};
   private @Nullable Channel listener;
@@ -128,6 +133,12 @@ public final class Mesh implements Network {
   }
 
   private void accept(Channel channel) {
+    if (acceptedHandshakes.size() == ACCEPTED_HANDSHAKES_MAX) {
+      Link oldest = acceptedHandshakes.getFirst();
+      if (loop.nowMicros() - oldest.openedMicros() > STALE_HANDSHAKE_MICROS) {
+        oldest.close("no hello came, and others were waiting");
+      }
+    }
     if (acceptedHandshakes.size() < ACCEPTED_HANDSHAKES_MAX) {
       shakeHands(channel, Link.NOBODY, acceptedHandshakes);
     } else {

@@ -50,7 +50,8 @@ class DialerTest implements Dialer.Links {
     assertThat(dials.size()).isBetween(1, 10 * Dialer.DIALS_PER_TICK_MAX);
     world.runFor(60 * SECOND);
     assertThat(dials).hasSize(SIZE - 1).doesNotHaveDuplicates().doesNotContain(0);
-    assertThat(dials.subList(0, 125)).allMatch(peer -> peer < NEAR_END && Dialer.isCaller(0, peer));
+    assertThat(dials.subList(0, 499)).allMatch(peer -> Dialer.isCaller(0, peer));
+    assertThat(dials.subList(333, 499)).allMatch(peer -> peer >= NEAR_END);
   }
 
   @ParameterizedTest

@@ -146,6 +146,17 @@ class MeshTest {
   }
 
   @Test
+  void andTheOldestGivesWayToAPeerThatCannotBeDialed() throws Exception {
+    Roster roster = Station.roster(2);
+    Station besieged = station(roster, 0).start();
+    for (int i = 0; i < Mesh.ACCEPTED_HANDSHAKES_MAX; i++) {
+      connect(roster.addresses().get(0));
+    }
+    besieged.reach(1, keep(new Station(roster, key(1), elsewhere())).start());
+    awaitLog("others were waiting");
+  }
+
+  @Test
   void junkInPlaceOfTlsIsShutOut() throws Exception {
     Roster roster = Station.roster(2);
     Station station = station(roster, 0).start();
