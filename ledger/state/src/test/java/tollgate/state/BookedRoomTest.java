@@ -194,6 +194,38 @@ class BookedRoomTest {
   }
 
   @Test
+  void callsToABusyProgramAreDelayedBeforeTheyUseUpTheRoomAndOthersGoOn() {
+    String slow =
+        """
+        new go, loop in {
+          publish go as "go" | contract go(@n: Nat) = { loop!(n) } |
+          contract loop(@i) = { if (i > 0) { loop!(i - 1) } }
+        }
+        """;
+    Cut.Entry service = exchange.deploy(1, slow);
+    Cut.Entry auction = exchange.auction("lot", 60_000);
+    exchange.cut(service, auction);
+    fillTo(FULL_BYTES);
+    exchange.cut(exchange.callOf(HOG, "import go = \"go\"\ngo!(100000)", service, "go"));
+    List<Cut.Entry> calls = new ArrayList<>();
+    while (exchange.ledger.sizes().delayed() == 0) {
+      assertThat(calls).hasSizeLessThan(500);
+      List<Cut.Entry> more =
+          IntStream.range(0, 100)
+              .mapToObj(_ -> exchange.callOf(2, "import go = \"go\"\ngo!(0)", service, "go"))
+              .toList();
+      calls.addAll(more);
+      exchange.cutOf(List.of(more));
+    }
+    assertThat(kept()).isBetween((FULL_BYTES + ROOM_BYTES) / 2, ROOM_BYTES);
+    Cut.Entry bid = exchange.bid(3, "lot", auction, 5);
+    exchange.cut(bid);
+    assertThat(exchange.fate(bid)).isEqualTo("EXECUTED");
+    exchange.settle();
+    assertThat(calls).map(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
   void oneCutCannotTakeAllTheRoomAtItsOwnPrice() {
     fillTo(FREE_BYTES - STEP_BYTES);
     List<Cut.Entry> rush = IntStream.range(0, 20).mapToObj(_ -> squat(STEP_BYTES / 2)).toList();

@@ -200,8 +200,9 @@ final class Exchange {
   Cut.Entry callOf(int user, String source, Cut.Entry callee, String label) {
     Name name = new Name(callee.authorized().parties().caller(), label);
     Imports imports = Imports.NONE.orLookup(_ -> ledger.published(name).map(PublishedName::type));
-    pinned.put(
-        source, Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
+    pinned.computeIfAbsent(
+        source,
+        _ -> Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
     return call(user, source, callee, label);
   }
 
