@@ -30,17 +30,20 @@ class Outcome:
     status: Status = Status.EXECUTED
     demand: int = 0
     fault: bytes = b""
+    emitters: tuple[bytes, ...] = ()
+    """For each event, a deployment and its signer, or nothing."""
     unexplained: int = 0
     """Tokens that were taken, and that the charge leaves out."""
 
     def encode(self, height: int) -> bytes:
-        head = b"\1" + self.id + bytes([self.status]) + nat(height) + bytes(34)
+        head = b"\2" + self.id + bytes([self.status]) + nat(height) + bytes(34)
         moves = [many([p + nat(t) for p, t in m.items()]) for m in (self.debits, self.credits)]
         refusal = b"\1\0" + SHARED + nat(self.demand) + bytes(2) if self.demand else b"\0"
-        charge = bytes(3) + nat(sum(self.debits.values()) - self.unexplained)
+        charge = bytes(5) + nat(sum(self.debits.values()) - self.unexplained)
         faults = many([b"\0" + sized(self.fault) + bytes(35)] if self.fault else [])
         body = nat(self.reductions) + charge + b"".join(moves) + nat(self.burnt)
-        return head + body + bytes(3) + faults + b"\0" + refusal
+        events = many([bytes(33) + bytes([bool(each)]) + each for each in self.emitters])
+        return head + body + bytes(2) + events + faults + b"\0" + refusal
 
 
 def transfer(id_: bytes, tokens: int) -> Outcome:

@@ -33,6 +33,7 @@ class PromisesTest(unittest.TestCase):
         self.assertEqual(self.story.broken(), set(promises))
 
     def test_an_honest_record_is_clean_and_tests_every_promise(self) -> None:
+        self.story.cuts[3][0].emitters = (b"", PAID + PAYER)
         self.story.load = [LoadAnswer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
         self.story.lines = [page(20_300, [(LATER, 4), (REFUSED, 2)])]
         report = self.story.report()
@@ -86,6 +87,11 @@ class PromisesTest(unittest.TestCase):
         ):
             self.story.lines = [page(20_300, whole, is_last=True), spoiled]
             self.assert_breaks("pages-leave-nothing-out")
+
+    def test_an_emitter_that_is_unknown_refused_to_come_resigned_or_left_out(self) -> None:
+        for spoiled in (bytes(64), REFUSED + PAYER, LATER + PAYER, PAID + PAYEE, b""):
+            self.story.cuts[2] = [replace(transfer(OTHER, 1), emitters=(PAID + PAYER, spoiled))]
+            self.assert_breaks("emitters-are-real")
 
     def test_a_second_verdict(self) -> None:
         self.story.cuts[2] = self.story.cuts[1]

@@ -123,6 +123,9 @@ class Evidence:
     def is_before_closing(self, exchange: Exchange) -> bool:
         return self.closing_ms is None or exchange.got_ms <= self.closing_ms
 
+    def is_from_genesis(self) -> bool:
+        return bool(self.history) and self.history[0].below.receipt_count == 0
+
     def heights(self) -> range:
         """Those whose state the history tells, which include the one below its first cut."""
         if not self.history:

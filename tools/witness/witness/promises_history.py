@@ -74,6 +74,22 @@ def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
             yield expect(is_whole and agrees, f"validator {asked.validator}'s history of {purse}")
 
 
+def emitters_are_real(evidence: Evidence) -> Iterator[Finding]:
+    """Once events name emitters, all do. Each has run by then, and always has the same signer."""
+    signers: dict[bytes, bytes] = {}
+    for receipt in (receipt for cut in evidence.history for receipt in cut.receipts):
+        for emitter in receipt.emitters:
+            is_real = not signers
+            if emitter:
+                deployment, signer = emitter
+                is_real = signers.setdefault(deployment, signer) == signer
+                if own := evidence.receipts.get(deployment):
+                    is_real &= own[0].height <= receipt.height and own[0].refusal is None
+                else:
+                    is_real &= not evidence.is_from_genesis()
+            yield expect(is_real, f"an event of {receipt.id.hex()} has no true emitter")
+
+
 def judged_once(evidence: Evidence) -> Iterator[Finding]:
     for id_, receipts in evidence.receipts.items():
         stages = [_STAGES.get(receipt.status, _VERDICT) for receipt in receipts]

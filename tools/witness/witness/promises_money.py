@@ -88,7 +88,7 @@ def balances_match(evidence: Evidence) -> Iterator[Finding]:
         for shown in readings[cut.below.height]:
             agrees = all(before[purse] == tokens for purse, tokens in shown.balances.items())
             yield expect(agrees, f"{shown} is not the sum of the receipts")
-    if evidence.history and evidence.history[0].below.receipt_count == 0:
+    if evidence.is_from_genesis():
         for purse, tokens in before.items():
             problem = f"{purse.hex()} must have held {tokens} at the genesis"
             yield expect(tokens in _GENESIS_BALANCES, problem)

@@ -16,6 +16,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         history.signed_by_a_quorum,
         history.saved,
         history.pages_leave_nothing_out,
+        history.emitters_are_real,
         history.judged_once,
         history.no_fork,
         history.time_goes_forward,

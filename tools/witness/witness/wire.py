@@ -107,6 +107,8 @@ class Receipt:
     charge: tuple[int, ...]
     """Spent, held, returned and paid."""
     faults: list[str]
+    emitters: list[tuple[bytes, bytes] | None]
+    """For each event, the deployment that it names and that one's signer."""
     refusal: Refusal | None = None
     shortfall: tuple[bytes, int] | None = None
     """The purse that fell short, and the demand on it."""
@@ -152,7 +154,7 @@ def read_receipt(r: Reader) -> Receipt:
     charge = tuple(r.nat() for _ in range(4))
     debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
     _output, _error_output = r.many(r.sized), r.many(r.sized)
-    _events = r.many(lambda: (r.hash(), r.sized(), version == 2 and r.tag() and r.take(64)))
+    emitters = r.many(lambda: _read_event(r, version))
     faults = r.many(lambda: (r.tag(), r.sized(), r.sized(), r.hash(), r.nat(), r.nat()))
     _names = r.many(lambda: (r.hash(), r.sized()))
     refusal = Refusal(r.tag()) if r.tag() else None
@@ -161,8 +163,23 @@ def read_receipt(r: Reader) -> Receipt:
     codes = [fault[1].decode() for fault in faults]
     movements = debits, credits, burnt
     return Receipt(
-        raw, id_, status, height, reductions, *movements, charge, codes, refusal, shortfall
+        raw,
+        id_,
+        status,
+        height,
+        reductions,
+        *movements,
+        charge,
+        codes,
+        emitters,
+        refusal,
+        shortfall,
     )
+
+
+def _read_event(r: Reader, version: int) -> tuple[bytes, bytes] | None:
+    _topic, _value = r.hash(), r.sized()
+    return (r.hash(), r.hash()) if version == 2 and r.tag() else None
 
 
 def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None:
