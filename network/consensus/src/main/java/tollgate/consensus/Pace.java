@@ -25,6 +25,9 @@ final class Pace {
   /** One late cut, after a collection or a slow sync, should change nothing. */
   private static final int SMOOTHING_CUTS = 16;
 
+  /** A cut this large has spread its fixed cost thin. A larger one only makes everyone wait. */
+  private static final long FULL_CUT_BYTES = 512 << 10;
+
   private static final int KEPT_CUTS = 256;
 
   private final Loop loop;
@@ -32,20 +35,25 @@ final class Pace {
   private double runStrain;
   private double certifyStrain;
 
+  /** The share of a full cut that recent cuts would have held at the usual pace. */
+  private double fullness;
+
   Pace(Loop loop) {
     this.loop = loop;
   }
 
   /** From 1 to {@link #SLOWDOWN_MAX}. */
   double slowdown() {
-    return Math.clamp(Math.max(runStrain, certifyStrain), 1, SLOWDOWN_MAX);
+    double strain = Math.max(runStrain, certifyStrain);
+    return Math.clamp(strain * fullness > 1 ? 1 / fullness : strain, 1, SLOWDOWN_MAX);
   }
 
   long stretch(long micros) {
     return (long) (micros * slowdown());
   }
 
-  void onFinal(long height) {
+  void onFinal(long height, long bytes) {
+    fullness += ((double) bytes / FULL_CUT_BYTES / slowdown() - fullness) / SMOOTHING_CUTS;
     finalMicrosByHeight.put(height, loop.nowMicros());
     if (finalMicrosByHeight.size() > KEPT_CUTS) {
       finalMicrosByHeight.pollFirstEntry();

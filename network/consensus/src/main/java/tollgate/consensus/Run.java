@@ -226,7 +226,7 @@ final class Run implements Recovery.Progress {
     chain.decide();
     delivery.deliver(
         cut -> {
-          context.pace().onFinal(cut.cut().height());
+          context.pace().onFinal(cut.cut().height(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
           agreement.onFinalCut();
           application.onFinal(cut);
