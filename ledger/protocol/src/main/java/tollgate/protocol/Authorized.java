@@ -12,9 +12,13 @@ public final class Authorized {
   private final Deployment deployment;
   private final Parties parties;
 
+  /** Taken here, so that it is hashed by whoever checks, while the intent is in its cache. */
+  private final Hash id;
+
   private Authorized(Deployment deployment, Parties parties) {
     this.deployment = deployment;
     this.parties = parties;
+    this.id = deployment.id();
   }
 
   /** Checks the cheap things first, and then one signature, about 40 µs, for each signer. */
@@ -46,7 +50,7 @@ public final class Authorized {
   }
 
   public Hash id() {
-    return deployment.id();
+    return id;
   }
 
   public Parties parties() {
