@@ -27,7 +27,8 @@ written once a turn, and there are no heartbeats.
 
 A second look, at a whole validator (one of 16, four regions, 400 deployments a second, `perf` for 10 s on a crowded
 machine), found no more to take from the frame itself. Of its CPU, Netty had 5.5%, `sendto` 2.6%, BoringSSL 1.8%, `recvfrom`
-0.9% and our own link code 0.6%, against 28% for BLS. No method of Netty's had over 0.22%. None of these was kept:
+0.9% and our own link code 0.6%, against 28% for BLS. No method of Netty's had over 0.22%. A flight recording of one of 300 validators on real
+machines agreed: under a tenth of the busy loop's samples were in the links. None of these was kept:
 
 | Tried | Result |
 |---|---|
