@@ -21,6 +21,7 @@ import tollgate.node.config.ReferenceRegions;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.ThreadLoop;
+import tollgate.node.host.UnpackedLibraries;
 import tollgate.node.link.DelayedNetwork;
 import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
@@ -93,7 +94,10 @@ final class Node {
   }
 
   static Node start(NodeConfig config, Consumer<Throwable> halt) throws IOException {
-    return new Node(NodeFiles.read(config), halt);
+    NodeFiles files = NodeFiles.read(config);
+    // Reading the key has loaded the BLS library.
+    UnpackedLibraries.delete();
+    return new Node(files, halt);
   }
 
   /** Returns once the validator has first been open to clients. */

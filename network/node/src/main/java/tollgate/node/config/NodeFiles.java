@@ -6,7 +6,6 @@ import tollgate.crypto.ValidatorKey;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.FileDisk;
 import tollgate.node.host.SetupException;
-import tollgate.node.host.UnpackedLibraries;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 import tollgate.validator.Validator;
@@ -14,10 +13,7 @@ import tollgate.validator.Validator;
 /** A config with the files that it names, read and checked against each other. */
 public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key, int index) {
   public static NodeFiles read(NodeConfig config) throws IOException {
-    NodeFiles files = read(config, NetworkFile.read(config.network()));
-    // Reading the key has loaded the BLS library.
-    UnpackedLibraries.delete();
-    return files;
+    return read(config, NetworkFile.read(config.network()));
   }
 
   /** For several validators, which need not each parse the one network file. */
