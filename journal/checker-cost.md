@@ -4,7 +4,7 @@
 
 A hostile user sends 10,000 deployments a second of up to 64 KiB. Decoding and checking must cost at most 50 ns a byte, with a goal of 15,
 and no more than twice as much at 64 KiB as at 1 KiB. An average means nothing here, so we wrote the inputs that each design choice fears,
-each in its densest encoding. There are 23 families, and the figure is the worst of them.
+each in its densest encoding. There were 23 families at first and are 32 now, and the figure is the worst of them.
 
 ## What keeps it linear
 
@@ -35,17 +35,43 @@ the cheapest walk. It stayed because wide lists got about a quarter faster. For 
 to find one declared twice: nothing relies on that check, and long names with a common prefix would have made it the next worst case.
 
 **A capture is one byte, and is handled three times:** read in the outer frame, then bound in the body and in its deadline's branch.
-Translating a capture only when it is read saved an allocation. The profile is now flat, and this is the worst family.
+Translating a capture only when it is read saved an allocation. In 0.1.0 this was the worst family, at 27 to 30 on a quiet machine.
+
+## Worse inputs: the order of the nodes
+
+Every one of the 23 families repeats itself, and a processor learns that. A wrong guess at a branch costs about 8 ns on this machine (a loop in C: 0.7 ns a turn
+on a pattern, 4.5 on coin flips). So we added families that take the shortest nodes in a random order, and made the benchmark use a new program each time, since
+it can learn 1 KiB by heart. They cost 0.1.0's checker 42 ns a byte where we had published 30, and in one slow run of three it missed the limit of 50, with 60.
+
+To look further, a hill climb changed the weights of a grammar of processes, expressions, patterns, data and sorts to raise the time for a byte. Three of four climbs
+of 70 s ended at trees of `and`, `or` and `not`, whose nodes are one byte each, and none beat the family that has those.
+
+| Change (7146ef8) | Effect, ns a byte, side by side on a busy machine |
+|---|---|
+| A capture is handed on as it is, and translated only if it is read as a value. A constant that the reserve measures is forgotten once, on entry | Jumbled captures 33 to 14, with the arrays below |
+| `Refused.unless` moved out of the exception's class: the compiler inlines no method of a `Throwable` | Captures 13 to 9; new names 11 to 8 |
+| Tags are numbers, not an enum: three fewer loads stand between a wrong guess and its correction | Decoding jumbled patterns 20 to 15 |
+| Arrays and linked stacks for lists and deques; numbers of one byte are read inline | A tenth to a quarter off the families that repeat |
+| Not kept: a table of readers in place of the switch | 18 where numbers gave 15 |
+| Not kept: needs of a fixed width, so that their loops unroll | Branches 14 to 18, from the larger arrays |
+| Not kept: linked goals in `Patterns`; the same with the left part followed in a loop | Slower; a tenth faster, but harder to read |
+
+Three million mutants of the families and of 53 proved programs got the same verdict, message and position from the old checker and the new.
 
 ## Where it stands
 
-| | 1 KiB | 64 KiB |
-|---|---|---|
-| `many_captures`, two runs | 32, 37 | 23, 32 |
-| The next worst | 24, 31 | 16, 23 |
+`tollgate bench check`, hashing included, in three runs of each version in turn on an idle 32-core machine. Both ran today's families.
 
-These are wall times with the serial collector, hashing included, on a 32-core machine at a load of about 80. The same family varied 1.8-fold from run to
-run. The 50 ns holds. The goal of 15 does not: even in the best run one family was at 23 and five more at 15 to 16.
+| | 0.1.0, 1 KiB | 64 KiB | Now, 1 KiB | 64 KiB |
+|---|---|---|---|---|
+| `many_captures`, the worst known before | 26, 45, 29 | 30, 31, 31 | 8, 8, 7 | 13, 14, 13 |
+| `jumbled_captures` | 35, 60, 38 | 42, 43, 43 | 8, 8, 8 | 13, 13, 13 |
+| The worst of the first 23 (now `similar_sets`) | 26, 45, 29 | 30, 31, 31 | 18, 21, 19 | 23, 21, 21 |
+| `jumbled_patterns`, the worst now | 35, 45, 36 | 38, 38, 37 | **30, 31, 30** | **34, 33, 33** |
+
+The machine that we develop on gave 27 for the worst at both sizes. The goal of 15 is missed, and tuning will not reach it. A random node of one byte is guessed wrong about three
+times in four as it is decoded, and again as it is checked: 12 ns before any work is done. The ways out are an encoding with no nodes so short, which changes every
+program's hash, or a checker that reads bytes while the machine runs a tree, so that what was checked is no longer what runs. We took neither.
 
 Two million mutated programs all got a verdict, and each accepted one encoded back to the same bytes. No family allocates 160 bytes
 for a byte of input, or needs more than 160 KiB of stack.

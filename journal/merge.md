@@ -34,8 +34,24 @@ in a tight loop 3 to 11 ns.
 | Collect the addresses first, then load them in a loop that does nothing else; find judged ids by array, not `HashMap<Long>` (b5cf47b) | 400 to 455 ms |
 | A search of leaves without branches; hashing purse keys without garbage | No gain in three side-by-side runs, so not kept |
 
-What is left is diffuse: 42% reads balances from the Merkle tree (a quarter of that hashes addresses), and 47% numbers ids and purses. The goal is missed by a factor of
-two. Reaching it would take a second, flat index of balances, at 30 MB or more in every validator, for a cut 15,000 times larger than those at the peak.
+What is left is diffuse: 42% reads balances from the Merkle tree (a quarter of that hashes addresses), and 47% numbers ids and purses. That was 0.1.0.
+
+## A second try at the goal
+
+Figures are the least CPU time of 15 merges of one cut, with the versions side by side on a busy machine.
+
+| Attempt | Result |
+|---|---|
+| Number a batch of keys at once, so that each is hashed once where it was two or three times, and its key is fetched only if its cell matches (7b35116) | Numbering 167 to 144 ms |
+| Read a level of the tree into a flat table, as wide as there are purses to find, and start every path there (24406e2). Walking down had been half of the reading | Balances 133 to 101 ms |
+| No fetching ahead for judged ids, which would have removed `Prefetch` | 10 to 18 ms slower, so not kept |
+| Transparent huge pages | Nothing in one pair of runs, a fifth in another. Validators do not use them, so the benchmark does not either |
+
+On an idle machine, in turn, `bench merge` gave **336, 303 and 279 ms** against 346, 392 and 371 for 0.1.0, with the same rulings. The goal of 150 is still missed by a factor of two.
+
+No part is now over a sixth of the time: about 40 ms fetch leaves, 30 hash addresses, 13 search leaves, 55 fill the two tables, 25 look for judged ids, 33 fetch the claims themselves,
+and 23 walk. So we were wrong to think that a flat index of balances would reach the goal: numbering and the walk take 165 ms with no balance read at all. That index would
+also cost 30 MB or more in every validator, for a cut 15,000 times larger than those at the peak.
 
 ## Decisions in the rule
 

@@ -86,7 +86,7 @@ refused, and two had mistakes of their own. No program printed a wrong value. Of
 | Counting to 1,000 by 10 | A loose proof is also tried unrolled, and the cheaper one kept | 1,019 for 510 | 423 for 423 |
 | `if (n != 0) loop!(n - 2)` from 5 | The literal is tested against the stride | proved, then faulted | refused |
 | Calling an object, or running code, that another deployment handed over | It offers 100 tokens, and the rest goes home | faulted | runs |
-| A send on an open name before its contract | `run` proves the later file alone and starts again with its tolls | refused | runs; a network still refuses |
+| A send on an open name before its contract | `run` proves the later file alone and starts again with its tolls | refused | runs. A network takes the send, and refuses the contract while that message waits, since it brought no toll |
 
 An allowance on every send to a stranger was rejected: each answer of a server would carry it, and a call that uses 18 tokens would reserve 118. So
 only a send that brings a name has one, and an answer to another deployment's *contract* still faults. Trying every loose loop unrolled took a
@@ -118,8 +118,27 @@ solver (0.6 s for 250, 2.2 s for 500), until tolls that depend on a size but tou
 
 `./tollgate prove` on a generated program of 201 lines and 40 loops, JVM start included, on two cores of a shared machine at a load average
 of 44: a median of 0.92 s (0.86 to 1.10), against 0.61 s for `transfer.rho`. With `-XX:TieredStopAtLevel=1` it was 0.64 s against 0.52 s. At load
-averages over 100 the medians were 1.1 to 1.5 s, with or without that option. The launcher now sets it for `prove`, and medians of 7 at a load average of 40, on all cores, were 0.68 s for 40 loops and 0.51 s for a one-line program. No quiet machine was measured. Most of the time is the start:
-picocli's classes are loaded from their jar, not from the start cache.
+averages over 100 the medians were 1.1 to 1.5 s, with or without that option. The launcher now sets it for `prove`, and medians of 7 at a load average of 40, on all cores, were 0.68 s for 40 loops and 0.51 s for a one-line program. A quiet machine then gave 0.57 to 0.71 s.
+
+Little of that was proving: `Nil` took two thirds of the CPU that 200 lines did. The log of loaded classes, with their times, showed the rest.
+
+| Cause | Remedy | Gain |
+|---|---|---|
+| Picocli is compiled for Java 5, and the start cache takes no class so old | The build gives its classes stack maps (`ClassUpgrade`) | About 0.1 s of CPU, in every command |
+| The cache loads all of its 4,400 classes at each start, the network's too | `prove` has its own, of 2,900 | Up to 0.1 s of CPU |
+| `PublicKey` named the Corretto provider, so linking it loaded that class and checked its signed jar | A holder class. We left the signature on, since some JDKs demand it of a provider | 0.09 s |
+| The JVM starts several compiler threads on a machine of many cores | `-XX:CICompilerCount=1` | 0.36 to 0.28 s, at best |
+
+A smaller heap, no performance counters and later compiling made no clear difference. What is left is 0.05 s in the launcher, 0.1 s to start the JVM, and the first run of each
+`switch` over types, for which the JVM writes a class and which JDK 25 cannot cache.
+
+| Medians, in turn | Five auctions, 210 lines | Forty loops, 201 lines |
+|---|---|---|
+| An idle machine, three times 7 runs: 0.1.0 | 0.68, 0.69, 0.66 s | 0.67, 0.72, 0.65 s |
+| The same, with the first three remedies | 0.50, 0.52, 0.44 | 0.53, 0.57, 0.51 |
+| 14 cores of a busy machine, 15 runs: 0.1.0 | 0.66 | 0.69 |
+| The same, with all four | **0.40** (0.30 to 0.68) | **0.36** (0.30 to 0.53) |
+| One core of it: 0.1.0, and with all four | 0.64, 0.45 | 0.65, 0.49 |
 
 ## Bugs that tests found
 
