@@ -44,7 +44,7 @@ on a pattern, 4.5 on coin flips). So we added families that take the shortest no
 it can learn 1 KiB by heart. They cost 0.1.0's checker 42 ns a byte where we had published 30, and in one slow run of three it missed the limit of 50, with 60.
 
 To look further, a hill climb changed the weights of a grammar of processes, expressions, patterns, data and sorts to raise the time for a byte. Three of four climbs
-of 70 s ended at trees of `and`, `or` and `not`, whose nodes are one byte each, and none beat the family that has those.
+of 70 s ended at patterns of `and` and `not`, whose nodes are one byte each, and none beat the family that has those.
 
 | Change (7146ef8) | Effect, ns a byte, side by side on a busy machine |
 |---|---|

@@ -49,7 +49,7 @@ Figures are the least CPU time of 15 merges of one cut, with the versions side b
 
 On an idle machine, in turn, `bench merge` gave **336, 303 and 279 ms** against 346, 392 and 371 for 0.1.0, with the same rulings. The goal of 150 is still missed by a factor of two.
 
-No part is now over a sixth of the time: about 40 ms fetch leaves, 30 hash addresses, 13 search leaves, 55 fill the two tables, 25 look for judged ids, 33 fetch the claims themselves,
+No part is now over a fifth of the time: about 40 ms fetch leaves, 30 hash addresses, 13 search leaves, 55 fill the two tables, 25 look for judged ids, 33 fetch the claims themselves,
 and 23 walk. So we were wrong to think that a flat index of balances would reach the goal: numbering and the walk take 165 ms with no balance read at all. That index would
 also cost 30 MB or more in every validator, for a cut 15,000 times larger than those at the peak.
 
