@@ -10,9 +10,11 @@ import tollgate.protocol.ReceiptTree;
  * in a later cut.
  *
  * @param receipts those of work that ran, in the machine's order, then the refusals in merge order
+ * @param hasCarriedWork whether runs are left that only a further cut can take on
  */
 public record Applied(
     Checkpoint checkpoint,
     List<Receipt> receipts,
     ReceiptTree receiptTree,
-    List<Dropped> dropped) {}
+    List<Dropped> dropped,
+    boolean hasCarriedWork) {}

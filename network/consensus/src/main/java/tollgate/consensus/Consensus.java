@@ -71,6 +71,11 @@ public final class Consensus {
     }
   }
 
+  /** Says that work is left over for later cuts, so that they should come soon even if empty. */
+  public void hurry() {
+    started().hurry();
+  }
+
   /** Votes for the result of a height. It does nothing if that is certified or we may not vote. */
   public void signCheckpoint(long height, Hash digest) {
     started().signCheckpoint(height, digest);

@@ -96,6 +96,10 @@ final class Run implements Recovery.Progress {
     }
   }
 
+  void hurry() {
+    agreement.hurry();
+  }
+
   void signCheckpoint(long height, Hash digest) {
     context.pace().onRun(height);
     agreement.signCheckpoint(height, digest);

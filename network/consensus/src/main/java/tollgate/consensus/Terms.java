@@ -22,6 +22,7 @@ public final class Terms {
     leaders =
         IntStream.range(0, committee.size())
             .flatMap(i -> regions.stream().filter(r -> i < r.size()).mapToInt(r -> r.get(i)))
+            .filter(i -> !tuning.remoteRegions().contains(committee.members().get(i).region()))
             .toArray();
   }
 

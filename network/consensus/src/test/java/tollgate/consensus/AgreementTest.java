@@ -3,7 +3,9 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +26,34 @@ final class AgreementTest {
     cluster.assertAllServed();
     assertThat(cluster.waitsMicros).hasSize(300);
     assertThat(cluster.waitMs(0.99)).isLessThan(700);
+  }
+
+  @Test
+  void aRemoteRegionNeverLeadsAndIsStillServed() {
+    Tuning shortTerms = new Tuning(8, 5, 50_000, 20_000, 12).withRemoteRegions(Set.of("a"));
+    Cluster cluster = new Cluster(1, 16, shortTerms);
+    cluster.awaitReady();
+    Set<Integer> leaders = new HashSet<>();
+    for (int i = 0; i < 100; i++) {
+      cluster.load(100, 0.1);
+      leaders.add(cluster.leader().index);
+    }
+    cluster.assertAllServed();
+    assertThat(leaders).hasSize(12).noneMatch(leader -> leader % 4 == 3);
+  }
+
+  @Test
+  void anIdleNetworkCutsSoonerWhileTheApplicationHasWorkLeft() {
+    Cluster cluster = ready(4);
+    cluster.world.runFor(3 * SECOND);
+    long idleHeight = cluster.height();
+    cluster.world.runFor(2 * SECOND);
+    long height = cluster.height();
+    for (int i = 0; i < 4; i++) {
+      cluster.members.forEach(member -> member.consensus.hurry());
+      cluster.world.runFor(SECOND / 2);
+    }
+    assertThat(cluster.height() - height).isGreaterThan(2 * (height - idleHeight));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tollgate.api.ApiServer;
+import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
 import tollgate.host.Loop;
@@ -60,6 +61,7 @@ final class Node {
     Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
     Settings settings =
         Settings.STANDARD
+            .withTuning(Tuning.STANDARD.withRemoteRegions(network.remoteRegions()))
             .withRetention(config.archive() ? Retention.ARCHIVE : Retention.STANDARD)
             .withRules2FromMs(network.rules2FromMs());
     if (network.rules2FromMs() == NetworkFile.NEVER) {

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -23,9 +26,15 @@ import tollgate.crypto.PublicKey;
  *     founded with them, and {@link #NEVER} in one of release 0.1.0 until its operators agree on a
  *     time
  * @param validators in committee order
+ * @param remoteRegions regions far from the rest, whose validators never lead
  */
 public record NetworkFile(
-    Hash networkId, long epoch, Funding funding, long rules2FromMs, List<Seat> validators) {
+    Hash networkId,
+    long epoch,
+    Funding funding,
+    long rules2FromMs,
+    List<Seat> validators,
+    Set<String> remoteRegions) {
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
 
@@ -82,11 +91,13 @@ public record NetworkFile(
     if (validators.isEmpty() || validators.size() > Committee.SIZE_MAX) {
       throw new MalformedException("a network has from 1 to " + Committee.SIZE_MAX + " validators");
     }
+    remoteRegions = Collections.unmodifiableSortedSet(new TreeSet<>(remoteRegions));
+    checkRemote(remoteRegions, validators.stream().map(seat -> seat.member().region()).toList());
   }
 
   /** A network that is founded with this release. */
   public NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
-    this(networkId, epoch, funding, 0, validators);
+    this(networkId, epoch, funding, 0, validators, Set.of());
   }
 
   /** Reads a network file, or the one in a folder. */
@@ -102,7 +113,9 @@ public record NetworkFile(
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
         json.find("rules2FromMs").map(JsonValue::nat).orElse(NEVER),
-        json.get("validators").list(Seat::fromJson));
+        json.get("validators").list(Seat::fromJson),
+        Set.copyOf(
+            json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())));
   }
 
   public Object toJson() {
@@ -113,6 +126,7 @@ public record NetworkFile(
         "epoch", epoch,
         "funding", funding,
         "rules2FromMs", rules2FromMs == NEVER ? null : rules2FromMs,
+        "remoteRegions", remoteRegions.isEmpty() ? null : List.copyOf(remoteRegions),
         "validators", validators.stream().map(Seat::toJson).toList());
   }
 
@@ -122,7 +136,11 @@ public record NetworkFile(
   }
 
   public NetworkFile withValidators(List<Seat> seats) {
-    return new NetworkFile(networkId, epoch, funding, rules2FromMs, seats);
+    return new NetworkFile(networkId, epoch, funding, rules2FromMs, seats, remoteRegions);
+  }
+
+  public NetworkFile withRemoteRegions(Set<String> regions) {
+    return new NetworkFile(networkId, epoch, funding, rules2FromMs, validators, regions);
   }
 
   public Domain domain() {
@@ -144,12 +162,29 @@ public record NetworkFile(
       member.identity().encode(out);
       out.bytes(member.voteKey().array()).text(member.region());
     }
+    remoteRegions.forEach(region -> out.text("remote").text(region));
     return (rules2FromMs == 0 ? out.text("rules 2") : out).digest();
   }
 
   /** Decompresses every vote key, so keep the result. */
   public Committee newCommittee() {
     return Committee.of(domain(), members());
+  }
+
+  /**
+   * A quorum must still be able to lead, so that most leaders are sound whoever fails.
+   *
+   * @param regions each validator's
+   */
+  public static void checkRemote(Set<String> remote, List<String> regions) {
+    for (String region : remote) {
+      if (!regions.contains(region)) {
+        throw new MalformedException("no validator is in the remote region " + region);
+      }
+    }
+    if (3 * regions.stream().filter(remote::contains).count() >= regions.size()) {
+      throw new MalformedException("remote regions must hold under a third of the validators");
+    }
   }
 
   private static Funding readFunding(JsonValue json) {

@@ -29,6 +29,10 @@ public record Settings(
     }
   }
 
+  public Settings withTuning(Tuning other) {
+    return new Settings(other, retention, snapshotIntervalMs, busyPerSecond, rules2FromMs);
+  }
+
   public Settings withRetention(Retention other) {
     return new Settings(tuning, other, snapshotIntervalMs, busyPerSecond, rules2FromMs);
   }

@@ -210,6 +210,9 @@ public final class Validator implements Network.Receiver {
   private void onExecuted(Executed cut) {
     long height = cut.height();
     consensus.signCheckpoint(height, cut.checkpoint().hash());
+    if (cut.applied().hasCarriedWork()) {
+      consensus.hurry();
+    }
     lane.onExecuted(cut);
     if (height % Backfill.HEIGHTS_PER_CERTIFICATE == 0
         && (keeper.history.span().holds(height)

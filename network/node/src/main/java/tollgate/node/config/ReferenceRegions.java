@@ -7,6 +7,9 @@ import tollgate.codec.MalformedException;
 public final class ReferenceRegions {
   public static final List<String> NAMES = List.of("us-east", "us-west", "europe", "asia");
 
+  /** A leader there adds about 90 ms to the wait of everyone elsewhere. */
+  public static final String REMOTE = "asia";
+
   private static final int[][] ROUND_TRIP_MILLIS = {
     {2, 78, 86, 237},
     {78, 2, 147, 166},

@@ -24,14 +24,16 @@ public final class Founding {
    * the caller to write last. The id is random, so that nothing signed for an earlier network with
    * the same members holds in this one.
    */
-  public static NetworkFile found(Path folder, List<Seat> seats, Genesis genesis)
+  public static NetworkFile found(
+      Path folder, List<Seat> seats, Set<String> remoteRegions, Genesis genesis)
       throws IOException {
     Committee.checkKeys(seats.stream().map(Seat::member).toList());
     checkDistinct(seats);
     byte[] id = new byte[Hash.BYTES];
     new SecureRandom().nextBytes(id);
     Files.createDirectories(folder);
-    return new NetworkFile(Hash.read(id, 0), 0, FirstBalances.write(folder, genesis), seats);
+    return new NetworkFile(Hash.read(id, 0), 0, FirstBalances.write(folder, genesis), seats)
+        .withRemoteRegions(remoteRegions);
   }
 
   private static void checkDistinct(List<Seat> seats) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import tollgate.crypto.Member;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
@@ -195,7 +196,12 @@ public final class Devnet {
       seats.add(seat(ValidatorKeyFile.create(config.key()).toMember(region), ports));
       configs.add(config);
     }
-    NetworkFile network = Founding.found(folder, seats, genesis);
+    Set<String> remote =
+        seats.stream()
+            .map(seat -> seat.member().region())
+            .filter(ReferenceRegions.REMOTE::equals)
+            .collect(Collectors.toSet());
+    NetworkFile network = Founding.found(folder, seats, remote, genesis);
     for (NodeConfig config : configs) {
       NodeFiles.read(config, network).format();
     }

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +56,8 @@ public record Inventory(List<Machine> machines) {
    * Writes the network file, and a {@link HostFolder} for each machine under {@code hosts/}. A
    * machine's validators take two ports each, for peers and for the API, from the base port up.
    */
-  public NetworkFile write(Path folder, int basePort, Genesis genesis) throws IOException {
+  public NetworkFile write(Path folder, int basePort, Set<String> remoteRegions, Genesis genesis)
+      throws IOException {
     int ports = 2 * machines.stream().mapToInt(Machine::validators).max().orElseThrow();
     if (basePort < 1 || basePort > Addresses.PORT_MAX + 1 - ports) {
       throw new SetupException("bad-port", ports + " ports do not fit from port " + basePort);
@@ -63,6 +65,12 @@ public record Inventory(List<Machine> machines) {
     if (Files.exists(folder) && !Folders.entries(folder).isEmpty()) {
       throw new SetupException("exists", folder + " is not empty, and keys are never replaced");
     }
+    NetworkFile.checkRemote(
+        remoteRegions,
+        machines.stream()
+            .flatMap(
+                machine -> Collections.nCopies(machine.validators(), machine.region()).stream())
+            .toList());
     List<Seat> seats = new ArrayList<>();
     for (Machine machine : machines) {
       Path own = Files.createDirectories(folderOf(folder, machine));
@@ -74,7 +82,7 @@ public record Inventory(List<Machine> machines) {
         seats.add(new Seat(member, host + port, URI.create("http://" + host + (port + 1))));
       }
     }
-    NetworkFile network = Founding.found(folder, seats, genesis);
+    NetworkFile network = Founding.found(folder, seats, remoteRegions, genesis);
     Files.writeString(folder.resolve(NetworkFile.NAME), network.toText());
     // Hard links cost no room here, and become plain files wherever a folder is copied.
     for (String name : List.of(NetworkFile.NAME, FirstBalances.NAME)) {

@@ -27,6 +27,7 @@ final class GenesisCommand implements Action {
   Path out;
 
   @Mixin FundingOptions funding;
+  @Mixin RemoteOption remote;
 
   @Override
   public int run(Console console) throws IOException {
@@ -39,7 +40,7 @@ final class GenesisCommand implements Action {
       seats.add(Card.read(card));
     }
     Genesis genesis = funding.genesis();
-    NetworkFile network = Founding.found(out, seats, genesis);
+    NetworkFile network = Founding.found(out, seats, remote.regions, genesis);
     Files.writeString(file, network.toText());
     FundingOptions.report(console, out, network, genesis);
     return OK;

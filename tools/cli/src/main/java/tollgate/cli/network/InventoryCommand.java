@@ -36,13 +36,15 @@ final class InventoryCommand implements Action {
   int basePort = 7400;
 
   @Mixin FundingOptions funding;
+  @Mixin RemoteOption remote;
 
   @Override
   public int run(Console console) throws IOException {
     Failure.checkRange("--per-host", perHost, 1, Committee.SIZE_MAX);
     Genesis genesis = funding.genesis();
     Inventory inventory = Inventory.read(file, perHost);
-    FundingOptions.report(console, out, inventory.write(out, basePort, genesis), genesis);
+    FundingOptions.report(
+        console, out, inventory.write(out, basePort, remote.regions, genesis), genesis);
     return OK;
   }
 }

@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,17 @@ class FoundingCommandsTest {
     Files.write(own.resolve(FirstBalances.NAME), new byte[1]);
     assertThatThrownBy(() -> FirstBalances.read(file, network.funding()))
         .hasMessageContaining("damaged");
+  }
+
+  @Test
+  void remoteRegionsAreAgreedOnAndHoldUnderAThird() throws IOException {
+    assertThat(inventoryWithRemote(3, "moon").out()).contains("no validator is in");
+    assertThat(inventoryWithRemote(2, "far").out()).contains("under a third");
+    assertThat(inventoryWithRemote(3, "far").exitCode()).isZero();
+    NetworkFile network = NetworkFile.read(dir.resolve("net"));
+    assertThat(network.remoteRegions()).containsExactly("far");
+    assertThat(network.fingerprint())
+        .isNotEqualTo(network.withRemoteRegions(Set.of()).fingerprint());
   }
 
   @Test
@@ -132,6 +144,13 @@ class FoundingCommandsTest {
         basePort,
         "--per-host",
         perHost);
+  }
+
+  private Call inventoryWithRemote(int nearValidators, String remote) throws IOException {
+    String table = "host,region,validators\na,near," + nearValidators + "\nb,far,1\n";
+    Path file = Files.writeString(dir.resolve("hosts.csv"), table);
+    return call(
+        List.of("inventory", file, "--out", dir.resolve("net"), "--purses", 8), "--remote", remote);
   }
 
   private Call host(String verb, Object... options) {
