@@ -1,5 +1,7 @@
 # Room: a ceiling on what programs keep
 
+This is release 0.1.0's design, whose counting still holds. [Booking](booking.md) closed the holes that it left open.
+
 ## The problem
 
 One token could keep 30 KB for ever, and a cut could store 540 KiB. So one user could exhaust every validator's heap in about a

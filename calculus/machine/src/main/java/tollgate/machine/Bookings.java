@@ -70,6 +70,9 @@ public final class Bookings {
 
   public Booking price(Need need) {
     boolean isCrowded = arePursesCrowded(need);
+    if (!isCrowded && !need.keeps()) {
+      return new Booking(need, 0, List.of(), 0, List.of());
+    }
     List<Hash> newPurses = isCrowded ? homes.newAmong(need.payees()) : List.of();
     long multiple = purseTariff.multiple(homes.purses() + newPurses.size());
     long fee = newPurses.size() * PURSE_PRICE_BYTES * bytePrice * Math.max(1, multiple);
@@ -87,6 +90,9 @@ public final class Bookings {
   /** Looks at a booking beside those that this cut has {@linkplain #take taken}. */
   public Answer examine(Booking booking) {
     Need need = booking.need();
+    if (need.isNothing()) {
+      return Answer.FITS;
+    }
     if (need.keeps()
         && (bytesWith(need) > roomTariff.full() || need.floorBytes() > budget.floorBytesMax())) {
       return Answer.NO_ROOM;
@@ -118,6 +124,9 @@ public final class Bookings {
 
   public void take(Booking booking) {
     Need need = booking.need();
+    if (need.isNothing()) {
+      return;
+    }
     if (need.keeps()) {
       long programBytes = unbookedProgramBytes(need);
       bookedBytes += need.ownBytes() + programBytes;

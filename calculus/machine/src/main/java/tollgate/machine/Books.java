@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,9 +139,11 @@ final class Books {
   }
 
   List<Progress> progress() {
-    return reports.values().stream()
-        .map(report -> report.toProgress(state.agenda().firstRun(report.deployment()) != null))
-        .toList();
+    List<Progress> progress = new ArrayList<>(reports.size());
+    for (Report report : reports.values()) {
+      progress.add(report.toProgress(state.agenda().firstRun(report.deployment()) != null));
+    }
+    return progress;
   }
 
   /** Brings open runs' accounts and the tokens held by purse up to date, for the next counters. */

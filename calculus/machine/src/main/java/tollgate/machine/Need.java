@@ -95,6 +95,11 @@ public record Need(
     return floorBytes > 0;
   }
 
+  /** As for a bid, the commonest deployment. */
+  boolean isNothing() {
+    return !keeps() && payees.isEmpty();
+  }
+
   /** All that its reservation counts as, but for the program. */
   long ownBytes() {
     return keeps() ? floorBytes + Term.Reservation.footprint(payees.size() + parties.size()) : 0;

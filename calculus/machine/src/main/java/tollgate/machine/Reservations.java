@@ -30,11 +30,13 @@ final class Reservations {
 
   /** Opens a deployment's new purses, and sets its room aside. Its run is being served. */
   void begin(Author author, Hash payer, Booking booking) {
-    for (Hash purse : booking.newPurses()) {
-      books.deposit(Stack.of(author.id(), payer, 1), purse);
+    if (booking.fee() > 0) {
+      for (Hash purse : booking.newPurses()) {
+        books.deposit(Stack.of(author.id(), payer, 1), purse);
+      }
+      long rest = booking.fee() - booking.newPurses().size();
+      books.deposit(Stack.of(author.id(), payer, rest), Booking.NO_ONE);
     }
-    long rest = booking.fee() - booking.newPurses().size();
-    books.deposit(Stack.of(author.id(), payer, rest), Booking.NO_ONE);
     if (booking.need().keeps()) {
       state.occupancy().admit(author, booking.need().floorBytes());
       booked.add(new Booked(author, booking, Stack.of(author.id(), payer, booking.deposit())));

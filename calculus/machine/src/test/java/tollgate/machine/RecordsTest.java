@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.State;
 
 /** A cut writes what it touched, and the records are the whole state. */
 class RecordsTest {
@@ -30,6 +32,22 @@ class RecordsTest {
       """;
 
   static final String BID = "param n: Nat\npurse wallet\nimport bid\nbid!(n, draw(wallet, n))";
+
+  @Test
+  void holdingsStayTrueWhetherTheirIndexIsKeptUpOrMadeAgain() {
+    World world = auctionWithBids(1);
+    List<Long> found = new ArrayList<>();
+    for (int idleCuts : List.of(0, 0, State.HOLDERS_IDLE_COMMITS_MAX / 2 + 1)) {
+      IntStream.range(0, idleCuts).forEach(_ -> world.cut());
+      world.deploy("last", BID, new Data.Int(2));
+      world.cut();
+      world
+          .machine
+          .holdings(World.address("last.wallet"), 10)
+          .forEach(it -> found.add(it.amount()));
+    }
+    assertThat(found).containsExactly(2L, 4L, 6L);
+  }
 
   @Test
   void theFiveThousandthBidWritesLittleAndAFinishedAuctionLeavesNothing() {

@@ -13,10 +13,12 @@ import tollgate.codec.Hash;
 public final class State {
   private static final int FLEETING_MAX = 8;
 
+  /** A cut commits twice, so this is some eight minutes under load. */
+  public static final int HOLDERS_IDLE_COMMITS_MAX = 20_000;
+
   private final Space space = new Space();
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
-  private final Holders holders = new Holders();
   private final Reserved reserved = new Reserved();
   private final Occupancy occupancy = new Occupancy(reserved);
   private final Records records = new Records(occupancy);
@@ -29,6 +31,11 @@ public final class State {
   private Counters committed = Counters.GENESIS;
   private long nextSerial = committed.nextSerial();
   private long heldTokens;
+
+  /** It changes no result and costs every cut, so it is kept only while someone asks. */
+  private @Nullable Holders holders;
+
+  private int holdersIdleCommits;
 
   /** Rebuilds a state from all its records, in any order. */
   public static State restore(Iterable<byte[]> recordBytes) {
@@ -88,6 +95,11 @@ public final class State {
 
   /** Committed terms in no order, some twice, among which are all that hold a purse's tokens. */
   public Iterator<Term> mayHold(Hash purse) {
+    if (holders == null) {
+      holders = new Holders();
+      terms().forEach(holders::add);
+    }
+    holdersIdleCommits = 0;
     return holders.of(purse);
   }
 
@@ -137,8 +149,13 @@ public final class State {
   /** Makes the changes final, and returns the records that they write or, as null, remove. */
   public Map<Hash, byte @Nullable []> commit(Counters counters) {
     enterFleeting();
-    removed.values().forEach(holders::remove);
-    added.values().forEach(holders::add);
+    if (holders != null && ++holdersIdleCommits > HOLDERS_IDLE_COMMITS_MAX) {
+      holders = null;
+    }
+    if (holders != null) {
+      removed.values().forEach(holders::remove);
+      added.values().forEach(holders::add);
+    }
     Map<Hash, byte @Nullable []> changes = records.apply(added.values(), removed.keySet());
     if (!counters.equals(committed)) {
       changes.put(Counters.KEY, counters.toRecord());
