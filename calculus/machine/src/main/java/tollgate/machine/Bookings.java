@@ -29,7 +29,7 @@ public final class Bookings {
   private static final int SUPPLY_TO_BYTE_PRICE_BITS = 44;
 
   /** A fee is for ever, and a deposit is not, so a purse costs about five times its bytes. */
-  static final int PURSE_PRICE_BYTES = 256;
+  private static final long PURSE_PRICE_BYTES = 256;
 
   /**
    * Small bookings have a step of each cut to themselves. Room that is booked and not used is free
