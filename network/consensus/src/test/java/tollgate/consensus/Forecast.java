@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.logging.LogManager;
+import org.junit.jupiter.api.Test;
 
 /**
  * Forecasts the wait on networks too large to run: the real consensus code on simulated one-core
@@ -19,10 +20,10 @@ final class Forecast {
           "direct-blocks", new Tuning(1024, 5, 50_000, 0, 12),
           "direct-votes", new Tuning(1024, 5, 50_000, 0, Integer.MAX_VALUE));
 
-  private Forecast() {}
-
   /** Takes validators, rate, seconds, the scale of costs, a design, a fault and a seed. */
-  public static void main(String[] args) {
+  @Test
+  void print() {
+    String[] args = System.getProperty("forecast").split(" ", -1);
     LogManager.getLogManager().reset();
     int size = Integer.parseInt(args[0]);
     int rate = Integer.parseInt(args[1]);
