@@ -267,6 +267,7 @@ public final class Validator implements Network.Receiver {
     public void onCheckpoint(Certificate certificate) {
       freshness.onNetworkCertified(
           certificate.ballot().number(), consensus.isReady(), executor.executedHeight());
+      door.onNetworkCertified(certificate.ballot().number());
       certifier.onCertificate(certificate);
     }
 

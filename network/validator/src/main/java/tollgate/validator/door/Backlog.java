@@ -45,19 +45,13 @@ final class Backlog {
   }
 
   /** Whether waits are long, or the window has been keeping them from growing. */
-  boolean isLong() {
-    long nowMicros = loop.nowMicros();
-    if (nowMicros - oldestMicros(nowMicros) > WAIT_MICROS) {
-      if (nowMicros >= limitedUntilMicros) {
-        window = Math.max(slack, ENTRY_SHARE * underWay());
-      }
-      limitedUntilMicros = nowMicros + WAIT_MICROS;
-    }
-    return nowMicros < limitedUntilMicros;
+  boolean isLimited() {
+    return loop.nowMicros() < limitedUntilMicros;
   }
 
   boolean hasRoom() {
-    if (!isLong() || underWay() < window) {
+    limitIfLate();
+    if (!isLimited() || underWay() < window) {
       return true;
     }
     limitedUntilMicros = loop.nowMicros() + WAIT_MICROS;
@@ -77,7 +71,8 @@ final class Backlog {
   }
 
   void onCertified(long height) {
-    boolean isLimited = isLong();
+    limitIfLate();
+    boolean isLimited = isLimited();
     long nowMicros = loop.nowMicros();
     while (!uncertified.isEmpty() && uncertified.element().height() <= height) {
       long waitMicros = nowMicros - uncertified.remove().queuedMicros();
@@ -90,6 +85,16 @@ final class Backlog {
 
   void forget(Hash id) {
     queuedMicros.remove(id);
+  }
+
+  private void limitIfLate() {
+    long nowMicros = loop.nowMicros();
+    if (nowMicros - oldestMicros(nowMicros) > WAIT_MICROS) {
+      if (nowMicros >= limitedUntilMicros) {
+        window = Math.max(slack, ENTRY_SHARE * underWay());
+      }
+      limitedUntilMicros = nowMicros + WAIT_MICROS;
+    }
   }
 
   private int underWay() {

@@ -7,6 +7,7 @@ import tollgate.validator.metrics.Count;
 /** Why a deployment that may be good gets no room here now. */
 enum Denial {
   BACKLOG(Count.DENIED_BACKLOG, busy("the network has a backlog; try again shortly")),
+  LAGGING(Count.DENIED_LAGGING, busy("this validator is slower than the others now; try another")),
   QUEUE_FULL(Count.DENIED_QUEUE_FULL, Unavailable.BUSY),
   PAYER_SHARE(Count.DENIED_PAYER_SHARE, throttled("this payer has had its share of the network")),
   DOUBTED(

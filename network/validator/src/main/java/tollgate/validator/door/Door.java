@@ -47,6 +47,7 @@ public final class Door {
   private final Line express;
   private final Line slow;
   private final Line last;
+  private final Lag lag = new Lag();
 
   public Door(
       Loop loop,
@@ -97,6 +98,11 @@ public final class Door {
     }
   }
 
+  /** A quorum has certified this height, which we may have yet to execute. */
+  public void onNetworkCertified(long height) {
+    lag.onHeard(height, executor.executedHeight(), loop.nowMicros());
+  }
+
   /** The checks that cost next to nothing. */
   private void screen(Submission submission) {
     Deployment deployment = submission.deployment();
@@ -114,12 +120,16 @@ public final class Door {
   /** A copy of what is pending here takes no room, so a client may always come back to wait. */
   private void ration(Submission submission) {
     Claim claim = lane.claimOf(submission, submission.programBytes(), 0, true);
-    Optional<Denial> denial = Optional.empty();
-    if (!lane.isPending(submission.deployment().id())) {
-      denial =
-          lane.backlog().hasRoom() ? lane.throttle().screen(claim) : Optional.of(Denial.BACKLOG);
-    }
+    Optional<Denial> denial =
+        lane.isPending(submission.deployment().id()) ? Optional.empty() : denialOf(claim);
     denial.ifPresentOrElse(why -> deny(submission, why), () -> line(submission, claim));
+  }
+
+  private Optional<Denial> denialOf(Claim claim) {
+    if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
+      return Optional.of(Denial.LAGGING);
+    }
+    return lane.backlog().hasRoom() ? lane.throttle().screen(claim) : Optional.of(Denial.BACKLOG);
   }
 
   private void line(Submission submission, Claim claim) {
@@ -181,7 +191,9 @@ public final class Door {
    * refusal is final and certified.
    */
   private void admit(Submission submission, long balance, Pending pending) {
-    if (lane.isPending(pending.id())) {
+    Pending earlier = lane.mempool().get(pending.id());
+    if (earlier != null) {
+      earlier.watch(submission.withdrawn());
       submission.answer().accept(new Admission.Admitted(pending.id(), false));
       return;
     }

@@ -110,7 +110,7 @@ public final class Lane {
   }
 
   public void onExecuted(Executed cut) {
-    reputation.learnFrom(cut, this::sourceOf, backlog.isLong());
+    reputation.learnFrom(cut, this::sourceOf, backlog.isLimited());
     for (CheckedBlock block : cut.blocks()) {
       for (Entry entry : block.entries()) {
         seenElsewhere.remove(entry.id());
@@ -186,6 +186,7 @@ public final class Lane {
   Optional<Denial> enter(Submission submission, Pending pending, long balance) {
     boolean isCovered = mempool.fuelInFlight(submission.payer()) <= balance - pending.fuel;
     mempool.add(pending);
+    pending.watch(submission.withdrawn());
     Optional<Denial> denial = throttle.admit(new Entrant(submission, pending, isCovered));
     if (denial.isPresent()) {
       mempool.remove(pending);
@@ -292,7 +293,7 @@ public final class Lane {
     @Override
     public void turnOut() {
       mempool.remove(pending);
-      submission.withdrawn().accept(Denial.DEAR.answer);
+      pending.withdraw(Denial.DEAR.answer);
     }
   }
 }

@@ -1,16 +1,23 @@
 package tollgate.validator.door;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.Entry;
 
 /** An admitted deployment that has no receipt yet. */
 final class Pending {
+  /** Later requests for the same deployment wait out their time if it is withdrawn. */
+  private static final int WATCHERS_MAX = 8;
+
   final long source;
   final Authorized byHash;
   final VerifiedProgram program;
@@ -21,6 +28,7 @@ final class Pending {
   int proposals;
 
   private final byte[] bytesByHash;
+  private final List<Consumer<Unavailable>> watchers = new ArrayList<>(1);
 
   Pending(long source, Admitted admitted, VerifiedProgram program, long submittedMicros) {
     this.source = source;
@@ -36,6 +44,16 @@ final class Pending {
 
   Hash id() {
     return byHash.id();
+  }
+
+  void watch(Consumer<Unavailable> onWithdrawn) {
+    if (watchers.size() < WATCHERS_MAX) {
+      watchers.add(onWithdrawn);
+    }
+  }
+
+  void withdraw(Unavailable why) {
+    watchers.forEach(watcher -> watcher.accept(why));
   }
 
   int sizeBytes() {

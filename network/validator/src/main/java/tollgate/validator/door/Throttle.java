@@ -21,6 +21,9 @@ final class Throttle {
    */
   static final long UNTRIED_COST_PER_SECOND = 20_000;
 
+  /** A wide flood's entries come one to a lane, so each costs a block as well. */
+  private static final long BLOCK_COST = 150;
+
   private static final int UNTRIED_MAX = 1024;
 
   private record Probation(Allowance allowance, Denial denial) {}
@@ -97,7 +100,9 @@ final class Throttle {
     probationOf(claim)
         .ifPresent(
             probation -> {
-              probation.allowance().spend(Math.max(claim.cost(), Cost.TYPICAL), now());
+              long cost =
+                  Math.max(claim.cost(), Cost.TYPICAL) + (reputation.isCalm() ? 0 : BLOCK_COST);
+              probation.allowance().spend(cost, now());
               metrics.count(Count.ADMITTED_ON_PROBATION);
             });
     if (reputation.isCalm()) {

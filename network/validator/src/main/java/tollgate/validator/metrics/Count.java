@@ -11,6 +11,7 @@ public enum Count {
   TURNED_OUT("of those, the ones dropped because their turn never came"),
   DEAR_COST_SEEN("the price of the dear entries in all lanes' blocks, in modelled microseconds"),
   DENIED_BACKLOG("submissions turned away because the network has a backlog"),
+  DENIED_LAGGING("submissions turned away because a quorum is well ahead of this validator"),
   DENIED_QUEUE_FULL("submissions turned away because a queue here was full"),
   DENIED_PAYER_SHARE("submissions turned away because their payer has had its share"),
   DENIED_DOUBTED("light submissions turned away because their source or payer is in doubt"),

@@ -28,7 +28,7 @@ public final class Allowance {
 
   /** Takes the amount, but forgives any debt below the floor. */
   public void spendDownTo(long floor, long amount, long nowMicros) {
-    left = Math.max(floor, left(nowMicros) - amount);
+    left = Math.max((double) floor, left(nowMicros) - amount);
   }
 
   /** Takes the amount only if it is there. */

@@ -83,6 +83,18 @@ class BacklogTest {
     assertThat(door.hasRoom()).isTrue();
   }
 
+  @Test
+  void aValidatorLagsWhileAnOldCertificateIsAheadOfIt() {
+    Lag lag = new Lag();
+    lag.onHeard(5, 3, 0);
+    lag.onHeard(6, 3, SECOND);
+    assertThat(lag.isLong(4, Lag.MICROS_MAX)).isFalse();
+    assertThat(lag.isLong(4, Lag.MICROS_MAX + 1)).isTrue();
+    assertThat(lag.isLong(5, SECOND + Lag.MICROS_MAX)).isFalse();
+    assertThat(lag.isLong(5, SECOND + Lag.MICROS_MAX + 1)).isTrue();
+    assertThat(lag.isLong(6, 60 * SECOND)).isFalse();
+  }
+
   private void open(int size) {
     doors = Stream.generate(() -> new Backlog(loop, size)).limit(size).toList();
   }

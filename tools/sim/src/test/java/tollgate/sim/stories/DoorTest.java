@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
+import tollgate.host.Loop;
 import tollgate.kernel.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -158,6 +159,20 @@ class DoorTest {
         .containsOnly(new Admission.NotAdmitted(Unavailable.BUSY));
     assertThat(answerTo(rig.payment())).isEqualTo("admitted");
     rig.await("every copy is answered", () -> answers.size() == 5_000);
+  }
+
+  @Test
+  void aValidatorThatAQuorumHasLeftBehindSendsClientsElsewhereUntilItCatchesUp() {
+    rig.deploy(0, rig.payment());
+    rig.member(0).loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? 2 * SECOND : 100);
+    rig.deploy(1, rig.payment());
+    rig.world.runFor(SECOND);
+    assertThat(answerTo(rig.payment())).isEqualTo("busy");
+    assertThat(rig.count(0, Count.DENIED_LAGGING)).isOne();
+
+    rig.member(0).loop().setJobMicros(_ -> 100);
+    rig.world.runFor(5 * SECOND);
+    assertThat(answerTo(rig.payment())).isEqualTo("admitted");
   }
 
   private Window window() {
