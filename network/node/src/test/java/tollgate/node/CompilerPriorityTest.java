@@ -24,6 +24,7 @@ class CompilerPriorityTest {
 
   private static int nicenessOf(Path thread) throws IOException {
     String stat = Files.readString(thread.resolve("stat"));
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(") ") + 2).split(" ")[NICENESS_FIELD]);
+    return Integer.parseInt(
+        stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1)[NICENESS_FIELD]);
   }
 }
