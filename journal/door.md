@@ -6,7 +6,7 @@ Ten thousand hostile deployments a second, spread over 300 doors, are 33 at each
 admits, all 300 validators check and run. The API's budget for waste ([api-under-flood.md](api-under-flood.md)) deals with what is turned away.
 This is about what is valid and paid for.
 
-## The design
+## The first design
 
 We priced the freight workload first (20,825 deployments, in modelled microseconds): the medians of its kinds lie from 118 to 236,
 and the dearest, a long payout, was 314. So there is a wide gap between honest and bloated. Everything up to 400 from a source and payer in
@@ -23,7 +23,7 @@ Rejected without building:
   network whose honest traffic is all transfers.
 - **A home lane for each payer.** It adds a hop to every honest deployment.
 
-## What failed
+## What failed on 8 and 16 validators
 
 Runs are of 8 or 16 validators with regional delays and 833 honest deployments a second, on one shared 32-core machine whose load
 average was 40 to 130. The counts are sound and the waits are rough. The quiet p99 was 530 to 570 ms.
@@ -40,7 +40,104 @@ average was 40 to 130. The counts are sound and the waits are rough. The quiet p
 
 With all three fixed and all kinds mixed, the honest p99 was 507 ms from the flood's 20th second on, and 1,684 ms before that.
 
+## What failed on 300
+
+The honest p99 was 7.6 and 12.3 s, against 0.57 s ([scale.md](scale.md)). Dividing the allowance among lanes had been the mistake. A
+lane's share was 100 a second and a deployment may cost 100,000, so each lane needed a floor, and 300 floors are no bound. The
+scatter of up to 5 s only spread them. And a source kept its good standing however much junk it sent, so its light deployments got in.
+
+## One budget, read off the blocks
+
+| Option | Why not, or why |
+|---|---|
+| The leader enforces a budget for each cut | Not built. Blocks have been sent and checked by then, and leaving one out holds back the honest entries behind it in its lane |
+| Lanes take turns | Not built. For a lone sender to wait under 2 s, a turn is 7 ms, so thirty lanes go before any hears of the first |
+| A uniform random wait | Not built, for the same reason: a tenth of the doors go within one block's journey |
+| **A wait whose odds grow exponentially** | Kept |
+
+All doors charge one bucket for the dear entries in every block that arrives, 30 to 250 ms after it was made. While the bucket is open, a
+door waits `0.25 s × ln(u × other lanes × cost ÷ 15,000)`, with `u` uniform. All doors together are then expected to have let in
+`15,000 × e^(t ÷ 0.25 s)`, so the overshoot is a factor of about e whatever their number. A door that sees the bucket close starts
+again. Debt is repaid, so the rate holds too. The idea is that of feedback suppression in multicast.
+
+The bucket has three views with different rates, one for each standing. With one rate and a reserve, a flood that is known as one
+would still get the whole rate. With its own slow view it gets a sixth, and the others' views stay full.
+
+`WideFloodTest` feeds real throttles with a model of the flood's kinds, sizes and bounds. The table has what got in, as a share of every
+validator's core by the door's prices, for one seed each. No honest light deployment was denied, each on a new connection.
+
+| Flood | Doors | First second | Seconds 5 to 8 | An honest newcomer's 2 KB program waited |
+|---|---|---|---|---|
+| All kinds, 4 connections a door | 16 | 8% | 1.7% | 0 and 0.1 s |
+| | 300 | 16% | 0.8% | 0 and 0.7 s |
+| | 1,000 | 22% | 2.0% | 1.8 and 1.5 s |
+| All kinds, a new connection each time | 300 | 23% | 5.2% | Mostly denied. A proven source's 60 KB waited 1.3 s |
+| Only long runs and their wakers | 300 | 41% | 0.5% | |
+| The same, a new connection each time | 300 | 52% | 4.9% | |
+
+On 300 real validators at `6084547`, 7.5 to a machine of 8 cores, with the flood from the honest users' own addresses:
+
+| Load, in this order | p50 / p99, ms | Worst 3 s, p99 | Hostile entries a second |
+|---|---|---|---|
+| The network's first flood, 45 s | 556 / 1,200 | 1,786, the first | 135 |
+| Quiet, 30 s, under a leader in Asia. Others gave a p99 of about 570 | 521 / 620 | 651 | |
+| A second flood, 30 s | 457 / 675 | 806, the first | 149 |
+
+In the first flood's first 5 s a validator used 89% of a core against 47% when quiet, and the optimising compiler had 26 of that. Training
+validators on a flood seven times as heavy changed nothing (15% for the compiler against 15 and 18%, on four validators).
+The flood took the newcomers' rate and not the doubted's, since its pools kept opening connections.
+
+### Wrong guesses
+
+- **Bounding the dear ones is enough.** A flood of only long runs then got 88% of a core with its light half, from sources that had
+  done nothing wrong yet. Hence the ration for programs with no record, while a door sees signs of a flood. Rationing any program
+  that surges was rejected unbuilt: a few hundred paid transfers a second would then lock out every newcomer's transfer.
+- **That ration can be applied before the check.** The door then never saw that half of them were long runs, thought the flood over, and let it in again.
+- **Blocks can be believed.** One lying validator could keep the bucket empty with a small entry a second that declared a long run. A lane
+  is now charged only what an honest door could have let in, and that is set so that a third of the lanes cannot keep it empty.
+  They can for a while, with what they have saved up.
+- **Halving every view during a flood is free.** At 1,000 doors the honest newcomer waited 4.2 s in place of 1.5. Not kept.
+- **A pending program has been paid for.** One that waits in the lobby has not, and a second, light call would have carried it past.
+- **The doubted need no more room on a busy network.** At 27,000 a second, honest staff of overdrawn company purses were denied
+  thousands of times. Light deployments earn them room again, but only while there is no flood.
+
+**Carried runs** were left alone. A loop of 1.3 million steps took 80 cuts, at 3 to 5 ms of one core each and 9 ms cold, so at most a tenth
+of a warm core. That is two to four times its price, which is one reason for the low rates.
+
+## Past the limit
+
+Sixteen validators served 3,600 a second, and 1,983 when offered 4,400 ([peers.md](peers.md)). Waits passed the clients' patience, so
+they sent copies, and deployments ran only after their senders had given up.
+
+A fixed rate cannot work, since the limit runs from 2,000 to 28,000 with the hardware. Closing the door while waits are long
+was rejected unbuilt, since all who were turned away come back when it opens. So each door keeps a window. In `BacklogTest`'s model
+the network serves 2,500 a second and is offered twice that, and those who are denied come back each second:
+
+| The window | Longest wait at second 10 | 20 | 30 | 40 |
+|---|---|---|---|---|
+| As many as came out in the last 2.5 s (`774e421`), 4 doors | 5.1 s | 3.4 | 4.5 | 5.0 |
+| The same, 300 doors | 5.1 | 4.0 | 4.8 | 5.7 |
+| **Scaled in each round trip by 2.5 s over the wait**, 4 doors | 5.0 | 3.2 | 2.9 | 3.0 |
+| The same, 300 doors | 5.0 | 3.3 | 2.9 | 3.0 |
+
+The first let each door keep its best stretch. The 5 s at the start is what got in before any door could know. The network stayed
+full throughout, and a five-fold burst of 5 s was served whole.
+
+Four real validators were held to two cores of a busy shared machine, one run each, so only the shape counts. Offered 4,500 a second
+for 25 s, 0.1.0 left 53,693 of 112,500 unserved. With the first window it was 16,613. With the second, and a client that scatters its retries,
+5,000 a second left 3,119 of 125,000 unserved, and receipts came at about 3,000 a second for as long as any were awaited.
+
+Two things showed only on real validators. Long waits made honest bids late and honest clients send copies, which cost them their
+standing, so both count a quarter while the door is limited. And at 3,500 a second one busy validator of 300 fell 13 s behind while the
+network was well, so a door now closes as soon as a quorum is 0.75 s ahead of it.
+
 ## What remains
 
-A sender with many keys and connections who sends only light, funded deployments is a customer, and can load the network as far as
-its fees go. The first seconds of any flood cost the most, since new sources start in good standing and the checker is not yet compiled.
+- A sender with many keys and connections who sends only light, funded calls to programs in use is a customer, and can load the network
+  as far as its fees go. Sixteen runs before a flood make a program count as in use.
+- A flood that keeps opening connections shares the newcomers' rate with honest newcomers, and mostly wins it.
+- A network's first flood is the worst, while its code is compiled.
+- A flood at one validator from 8,192 connections costs that one 20 to 30% of a core on its loop, and 10% in collections, mostly for
+  connections that time out and come back. Only a firewall avoids that.
+- The dear budget does not grow on an idle network. Ten honest runs with the highest price, sent at once to four validators, got eight receipts in
+  30 s, as they did before.
