@@ -34,7 +34,10 @@ public interface Loop {
   /** Runs a task on the loop after a delay, which may be zero. Any thread may call this. */
   void after(long delayMicros, Runnable task);
 
-  /** Runs a job on a worker, and then hands its result to {@code done} on the loop. */
+  /**
+   * Runs a job on a worker, and then hands its result to {@code done} on the loop. Any thread may
+   * call this.
+   */
   <T> void work(Worker worker, Supplier<T> job, Consumer<T> done);
 
   /** Runs a job on a worker, and then {@code done} on the loop. */

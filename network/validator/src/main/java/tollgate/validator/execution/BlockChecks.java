@@ -139,6 +139,14 @@ public final class BlockChecks {
     return checks;
   }
 
+  /** Forgets the checks of final cuts that will never be run. */
+  void abandon(List<Check> checks) {
+    for (Check check : checks) {
+      leftToOthers.remove(check.payload(), check);
+      urgent.remove(check);
+    }
+  }
+
   /** Whether any block waits for endorsements. */
   boolean isWaitingForOthers() {
     return !leftToOthers.isEmpty();

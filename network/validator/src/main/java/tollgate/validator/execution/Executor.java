@@ -64,6 +64,7 @@ public final class Executor {
   /** Lets go of the ledger and of all waiting cuts. The next final cut follows the anchor. */
   public void restartAt(Anchor anchor) {
     uninstall();
+    waiting.forEach(cut -> checks.abandon(cut.checks()));
     waiting.clear();
     startHeight = anchor.height();
     finalHeight = anchor.height();

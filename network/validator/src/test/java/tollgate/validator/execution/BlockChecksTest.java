@@ -104,6 +104,19 @@ class BlockChecksTest {
   }
 
   @Test
+  void anAbandonedCutIsNotWaitedFor() {
+    BlockChecks checks = busyChecks(4);
+    IntStream.range(1, 4).forEach(peer -> endorse(checks, peer));
+    List<Block> blocks = goodBlocks(20);
+    blocks.forEach(checks::onBlock);
+    List<BlockChecks.Check> all = checks.onFinal(blocks);
+    assertThat(checks.isWaitingForOthers()).isTrue();
+
+    checks.abandon(all);
+    assertThat(checks.isWaitingForOthers()).isFalse();
+  }
+
+  @Test
   void aPeerPushesOutOnlyItsOwnEndorsements() {
     Endorsers endorsers = new Endorsers(committeeOf(4));
     endorsers.add(1, Hash.ZERO);
