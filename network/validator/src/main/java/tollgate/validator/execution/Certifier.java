@@ -2,11 +2,15 @@ package tollgate.validator.execution;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Votes;
@@ -23,6 +27,10 @@ public final class Certifier {
   private final Consumer<Drift> onDrift;
   private final Queue<Executed> uncertified = new ArrayDeque<>();
   private final NavigableMap<Long, Votes> ahead = new TreeMap<>();
+
+  /** Of the uncertified cuts, made when first asked for. Under overload every copy asks. */
+  private final Map<Long, Set<Hash>> idsByHeight = new HashMap<>();
+
   private long certifiedHeight;
   private long highestKnown;
 
@@ -35,6 +43,7 @@ public final class Certifier {
   public void restartFrom(long height) {
     uncertified.forEach(Executed::release);
     uncertified.clear();
+    idsByHeight.clear();
     ahead.headMap(height, true).clear();
     certifiedHeight = height;
   }
@@ -53,9 +62,7 @@ public final class Certifier {
   /** Whether a cut that awaits its certificate has a receipt for this id, follow-ups apart. */
   public boolean hasUncertified(Hash id) {
     return uncertified.stream()
-        .flatMap(cut -> cut.applied().receipts().stream())
-        .anyMatch(
-            receipt -> receipt.id().equals(id) && receipt.status() != Receipt.Status.FOLLOW_UP);
+        .anyMatch(cut -> idsByHeight.computeIfAbsent(cut.height(), _ -> idsOf(cut)).contains(id));
   }
 
   public void onExecuted(Executed executed) {
@@ -79,11 +86,19 @@ public final class Certifier {
     }
   }
 
+  private static Set<Hash> idsOf(Executed cut) {
+    return cut.applied().receipts().stream()
+        .filter(receipt -> receipt.status() != Receipt.Status.FOLLOW_UP)
+        .map(Receipt::id)
+        .collect(Collectors.toSet());
+  }
+
   private void settle(Votes votes) {
     List<Executed> cuts = new ArrayList<>();
     while (certifiedHeight < votes.ballot().number()) {
       cuts.add(uncertified.remove());
       certifiedHeight++;
+      idsByHeight.remove(certifiedHeight);
     }
     // Each checkpoint holds its parent's hash, so the last one speaks for them all.
     if (cuts.getLast().checkpoint().ballot().equals(votes.ballot())) {
