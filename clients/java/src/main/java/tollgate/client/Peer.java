@@ -111,8 +111,16 @@ final class Peer {
     List<Attempt> attempts = waiting;
     waiting = new ArrayList<>();
     waitingBytes = 0;
-    nextSendNanos = System.nanoTime() + GAP_NANOS;
+    nextSendNanos = System.nanoTime() + gapNanos(endpoint.fullness());
     new Shipment(attempts, threads).sendTo(endpoint);
+  }
+
+  /**
+   * A request holds its connection until its last receipt, so long waits use them all up. The gap
+   * therefore doubles with each eighth that is in use past the second.
+   */
+  static long gapNanos(double fullness) {
+    return GAP_NANOS << Math.max(0, (int) (8 * fullness) - 2);
   }
 
   private void probe() {

@@ -38,6 +38,11 @@ public final class Endpoint {
     return base;
   }
 
+  /** The share of the allowed connections that are in use. Only the transport's thread may ask. */
+  public double fullness() {
+    return (double) (connections - idle.size()) / connectionsMax;
+  }
+
   /** Makes a call from any thread, and gathers its response. */
   public CompletableFuture<Response> fetch(Call call, long timeoutMs) {
     CompletableFuture<Response> response = new CompletableFuture<>();
