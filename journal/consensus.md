@@ -35,6 +35,11 @@ time is the same, about 392 ms: a block from Asia must reach the others and a ce
 made. Only the median moves (about 300 ms, and 390 with an Asian leader). So regions simply take turns, and no
 state about placement has to be agreed.
 
+Real machines then showed that this was half right. With the leader in Asia, three regions have the worst wire time instead of one, so the
+p99 lies further out in the same spread: 521 / 620 ms over 30 s, against 436 / 560 or so with a leader elsewhere. A validator cannot see that
+it is the far one, since its own relays' certificates always hold its vote. Letting followers judge would stall a term whenever a third to two-thirds
+of them agreed. So the founders name remote regions, and those never lead.
+
 ## What pipelining needed
 
 - **A vote for the parent stands in for its notarization.** If the child is notarized, then either one honest voter
@@ -77,7 +82,8 @@ from everyone in their region in every view, so they tell the leader, and the cu
 ## Signatures in G1
 
 Every validator signs three times a view and keys never change, so signatures go in the small group: 0.14 ms to sign
-against 0.45 in G2, 0.23 ms to add 201, 1.3 ms to verify a certificate (one core of an AMD EPYC).
+against 0.45 in G2, 0.23 ms to add 201, 1.3 ms to verify a certificate (one core of an AMD EPYC). Adding up the voters' keys was 0.3 ms of that, at 1.5 µs
+each, so a quorum's key is now found by mending the last one's. Calling the library's pairing steps one by one gained nothing.
 
 ## Found by reading
 

@@ -35,9 +35,8 @@ in place of 5 gave 404 / 515 and 423 / 531. Only the last was changed, to 3 ms.
 
 ## Then real machines
 
-The figures are in [the performance page](../docs/performance.md). The forecast for slow cores, 468 / 591 ms at 56% of a core,
-turned out close to the real 451 / 572 at about half a core, and nothing needed changing to go from 64 validators to 300. The four
-designs were compared only in the forecast. It was wrong about three things.
+The forecast for slow cores, 468 / 591 ms at 56% of a core, turned out close to release 0.1.0's real 451 / 572 at about half a core, and
+nothing needed changing to go from 64 validators to 300. It was wrong about three things.
 
 - **With 99 killed** it gave a median of 590 to 740 ms, and the real one was 1,106. When every vote is needed, each round waits for the
   slowest of 201 processes on shared cores, and the forecast's cores are all alike.
@@ -53,6 +52,34 @@ designs were compared only in the forecast. It was wrong about three things.
 
 One audit of the flood reported eight unjustified refusals. The audit was at fault: see [load-and-audit.md](load-and-audit.md).
 The same unchanged audit over all four records was clean.
+
+[door.md](door.md) and [strain.md](strain.md) have what was done about the last two.
+
+## The designs on real machines
+
+300 validators on 320 cores at b6c27af, 833 a second, with `Tuning` changed for each row. Each is one audited run on a new network, from
+its 15th second to its 45th, with the long terms' leader in us-west.
+
+| Design | p50 / p99 ms | Worst region's p99 | Machine idle |
+|---|---|---|---|
+| **Pipelined leader, relayed votes, bundles** | **445 / 559** | 575 | 47% |
+| A new leader every view | 542 / 727 | 751 | 65% |
+| Blocks sent to everyone | 454 / 633 | 770 | 34% |
+| Votes and blocks sent to everyone | 2,169 / 4,587 | 5,159 | 25%, at a quarter of the pace |
+| Cuts every 30 ms, bundles every 8 and not held, relays lingering 1.5 | 452 / 599 | 692 | 26% |
+
+The order is the forecast's. The last row was meant to bring the median to 400 ms. It saves about 25 ms of waiting, and lost them again in
+queues for the cores.
+
+## The median's goal
+
+With the leader outside Asia, wire time alone is about 300 ms for the median user. The wait for the next cut adds 25, and each of the three rounds some 30
+for syncs, relays, pairings and stragglers. Two ways to drop a round's worth were reasoned about, and refused.
+
+- **Run a cut once it is notarized**, and send the checkpoint's vote with the vote to finalize: about 90 ms less. A notarized cut can still be
+  dropped, and its deployments would then have been run and rolled back, which we promise never happens.
+- **Certify a checkpoint with 100 signatures**, since one of them is honest: about 60 ms less at the median, and nothing at the p99. But two
+  results of one height could then both be certified by a fault in execution, and released clients ask for a quorum.
 
 ## Fallbacks that fed an overload
 
