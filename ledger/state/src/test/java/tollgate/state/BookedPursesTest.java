@@ -191,6 +191,17 @@ class BookedPursesTest {
   }
 
   @Test
+  void anEmptyPurseOfItsOwnIsNotBookedAndPayingItCostsOnlyTheSteps() {
+    run(exchange.transfer(1, 2, MONEY));
+    fill();
+    long before = exchange.ledger.balance(main(1).address());
+    Receipt receipt = run(exchange.deploy(1, "purse wallet\ndeposit(draw(payer, 5), wallet)"));
+
+    assertThat(faults(receipt)).containsExactly("no-room");
+    assertThat(exchange.ledger.balance(main(1).address())).isEqualTo(before - receipt.reductions());
+  }
+
+  @Test
   void aDigestIsNotTakenForAnAddress() {
     fill();
     Receipt receipt =

@@ -1,0 +1,132 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.USERS;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.machine.Budget;
+import tollgate.machine.Rules;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Charge;
+import tollgate.protocol.Receipt;
+
+/**
+ * Random histories under low ceilings, with dry runs between cuts. Each cut also runs on a copy
+ * from a snapshot, which has seen no dry run. {@code -Dtollgate.seeds=N} searches further.
+ */
+class RandomHistoriesTest {
+  private static final long ROOM_BYTES = 6 << 20;
+  private static final long RICH = 2_000_000_000;
+  private static final int CUTS = 60;
+
+  private final Set<Hash> bookedIds = new HashSet<>();
+  private Exchange exchange;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRestoredLedgerAgreesAcrossTheChangeOfRulesAndNoLaterPayoutLacksRoom(long seed) {
+    Random random = randomOf(seed);
+    play(random, starved(random), random.nextInt(CUTS));
+
+    Hash payout = Exchange.prove(Exchange.example("payout.rho")).hash();
+    assertThat(bookedExamples().filter(receipt -> receipt.program().equals(payout)))
+        .flatMap(Exchange::faults)
+        .doesNotContain("no-room");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void howeverWorkIsCarriedNoEscrowIsStranded(long seed) {
+    Random random = randomOf(seed);
+    play(random, starved(random), 0);
+
+    assertThat(escrow()).containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noExampleThatWasAcceptedLacksRoom(long seed) {
+    play(randomOf(seed), Budget.DEFAULT, 0);
+
+    assertThat(bookedExamples()).isNotEmpty().flatMap(Exchange::faults).doesNotContain("no-room");
+    assertThat(escrow()).containsOnly(0L);
+  }
+
+  /** Neighbouring seeds would begin with nearly the same numbers. */
+  private static Random randomOf(long seed) {
+    return new Random(new Random(seed).nextLong());
+  }
+
+  private static Budget starved(Random random) {
+    int slice = random.nextInt(100, 600);
+    return new Budget(slice, 4 * slice, 0, 16 * slice, 3, 200);
+  }
+
+  private Stream<Receipt> bookedExamples() {
+    return exchange.receipts.stream().filter(receipt -> bookedIds.contains(receipt.id()));
+  }
+
+  private LongStream escrow() {
+    return IntStream.range(0, USERS)
+        .mapToLong(user -> exchange.ledger.held(Exchange.wallet(user).address()));
+  }
+
+  private void play(Random random, Budget slices, int firstCutOfSecondRules) {
+    exchange =
+        new Exchange(slices.withRoom(ROOM_BYTES).withPursesMax(random.nextInt(30, 150)), RICH);
+    RandomHistory history = new RandomHistory(exchange, random, ROOM_BYTES);
+    for (int cut = 0; cut < CUTS; cut++) {
+      exchange.under(cut < firstCutOfSecondRules ? Rules.V1 : Rules.V2);
+      List<Cut.Entry> entries = new ArrayList<>();
+      for (int left = random.nextInt(20); left > 0; left--) {
+        boolean isHonest = random.nextBoolean();
+        Cut.Entry entry = isHonest ? history.honest() : history.odd();
+        entries.add(random.nextInt(150) == 0 ? history.leave() : entry);
+        if (isHonest && cut >= firstCutOfSecondRules) {
+          bookedIds.add(entry.authorized().id());
+        }
+        if (random.nextInt(4) == 0) {
+          exchange.dryRun(entry);
+        }
+      }
+      exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
+      assertThat(exchange.ledger.keptBytes()).isEqualTo(exchange.restored().keptBytes());
+      assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(ROOM_BYTES);
+    }
+    runOut();
+  }
+
+  private void runOut() {
+    do {
+      exchange.nowMs += RandomHistory.LASTS_MS_MAX;
+      exchange.cut();
+      exchange.settle();
+    } while (exchange.ledger.nextTimerMs().isPresent() || exchange.ledger.census().tasks() > 0);
+  }
+
+  private static void check(Receipt receipt) {
+    assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode)).isEqualTo(receipt);
+    assertThat(Exchange.faults(receipt)).doesNotContain("ran-dry");
+    long debited = receipt.movements().debits().stream().mapToLong(Amount::tokens).sum();
+    if (debited > 0) {
+      Charge charge = receipt.charge();
+      assertThat(charge.spent() + charge.held() + charge.returned() + charge.paid())
+          .isEqualTo(debited);
+    }
+  }
+}
