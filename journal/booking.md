@@ -76,6 +76,17 @@ event would have spared old clients, but any program can emit to any topic, so t
 - **Late bids were told `no-room`.** The tests passed, and the first run on a crowded network had 23 of them: a call that no one waited for was
   judged before it could bounce.
 
+## A second review
+
+Random histories of 60 cuts, with low ceilings, dry runs, starved slices and a restore before every cut, found no drift, halt or lost
+token: 240 seeds of `RandomHistoriesTest`'s three cases, and 70 more that added the soundness tests' generated programs. Another 30, under
+the first rules, gave the same checkpoints in release 0.1.0. The only escrow that was stranded was that of auctions which closed
+under the first rules, and changing the rules does not free it.
+
+Two accepted deployments that fault were found by reading, and are left, since neither loses more than its steps. One pays an empty
+`purse` of its own: booking every purse and signer would refuse those that never pay them. The other is a reveal in a sealed auction
+that bids have filled: spare room would help honest bidders, but false reveals could take that too.
+
 ## Measured
 
 Four validators on one shared machine, the freight workload at 833 a second for 25 s, one run each, audited.
