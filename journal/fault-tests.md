@@ -12,7 +12,9 @@ Where the docs gave no bytes (a transfer's arguments, and lists of cuts and bala
   what was once served, and not what survived.
 - **Balances are walked backwards** from proved readings. Going forwards needs the addresses of the genesis, and so 40,000 keys
   derived in Python. The walk must still end at a genesis balance.
-- **BLS is not verified.** It needs pairings and hashing to a curve, which the standard library lacks.
+- **A sample of BLS signatures is verified,** by a pairing of its own. At first none was, since the standard library has no pairing.
+  The well-known binding wraps the validator's own library, and any package would have to be carried to every load machine. Tate's pairing
+  done plainly takes 200 lines with its curve, and a third of a second, so 30 are checked. The newest is one, and its hash covers the whole history.
 - **The load is stopped, not timed,** since a round lasts as long as its recovery.
 
 ## Faults that it found
@@ -47,13 +49,24 @@ intact: a silently old disk, made by our own recovery. The log now reports damag
 that, and the operators who got its file did not. So the founder could list a key that cancels the others, and certify alone.
 `format` now checks. Clients still trust the file, which they must in any case.
 
+**Three liars of eight could have forged a payment.** A busy small committee takes signatures on trust from enough endorsers, and
+"enough" was more than a third: 3 of 8. But safety is promised against 3 of 8, since two quorums of 6 share 4. The two counts are equal at
+4, 7 and 16, the sizes that had been tried. It now takes as many as could fork history.
+
+**A payer could lose more than it signed for.** The first price on new purses was taken on top of the proved demand, set by others after
+the signing, and never returned: up to 3.7 million tokens for each 32-byte argument. `sign` still called the demand a true limit.
+A fee now needs a signed `feeMax`.
+
+**The audit had loosened with that change.** It took any `no-room` refusal of an auction as justified, so a ledger that refused them all would
+have passed, and it skipped payments that had a fee. A refusal must now quote a price, and any fee on the workload is a violation.
+
 ## Read, and found to agree
 
 | Relied on | Checked |
 |---|---|
 | Syncing | Logs sync the file, and the folder when a segment is new. A sealed file is synced, renamed, and its folder synced. A failed sync halts and is not retried. `strace` on a loaded validator showed 154 `fdatasync`s of the vote log in 4 s, and the folder's `fsync` |
-| Netty | Links write only while the channel is writable, between marks of 16 and 48 KiB, and queue the rest under their own ceiling. An API connection stops reading while a request is out of turn. This was read against Netty's known contract, not its source |
-| blst | In its source, `core_verify` checks the group of both key and signature, and the C++ constructor checks a point's length against its flag. 485 short or infinite signatures certified nothing |
+| Netty | Links write only while the channel is writable, between marks of 16 and 48 KiB, and queue the rest under their own ceiling. An API connection stops reading while a request is out of turn. In Netty's source, bytes that wait for TLS count against those marks |
+| blst | In its source, `core_verify` checks the group of both key and signature, and the C++ constructor checks a point's length against its flag. 485 short or infinite signatures certified nothing. `add` copes with equal points and infinity, which mending a quorum's key relies on |
 | AWS-LC | Its header says that it recomputes the encoded R, which is the cofactorless rule of `vectors/ed25519.txt`. 4,000 random keys, about half off the curve, were refused without an exception, and left the verifier usable |
 | Voting | No way was found around one vote for each view, skip against finalize, votes that run ahead across a term, or the fence after a skip |
 
@@ -97,5 +110,9 @@ only by `audit`, which was clean; the witness failed to start. In a second round
 deployments were the only traffic. Fourteen of its checks held. **`progress-resumes` failed**: no receipt while Asia was cut off. The
 record shows why. The witness first asks each validator in turn whether it is ready, which takes a minute over 300, and the
 partition came before it had finished, so it sent nothing until the partition healed. In the first round the majority did go on
-through the same partition. That is an explanation and not a clean run: the witness has yet to watch real machines under load, with
-the faults begun after its first probe. Its opening and closing should ask validators in parallel; closing took six minutes.
+through the same partition. That is an explanation and not a clean run. Closing took six minutes.
+
+So the witness now asks a hundred validators at a time, and gives each its own poller, where one that hung had hidden 18 others. Through 300
+proxies that imitate a round trip of 240 ms and slow start, in front of 7 validators on a busy machine, it was probing after 3.1 s, and
+closed a history of 284,686 deployments in 28 s. It prints when it is probing, and a fault that it did not watch fails the check.
+Each load machine runs its own, so no large record has to travel.
