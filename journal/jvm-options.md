@@ -48,8 +48,8 @@ I expected a gain from running the door, the bulk worker and the compiler at nic
 loop. It was built (a5cdb79, "Add real links, threads and disks for a validator", with `-XX:ThreadPriorityPolicy=1`) and
 showed none: p99 119 ms against 109 without. With a flood at one validator, and the compiler left alone, it was 1,082 ms
 against 863, but the machine's load average reached 187 in that run, so it says little. The door already throttles its
-sources, and used under 2 s of CPU in either run. So the priorities were removed. They may deserve another try on a quiet
-machine with a saturated core.
+sources, and used under 2 s of CPU in either run. So the priorities were removed. A second try, with the optimising compiler alone
+and a full core, did gain: see [warm-up.md](warm-up.md).
 
 ## Higher rates, and coming back from them
 
@@ -59,5 +59,21 @@ too long, and a validator started with several cores gets a collector thread for
 threads each took 12%.
 
 A heap that has grown stays grown: after a cold start into overload, one held 764 MB with 170 MB live. G1 shrinks only
-after marking, and marks only when nearly full. `HeapTrim` asks for a concurrent marking once collections have become rare.
+after marking, and marks only when nearly full. `HeapTrim` asks for a concurrent marking once the burst is over.
 After a burst it took a heap from 398 MB back to 256, with a longest pause of 43 ms, and the process from 562 MiB to 378.
+
+## What grew over 30 minutes
+
+Resident memory had risen by up to 16%, to 470 MiB, and I looked for a leak. There is none. In 30 minutes at 833 a second the heap after each
+mixed collection stayed at 155 to 170 MB, and the JVM's native accounts did not move. After a full collection 140 MB were live, of
+which 128 were byte arrays, mostly the ledger's pages and the copies that a snapshot pins. **Resident memory is the committed heap plus about 118 MiB.**
+Validators at 256 MB held 375 MiB, and one whose heap had grown to 299 in its first minute held 407 to 427 throughout.
+
+Any size of heap was stable. G1 marked at 70% full and then shrank until it was 70% full, so it gave back next to nothing. `HeapTrim` did not
+step in below 320 MB, nor while there were more than 25 collections in 20 s. Now it trims any heap above the first size whose old
+generation is under 65%, if collecting takes at most 4% of the time.
+
+The opposite fault showed on 300 validators. After a flood 185 MB were live, just over the mark, and G1 marked every two or three seconds and
+freed nothing, for 3% of the core when quiet and 8% in a flood. The heap grew only at 80%. Marking and growth now both begin at 75%. At 1,900 a
+second that took the markings in three minutes from 35 and 38 to 18 and 21, and their CPU from 1.75 s to 0.95 in 103 s (two validators of each kind in
+one network). Regions of 2 MB halved the collections that large arrays set off, but saved only 0.2 s more, and were not kept.

@@ -92,4 +92,5 @@ blocks go to the leader and the bundler alone.
 
 The compiler needs about 12 CPU-seconds, and on one core it takes them from the validator. An ahead-of-time cache trained on a
 loaded validator cut the CPU of the first 30 s from 27.6 s to 24.0 and the cold p99 from 296 ms to 173 (two validators, no
-delays, one run each). It needs a training run under load at every build, and was not kept.
+delays, one run each). It needs a training run under load at every build, and was at first not kept. It later proved the largest gain: see
+[warm-up.md](warm-up.md).

@@ -55,3 +55,36 @@ At first a validator was ready once it held the last ten minutes of receipts, th
 the rest at leisure. But operators replace the next disk as soon as the last is ready, so a quick round of replacements could
 have erased older receipts everywhere, and only a field that the API did not show said when to wait. Now it is ready only with all
 that it should retain. That delays its answers by the time that the backfill takes, and does not delay its votes.
+
+## Serving before it is ready
+
+That delay was a minute after ten minutes of load, and three after thirty. A faster backfill could not fix it, since history may be
+2 GiB. But a new deployment needs no old receipt: the ledger remembers the ids that it has judged. So a validator that is up to date now
+serves in the phase `filling`, and only *readiness* waits.
+
+The danger is in saying that something does not exist. `expired` already needed a span with no gap over the whole window, so that stands. Of
+the questions to history, it answers those that no older receipt could change, and says `not-ready` to the rest. A resent deployment whose
+receipt lies in the gap stays pending there, and its client asks another validator.
+
+Four validators on one pinned core each, with 30 to 40 minutes of history, at 833 a second. Seconds from the kill, in three wipes:
+
+| Voting | Serving | A new transfer's receipt from it, the command's start included | Ready |
+|---|---|---|---|
+| 13.6, 14.1, 15.0 | 13.8, 14.4, 15.3 | 15.2, 15.5, 16.5 | 191, 225, 256 |
+
+The backfill has one batch in flight, and each of these validators has its peers in other regions. With a peer nearby it should be several times
+faster, which was not measured. The last two wipes were in one load, whose audit was clean; the first was not audited.
+
+## Does background work show in the wait?
+
+Hardly. Over 24 minutes on four validators, I grouped waits by their second within the minute, and took the median over the minutes. The p99 was 491
+to 495 ms while snapshots were written, and 481 to 490 otherwise. At up to 6,000 a second, writing history was 1.5% of the samples of
+Java code, so its second encoding of each receipt stays.
+
+Three things were changed even so, since at 300 validators they happen everywhere at once. Their effect was not measured.
+
+- Each snapshot takes a random 9 to 15 s, so that the last sync, and the deletion of the old file, do not coincide. Starting at random would
+  pin the view for longer, and its copies are the largest part of memory that we can choose.
+- A validator tells 20 peers a second of its new snapshot. Telling all at once was 90,000 frames at 300, and a million at 1,000.
+- A resent deployment whose receipt awaits its certificate is not looked for in history. A vain search reads a bucket of every volume, which
+  took 0.6 ms with 33 volumes, several times the whole cost of a deployment.
