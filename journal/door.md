@@ -85,7 +85,7 @@ On 300 real validators at `6084547`, 7.5 to a machine of 8 cores, with the flood
 
 In the first flood's first 5 s a validator used 89% of a core against 47% when quiet, and the optimising compiler had 26 of that. Training
 validators on a flood seven times as heavy changed nothing (15% for the compiler against 15 and 18%, on four validators).
-The flood took the newcomers' rate and not the doubted's, since its pools kept opening connections.
+The flood took the newcomers' rate and not the doubted's, probably since its pools kept opening connections.
 
 ### Wrong guesses
 
