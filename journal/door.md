@@ -87,6 +87,11 @@ In the first flood's first 5 s a validator used 89% of a core against 47% when q
 validators on a flood seven times as heavy changed nothing (15% for the compiler against 15 and 18%, on four validators).
 The flood took the newcomers' rate and not the doubted's, probably since its pools kept opening connections.
 
+On eight validators the gain could not be shown. `tools/measure trouble 8`, twice, on 14 cores shared with the flood's generator and with
+other work (load average 19 to 34), gave a flooded p99 of 847 and 1,151 ms against a quiet 484 and 504, and 549 and 594 with the flood at
+one validator. The audits were clean. The validators' CPU rose only from 0.61 to 0.68 and from 0.66 to 0.73 of a core, so the shared cores
+may be the cause, but we did not prove it. At 33 hostile requests a second for each door, as among 300, eight gave 591 ms against 552.
+
 ### Wrong guesses
 
 - **Bounding the dear ones is enough.** A flood of only long runs then got 88% of a core with its light half, from sources that had
