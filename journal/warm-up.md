@@ -62,7 +62,7 @@ validators never runs relays or bundles.
 | No uncommon traps (`PerMethodTrapLimit=0`) | 27 deoptimisations in place of 133, but execution costs 15% more for ever |
 | Mapping the cache without relocating it | 20 MB more are shared between processes, but resident memory is the same, and addresses become predictable |
 | A rehearsal inside each validator | Not built. It would put the prover and a workload into every validator, cost each start what the cache costs once, and help only if clients stayed away meanwhile |
-| Training at `devnet up`, or at a validator's start | It takes 37 to 60 s on that busy machine, which neither a newcomer nor a restart should wait. Formatting is the one moment when nobody is waiting |
+| Training at `devnet up`, or at a validator's start | It takes 37 to 60 s on that busy machine, and 69 s on two of its cores, which neither a newcomer nor a restart should wait. Formatting is the one moment when nobody is waiting |
 
 ## What is left
 
