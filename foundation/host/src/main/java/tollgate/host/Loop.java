@@ -34,10 +34,7 @@ public interface Loop {
   /** Runs a task on the loop after a delay, which may be zero. Any thread may call this. */
   void after(long delayMicros, Runnable task);
 
-  /**
-   * Runs a job on a worker, and then hands its result to {@code done} on the loop. Any thread may
-   * call this.
-   */
+  /** Runs a job on a worker, and then hands its result to {@code done} on the loop. */
   <T> void work(Worker worker, Supplier<T> job, Consumer<T> done);
 
   /** Runs a job on a worker, and then {@code done} on the loop. */
@@ -49,5 +46,13 @@ public interface Loop {
           return done;
         },
         Runnable::run);
+  }
+
+  /**
+   * Lets {@link Worker#ASSIST} run a pure job, and returns the way to its result, which is asked
+   * for once. A loop that has no threads leaves the job to the asker. Any thread may call this.
+   */
+  default <T> Supplier<T> offer(Supplier<T> job) {
+    return job;
   }
 }

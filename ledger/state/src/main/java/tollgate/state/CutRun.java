@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -56,7 +56,7 @@ final class CutRun {
     }
   }
 
-  Applied apply(Executor helper) {
+  Applied apply(Helper helper) {
     books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
         MergeOrder.of(
@@ -67,11 +67,11 @@ final class CutRun {
       enact(rulings.get(position), order.get(position), position);
     }
     Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, bookings);
-    var records = new SideJob<>(helper, () -> recordsOf(outcome.changes()));
+    var records = helper.offer(() -> recordsOf(outcome.changes()));
     List<Receipt> receipts = receipts(outcome.progress());
-    var hashing = new SideJob<>(helper, () -> ReceiptTree.of(previous.receiptsRoot(), receipts));
+    var hashing = helper.offer(() -> ReceiptTree.of(previous.receiptsRoot(), receipts));
     writeDown(receipts, records);
-    ReceiptTree tree = hashing.result();
+    ReceiptTree tree = hashing.get();
     Checkpoint checkpoint =
         new Checkpoint(
             cut.height(),
@@ -207,9 +207,9 @@ final class CutRun {
   }
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
-  private void writeDown(List<Receipt> receipts, SideJob<RecordWrites> records) {
+  private void writeDown(List<Receipt> receipts, Supplier<RecordWrites> records) {
     new PurseChanges(receipts).writeTo(books.store());
-    books.store().writeAll(records.result());
+    books.store().writeAll(records.get());
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

@@ -3,7 +3,6 @@ package tollgate.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.ChannelType;
@@ -65,11 +64,11 @@ public final class Ledger {
 
   /** Runs a cut on this thread alone. */
   public Applied apply(Cut cut) {
-    return apply(cut, _ -> {});
+    return apply(cut, Helper.NONE);
   }
 
   /** The same result, sooner if {@code helper} runs the hashing that it is offered. It need not. */
-  public Applied apply(Cut cut, Executor helper) {
+  public Applied apply(Cut cut, Helper helper) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
     Applied applied = new CutRun(books, checkpoint, cut).apply(helper);

@@ -87,6 +87,13 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
   }
 
+  @Override
+  public <T> Supplier<T> offer(Supplier<T> job) {
+    SideJob<T> side = new SideJob<>(job);
+    work(Worker.ASSIST, side, () -> {});
+    return side;
+  }
+
   /** Runs a task at once. Netty would log an exception and carry on, which a validator must not. */
   public void guard(Runnable task) {
     if (stopped) {

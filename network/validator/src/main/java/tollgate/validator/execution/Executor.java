@@ -20,6 +20,7 @@ import tollgate.machine.Rules;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
 import tollgate.state.Cut;
+import tollgate.state.Helper;
 import tollgate.state.Ledger;
 import tollgate.validator.snapshot.Pin;
 
@@ -160,8 +161,7 @@ public final class Executor {
             agreed.timeMs(),
             lanes(blocks),
             rulesAt.apply(agreed.timeMs()));
-    Applied applied =
-        isLarge(blocks) ? on.ledger().apply(next, this::assist) : on.ledger().apply(next);
+    Applied applied = on.ledger().apply(next, isLarge(blocks) ? loop::offer : Helper.NONE);
     return new Executed(
         cut.anchor(),
         blocks,
@@ -173,10 +173,6 @@ public final class Executor {
 
   private static boolean isLarge(List<CheckedBlock> blocks) {
     return blocks.stream().mapToInt(block -> block.entries().size()).sum() >= ASSISTED_ENTRIES_MIN;
-  }
-
-  private void assist(Runnable job) {
-    loop.work(Loop.Worker.ASSIST, job, () -> {});
   }
 
   private void finish(Run on, Executed executed) {
