@@ -116,3 +116,35 @@ So the witness now asks a hundred validators at a time, and gives each its own p
 proxies that imitate a round trip of 240 ms and slow start, in front of 7 validators on a busy machine, it was probing after 3.1 s, and
 closed a history of 284,686 deployments in 28 s. It prints when it is probing, and a fault that it did not watch fails the check.
 Each load machine runs its own, so no large record has to travel.
+
+### The first clean run there
+
+At `2b442b0`: 300 validators on real machines in four regions, 2 million purses, and 833 a second for 320 s. A witness and a load ran in each region,
+outside every partition. Times are the range over the four witnesses.
+
+| Fault, about 16 s each | First new receipt | All victims ready again |
+|---|---|---|
+| 99 paused | 0.9 to 1.2 s after it began | 10 to 11 s after it ended |
+| 99 cut off | 0.5 to 0.7 s after it began | 17 to 18 s |
+| 99 killed: 50 given an old disk, 49 none | 0.7 to 1.0 s after it began | 39 to 42 s |
+| An even split | 4.9 to 5.8 s after it ended | 9 to 12 s |
+| 100 paused | 4.8 to 5.3 s after it ended | 8 to 10 s |
+| Power cut on every machine for 7 s, dropping unsynced writes, and 24 disks wiped | 29 s after the restart | 60 to 64 s |
+
+All 22 checks held at all four, over the same 277,668 deployments, and so did the audits. Of the load's 266,560, 9,623 went unserved. Opening took 2 s, and
+closing 21 to 30 s. A clean report can also mean that nothing was harmed or asked, so the exchanges were read as well: each cut-off validator
+answered during its fault, and each of the 99 and the 24 was seen restoring.
+
+With 100 paused, two more heights were certified in the first 2 s, presumably from votes that had left before the pause. Their cuts were from
+before it, within the slack. So some validators said "ready" until 7.3 s into the stall, which is 5 s after their last certificate.
+
+## Upgrading from 0.1.0
+
+Four validators of 0.1.0 with 2 million purses ran the workload at 833 a second, past a snapshot, and were replaced under that load: all stopped, all killed,
+or one at a time. One witness watched throughout. After the stop, the rules were switched as the changelog says, and all were killed 8 s past the switch.
+Each run ended by wiping one validator. The witness and the new audit, given the old load's record, were clean each time. Every validator proved a receipt from before the upgrade.
+The old key files, a built program and a signed payment still worked, and an auction that 0.1.0 had opened took bids and paid. After the switch, a client of 0.1.0 could not read a
+receipt with an event, and said so.
+
+The proof checker was rewritten for speed, and a stored cut must be judged the same. On 7.8 million inputs, made by changing bytes of 7,804 generated and
+hostile programs, the old and new checkers agreed on every one. They accepted 1.6 million.
