@@ -10,6 +10,9 @@ import { Purse } from "./purse.js";
 const LIFETIME_MS = 60_000;
 /** How far a cut's time may be behind this machine's clock without it noticing. */
 const CLOCK_SLACK_MS = 10_000;
+/** These speak to the ledger. Left out they are 0, which asks for nothing and agrees to nothing. */
+const LEDGER_PARAMETERS = new Set(["roomBytes", "depositMax", "feeMax"]);
+
 const JOINT = " (*) ";
 
 /** What each sort admits, in the order of their tags. */
@@ -98,6 +101,7 @@ export class Program {
     const names = this.parameters.map(({ name }) => name);
     const given = declared("parameter", names, call.arguments);
     return this.parameters.map(({ name, sort }) => {
+      if (!given.has(name) && sort === "Nat" && LEDGER_PARAMETERS.has(name)) return 0n;
       const value = required("parameter", name, given);
       demand(SORTS[sort](value), `parameter ${name} must be of sort ${sort}`);
       return value;

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Sort;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -20,10 +21,11 @@ import tollgate.machine.value.Value;
  *
  * @param floorBytes what its code may keep whatever others do, or 0 if it is {@link Plain}
  * @param programBytes what its program counts as while it is kept
- * @param payees the addresses among its arguments, each once
+ * @param payees the addresses among its arguments and the purses that it draws nothing from, each
+ *     once
  * @param parties the addresses of its first signer and its purses, which it may pay as well
  * @param feeMax what its signers agreed to pay for new purses: nothing, unless they said so
- * @param depositMax what they agreed to have held for room: whatever it takes, unless they said so
+ * @param depositMax what they agreed to have held for room: nothing, unless they said so
  */
 public record Need(
     VerifiedProgram program,
@@ -33,11 +35,6 @@ public record Need(
     List<Hash> parties,
     long feeMax,
     long depositMax) {
-  // Parameters of these names and of sort Nat speak to the ledger, and are signed like any other.
-  private static final String ROOM_BYTES = "roomBytes";
-  private static final String FEE_MAX = "feeMax";
-  private static final String DEPOSIT_MAX = "depositMax";
-
   /** Up to here, a call with its message fits {@link Room#PASSING_BYTES_MAX}. */
   static final int PLAIN_ARGUMENT_BYTES_MAX = 4 * 1024;
 
@@ -56,22 +53,23 @@ public record Need(
     long argumentBytes = 0;
     long askedBytes = 0;
     long feeMax = 0;
-    long depositMax = Long.MAX_VALUE;
+    long depositMax = 0;
     for (int i = 0; i < parameters.size(); i++) {
       Header.Parameter parameter = parameters.get(i);
       Data argument = instance.arguments().get(i);
       argumentBytes += Value.of(argument).footprint();
-      if (parameter.sort() == Sort.Basic.NAT) {
-        switch (parameter.name()) {
-          case ROOM_BYTES -> askedBytes = Math.min(argument.size(), ASKED_BYTES_MAX);
-          case FEE_MAX -> feeMax = argument.size();
-          case DEPOSIT_MAX -> depositMax = argument.size();
-          default -> {}
+      switch (LedgerParameter.of(parameter).orElse(null)) {
+        case ROOM_BYTES -> askedBytes = Math.min(argument.size(), ASKED_BYTES_MAX);
+        case FEE_MAX -> feeMax = argument.size();
+        case DEPOSIT_MAX -> depositMax = argument.size();
+        case null -> {
+          if (parameter.sort() != Sort.Basic.BYTES) {
+            addAddresses(argument, payees);
+          }
         }
-      } else if (parameter.sort() != Sort.Basic.BYTES) {
-        addAddresses(argument, payees);
       }
     }
+    addUndrawnPurses(instance, payees);
     List<Hash> distinct = payees.size() > 1 ? payees.stream().distinct().toList() : payees;
     if (argumentBytes <= PLAIN_ARGUMENT_BYTES_MAX && Plain.is(program)) {
       return new Need(program, 0, 0, distinct, List.of(), feeMax, 0);
@@ -103,6 +101,18 @@ public record Need(
   /** All that its reservation counts as, but for the program. */
   long ownBytes() {
     return keeps() ? floorBytes + Term.Reservation.footprint(payees.size() + parties.size()) : 0;
+  }
+
+  /** A purse that is drawn on has a balance, and so a place. Any other may be there to be paid. */
+  private static void addUndrawnPurses(Instance instance, List<Hash> addresses) {
+    List<Instance.Claim> demand = instance.demand();
+    if (demand.size() < instance.purses().size()) {
+      for (Hash purse : instance.purses()) {
+        if (demand.stream().noneMatch(claim -> claim.purse().equals(purse))) {
+          addresses.add(purse);
+        }
+      }
+    }
   }
 
   private static void addAddresses(Data data, List<Hash> addresses) {

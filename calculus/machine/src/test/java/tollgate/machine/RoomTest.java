@@ -219,7 +219,9 @@ class RoomTest {
   private Hash openAuction(String seller) throws IOException {
     Path source = Path.of(System.getProperty("tollgate.root"), "examples", "auction.rho");
     Data proceeds = new Data.Blob(Bytes.wrap(World.address("proceeds").toBytes()));
-    Data[] arguments = {new Data.Text("lot"), proceeds, new Data.Int(1), new Data.Int(1L << 40)};
+    Data[] arguments = {
+      new Data.Text("lot"), proceeds, new Data.Int(1), new Data.Int(1L << 40), new Data.Int(0)
+    };
     // The world finds a name by the import's own, so the labels lose their lot.
     return run(seller, Files.readString(source).replace("/\" ++ lot", "\""), arguments);
   }

@@ -14,6 +14,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -46,6 +47,9 @@ public final class Draft {
     this.network = network;
     this.program = program;
     this.header = program.program().header();
+    header.parameters().stream()
+        .filter(LedgerParameter::is)
+        .forEach(parameter -> arguments.put(parameter.name(), LedgerParameter.LEFT_OUT));
   }
 
   /** Adds a signer whose key is at hand. The first signer is the caller. */
@@ -60,6 +64,7 @@ public final class Draft {
     return this;
   }
 
+  /** A {@link LedgerParameter} that is left out is 0. Every other must be given. */
   public Draft argument(String name, Data value) {
     arguments.put(declared("parameter", name, parameterNames()), value);
     return this;

@@ -100,11 +100,15 @@ final class CutStanding implements Standing<Candidate> {
       case OVER_FEE_MAX ->
           refuse(
               new Refusal.NoRoom(
-                  "the new purses among its arguments, unless its feeMax is " + booking.fee()));
+                  "the new purses that it names, unless it declares `param feeMax: Nat`"
+                      + " and is given at least "
+                      + booking.fee()));
       case OVER_DEPOSIT_MAX ->
           refuse(
               new Refusal.NoRoom(
-                  "what this program could keep, unless its depositMax is " + booking.deposit()));
+                  "what this program could keep, unless it declares `param depositMax: Nat`"
+                      + " and is given at least "
+                      + booking.deposit()));
     };
   }
 

@@ -17,6 +17,7 @@ import tollgate.kernel.Data;
 import tollgate.machine.Booking;
 import tollgate.machine.Budget;
 import tollgate.machine.Rules;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Surcharge;
 
@@ -191,14 +192,20 @@ class BookedPursesTest {
   }
 
   @Test
-  void anEmptyPurseOfItsOwnIsNotBookedAndPayingItCostsOnlyTheSteps() {
+  void anEmptyPurseOfItsOwnIsBookedLikeAnyPayee() {
     run(exchange.transfer(1, 2, MONEY));
-    fill();
-    long before = exchange.ledger.balance(main(1).address());
-    Receipt receipt = run(exchange.deploy(1, "purse wallet\ndeposit(draw(payer, 5), wallet)"));
+    crowd();
+    openOne();
+    String source = "param feeMax: Nat\npurse wallet\ndeposit(draw(payer, 5), wallet)";
+    List<Cut.Entry> entries =
+        List.of(
+            exchange.deploy(1, source, new Data.Int(0)),
+            exchange.deploy(1, source, new Data.Int(FUEL)));
+    List<Receipt> receipts = entries.stream().map(this::run).toList();
 
-    assertThat(faults(receipt)).containsExactly("no-room");
-    assertThat(exchange.ledger.balance(main(1).address())).isEqualTo(before - receipt.reductions());
+    assertThat(entries).map(exchange::fate).containsExactly("no-room", "EXECUTED");
+    assertThat(receipts.getFirst().movements()).isEqualTo(Movements.NONE);
+    assertThat(exchange.money(1)).isEqualTo(1 + 5);
   }
 
   @Test

@@ -14,8 +14,10 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
 import tollgate.machine.Holding;
@@ -33,12 +35,13 @@ class BookedRoomTest {
   private static final long RICH = 1_000_000_000;
   private static final int HOG = 7;
 
-  private static final String SQUAT = "param roomBytes: Nat\nfor (_ <<- @\"leave\") { Nil }";
+  private static final String SQUAT =
+      "param roomBytes: Nat, depositMax: Nat\nfor (_ <<- @\"leave\") { Nil }";
 
   /** Keeps far more than it booked. */
   private static final String SPRAWL =
       """
-      param x, n: Nat
+      param x, n: Nat, depositMax: Nat
       new loop in { contract loop(@i) = { if (i > 0) { @"kept"!(x) | loop!(i - 1) } } | loop!(n) }
       """;
 
@@ -139,6 +142,16 @@ class BookedRoomTest {
   }
 
   @Test
+  void aProgramThatAgreesToNoDepositIsRefusedAtNoChargeAndToldWhatToAdd() {
+    fillTo(FREE_BYTES + STEP_BYTES / 2);
+    Receipt receipt = run(exchange.deploy(1, "for (<- @\"never\") { Nil }"));
+    assertThat(receipt.refusal().code()).isEqualTo("no-room");
+    assertThat(receipt.refusal().message())
+        .endsWith("`param depositMax: Nat` and is given at least " + receipt.surcharge().deposit());
+    assertThat(fuel(1)).isEqualTo(RICH);
+  }
+
+  @Test
   void inAFullRoomWhatWasAcceptedGoesOnToItsEnd() {
     Cut.Entry auction = exchange.auction("lot", 60_000);
     Cut.Entry lane = exchange.lane("A", 200_000);
@@ -159,6 +172,47 @@ class BookedRoomTest {
     assertThat(List.of(0, 2, 4, 5))
         .map(exchange::money)
         .containsExactly(MONEY + 20, MONEY - 100, MONEY - 20, MONEY + 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 1", "14999, 2", "200000, 40"})
+  void inAFullRoomASealedAuctionTakesOnlyTheBidsThatItCanOpen(long roomBytes, int seats) {
+    Data lot = new Data.Text("lot");
+    long revealAtMs = exchange.nowMs + 60_000;
+    Data[] terms = {
+      lot,
+      address(wallet(0)),
+      new Data.Int(revealAtMs),
+      new Data.Int(revealAtMs + 60_000),
+      new Data.Int(roomBytes)
+    };
+    Cut.Entry auction = exchange.deploy(0, example("sealed-auction.rho"), terms);
+    exchange.cut(auction);
+    fillTo(FULL_BYTES);
+    List<Cut.Entry> bids = new ArrayList<>();
+    for (int amount = 1; amount <= seats + 20; amount++) {
+      Hash digest = Hash.ofText("lot " + main(1).address() + " " + amount + " salt");
+      Data[] bid = {lot, new Data.Blob(Bytes.wrap(digest.toBytes())), new Data.Int(amount)};
+      bids.add(exchange.call(1, example("commit.rho"), auction, "commit/lot", bid));
+      run(bids.getLast());
+    }
+    assertThat(bids.subList(seats, bids.size()))
+        .flatMap(bid -> exchange.answer(bid).effects().output())
+        .containsOnly("(\"full\", \"lot\")");
+
+    // All in one cut, and the false ones first.
+    exchange.nowMs = revealAtMs;
+    List<Cut.Entry> reveals = new ArrayList<>();
+    for (int amount = seats + 20; amount > 0; amount--) {
+      Data[] opened = {lot, new Data.Int(amount), new Data.Text("salt")};
+      reveals.add(exchange.call(1, example("reveal.rho"), auction, "reveal/lot", opened));
+    }
+    exchange.cutOf(List.of(reveals));
+    exchange.settle();
+    exchange.nowMs += 60_000;
+    exchange.cut();
+    assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
+    assertThat(List.of(0, 1)).map(exchange::money).containsExactly(MONEY + seats, MONEY - seats);
   }
 
   @Test
@@ -240,7 +294,7 @@ class BookedRoomTest {
   @Test
   void largeBookingsThatAreNeverUsedDoNotDelayAnAuction() {
     fillTo(FREE_BYTES - STEP_BYTES);
-    String idle = "param roomBytes: Nat\nnew unused in { unused!() }";
+    String idle = "param roomBytes: Nat, depositMax: Nat\nnew unused in { unused!() }";
     List<Cut.Entry> cut = new ArrayList<>();
     for (long bytes = STEP_BYTES; bytes > 104 << 10; bytes = bytes * 9 / 10) {
       cut.add(exchange.deploy(HOG, idle, new Data.Int(bytes)));
@@ -292,10 +346,11 @@ class BookedRoomTest {
   @Test
   void aProgramThatNeverEndsHasItsDepositBackOnceTheFloodHasPassed() {
     fillTo(FREE_BYTES + STEP_BYTES);
-    Cut.Entry forEver = exchange.deploy(1, "contract @\"echo\"(_) = { Nil }");
+    Cut.Entry forEver =
+        exchange.deploy(1, "param depositMax: Nat\ncontract @\"echo\"(_) = { Nil }");
     long deposit = run(forEver).surcharge().deposit();
     assertThat(exchange.ledger.held(main(1).address())).isEqualTo(deposit).isPositive();
-    run(exchange.deploy(HOG, "@\"leave\"!(0)"));
+    run(exchange.deploy(HOG, "param depositMax: Nat\n@\"leave\"!(0)"));
     assertThat(exchange.ledger.held(main(1).address())).isZero();
     assertThat(exchange.ledger.held(main(HOG).address())).isZero();
     assertThat(exchange.receipts)
@@ -313,7 +368,8 @@ class BookedRoomTest {
                 i ->
                     exchange.deploy(
                         HOG,
-                        "for (<- @\"never\") { @%d!(\"%s\") }".formatted(i, "x".repeat(4_000))))
+                        "param depositMax: Nat\nfor (<- @\"never\") { @%d!(\"%s\") }"
+                            .formatted(i, "x".repeat(4_000))))
             .toList();
     exchange.cutOf(List.of(large));
     exchange.settle();

@@ -27,7 +27,7 @@ final class BothFull {
 
   private static final String OPEN =
       """
-      param rows: List, feeMax: Nat
+      param rows: List, feeMax: Nat, depositMax: Nat
       new pay in {
         pay!(rows, draw(payer, sum(rows, 1))) |
         contract pay(@unpaid, @funds) = {
@@ -41,7 +41,7 @@ final class BothFull {
 
   private static final String KEEP =
       """
-      param x: String, n: Nat, roomBytes: Nat
+      param x: String, n: Nat, roomBytes: Nat, depositMax: Nat
       new loop in {
         for (<- @"never") { Nil } |
         contract loop(@i) = { if (i > 0) { @"kept"!(x.slice(0, %d - i)) | loop!(i - 1) } } | loop!(n)

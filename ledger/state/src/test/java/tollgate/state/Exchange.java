@@ -136,7 +136,7 @@ final class Exchange {
 
   /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
   Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
-    VerifiedProgram program = pinned.containsKey(source) ? pinned.get(source) : prove(source);
+    VerifiedProgram program = programOf(source);
     Intent.Builder builder =
         Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
     builder.signer(key(user).publicKey()).purse(main(user));
@@ -148,8 +148,18 @@ final class Exchange {
     return new Cut.Entry(Authorized.check(deployment, NETWORK).orThrow(), program);
   }
 
+  /** It agrees to any deposit if the arguments stop short of a {@code depositMax}. */
   Cut.Entry deploy(int user, String source, Data... arguments) {
-    return deploy(user, source, builder -> builder.arguments(List.of(arguments)));
+    List<Data> all = new ArrayList<>(List.of(arguments));
+    programOf(source).program().header().parameters().stream()
+        .skip(arguments.length)
+        .filter(parameter -> parameter.name().equals("depositMax"))
+        .forEach(_ -> all.add(new Data.Int(Long.MAX_VALUE)));
+    return deploy(user, source, builder -> builder.arguments(all));
+  }
+
+  private VerifiedProgram programOf(String source) {
+    return pinned.containsKey(source) ? pinned.get(source) : prove(source);
   }
 
   Cut.Entry transfer(int from, int to, long amount) {
@@ -215,8 +225,7 @@ final class Exchange {
     return call(user, source, callee, label);
   }
 
-  private Cut.Entry call(
-      int user, String source, Cut.Entry callee, String label, Data... arguments) {
+  Cut.Entry call(int user, String source, Cut.Entry callee, String label, Data... arguments) {
     Import name =
         new Import(callee.authorized().parties().caller(), label, callee.authorized().id());
     return deploy(user, source, builder -> builder.importing(name).arguments(List.of(arguments)));

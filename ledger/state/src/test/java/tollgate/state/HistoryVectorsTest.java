@@ -23,6 +23,8 @@ class HistoryVectorsTest {
   private static final Budget CROWDED =
       Budget.DEFAULT.withRoom(256 << 10).withPursesMax(2 * Exchange.USERS + 3);
 
+  private static final String SECOND_RULES = "rules 2, with room and purses crowded";
+
   private Exchange exchange;
   private final List<String> lines = new ArrayList<>();
 
@@ -30,17 +32,23 @@ class HistoryVectorsTest {
   void anAuctionGivesTheCommittedRootsUnderEachVersionOfTheRules() throws IOException {
     Path vectors = Path.of(System.getProperty("tollgate.root"), "vectors", "history.txt");
     List<String> committed = Files.readAllLines(vectors);
-    List<String> programs = committed.stream().filter(line -> line.startsWith("program ")).toList();
-    lines.addAll(programs);
-    play(new Exchange(Budget.DEFAULT).under(Rules.V1), programs);
-    lines.add("rules 2, with room and purses crowded");
-    play(new Exchange(CROWDED).under(Rules.V2), programs);
+    int second = committed.indexOf(SECOND_RULES);
+    lines.addAll(programs(committed.subList(0, second)));
+    play(new Exchange(Budget.DEFAULT).under(Rules.V1), programs(lines));
+    // A later program of the same name replaces the earlier: this auction agrees to a deposit.
+    lines.add(SECOND_RULES);
+    lines.addAll(programs(committed.subList(second, committed.size())));
+    play(new Exchange(CROWDED).under(Rules.V2), programs(lines));
     assertThat(exchange.receipts)
         .anyMatch(it -> it.surcharge().deposit() > 0)
         .anyMatch(it -> it.surcharge().fee() > 0);
 
     Files.write(Path.of("target", "history.txt"), lines);
     assertThat(lines).isEqualTo(committed);
+  }
+
+  private static List<String> programs(List<String> lines) {
+    return lines.stream().filter(line -> line.startsWith("program ")).toList();
   }
 
   private void play(Exchange fresh, List<String> programs) {

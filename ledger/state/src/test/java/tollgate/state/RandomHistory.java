@@ -58,7 +58,10 @@ final class RandomHistory {
               new keep, done, register(`rho:registry:insertArbitrary`) in {
                 keep!(x) | register!(*keep, *done) | for (_ <- done) { retire() }
               }""")
-          .map(body -> "param to: Address, x, n: Nat, roomBytes: Nat, feeMax: Nat\n" + body)
+          .map(
+              body ->
+                  "param to: Address, x, n: Nat, roomBytes: Nat, feeMax: Nat, depositMax: Nat\n"
+                      + body)
           .toList();
 
   private record Opened(String name, Cut.Entry entry) {}
@@ -111,7 +114,8 @@ final class RandomHistory {
 
   /** Wakes and ends all that waits for it. */
   Cut.Entry leave() {
-    return exchange.deploy(user(), "@\"leave\"!(0) | for (_ <- @\"leave\") { Nil }");
+    return exchange.deploy(
+        user(), "param depositMax: Nat\n@\"leave\"!(0) | for (_ <- @\"leave\") { Nil }");
   }
 
   private Cut.Entry transfer() {
@@ -127,7 +131,7 @@ final class RandomHistory {
   private Cut.Entry open(List<Opened> kind, String file, Data... more) {
     String name = "n" + names++;
     Cut.Entry entry =
-        exchange.deploy(user(), example(file), builder -> builder.arguments(named(name, more)));
+        exchange.deploy(user(), example(file), named(name, more).toArray(Data[]::new));
     kind.add(new Opened(name, entry));
     return entry;
   }

@@ -34,7 +34,7 @@ import tollgate.kernel.Sort;
 
 /**
  * The bodies of the hostile families. Each repeats its cheapest encoding of some work {@code n}
- * times, in groups as large as the limits allow.
+ * times, in groups as large as the limits allow. {@code free} is the first slot after the payer's.
  */
 final class Bloat {
   static final Expr NIL = new Expr.Const(Data.NIL);
@@ -117,11 +117,11 @@ final class Bloat {
             nest(depth, Proc.NIL, inner -> new Proc.Eval(NONE, quote(2, List.of(), inner), 0)));
   }
 
-  static Proc manyNames(int n) {
+  static Proc manyNames(int n, int free) {
     return groups(
         n,
-        Limits.SLOTS_MAX - 1,
-        count -> new Proc.New(1, nCopies(count, ChannelType.PLAIN), Proc.NIL));
+        Limits.SLOTS_MAX - free,
+        count -> new Proc.New(free, nCopies(count, ChannelType.PLAIN), Proc.NIL));
   }
 
   /** A receive with a deadline has two bodies, and what it captures is itself captured. */
@@ -130,13 +130,13 @@ final class Bloat {
   }
 
   /** A captured constant keeps its size, unless the hand measures it. */
-  static Proc capturedConstants(int n) {
-    return withConstant(captures(n, () -> 0));
+  static Proc capturedConstants(int n, int free) {
+    return withConstant(free, captures(n, () -> 0));
   }
 
-  static Proc stacksUnderBranches(int n) {
+  static Proc stacksUnderBranches(int n, int free) {
     Proc body = new Proc.Match(NONE, NIL, nCopies(n, ANY_CASE));
-    for (int slot = Limits.STACKS_MAX; slot > 0; slot--) {
+    for (int slot = free + Limits.STACKS_MAX - 1; slot >= free; slot--) {
       body = let(apply(Op.STACK_EMPTY), binder(slot), body);
     }
     return body;
@@ -166,17 +166,17 @@ final class Bloat {
   }
 
   /** A sort whose fields all repeat one subterm, compared with its channel's at every use. */
-  static Proc sharedSorts(int n) {
+  static Proc sharedSorts(int n, int free) {
     Shape shape = new Shape(nCopies(4, new Sort.Chan(Shape.plain(Limits.ARITY_MAX))), Linear.of(1));
     Pattern any = Pattern.WILDCARD;
-    Proc use = contract(bind(slot(1), shape, any, any, any, any), List.of(), Proc.NIL);
-    return fresh(1, shape, new Proc.Par(nCopies(n, use)));
+    Proc use = contract(bind(slot(free), shape, any, any, any, any), List.of(), Proc.NIL);
+    return fresh(free, shape, new Proc.Par(nCopies(n, use)));
   }
 
-  static Proc longTolls(int n) {
+  static Proc longTolls(int n, int free) {
     Shape shape = measured(1);
-    Proc use = new Proc.Send(NONE, slot(1), shape, nCopies(shape.arity(), NIL));
-    return fresh(1, shape, new Proc.Par(nCopies(n, use)));
+    Proc use = new Proc.Send(NONE, slot(free), shape, nCopies(shape.arity(), NIL));
+    return fresh(free, shape, new Proc.Par(nCopies(n, use)));
   }
 
   static Proc underfunded(int n) {
@@ -186,7 +186,7 @@ final class Bloat {
   static Proc copiedStack(int n) {
     Proc deposit = new Proc.Deposit(NONE, slot(1), slot(0));
     return par(
-        stacksUnderBranches(n), let(apply(Op.STACK_EMPTY), binder(1), par(deposit, deposit)));
+        stacksUnderBranches(n, 1), let(apply(Op.STACK_EMPTY), binder(1), par(deposit, deposit)));
   }
 
   static Proc overflow(int n) {
@@ -212,8 +212,8 @@ final class Bloat {
   }
 
   /** A full hand, after captures of a number, an address and the number again. */
-  static Proc withConstant(Proc body) {
-    return let(number(1), binder(1), withFullHand(List.of(1, 0, 1), body));
+  static Proc withConstant(int free, Proc body) {
+    return let(number(1), binder(free), withFullHand(List.of(free, free - 1, free), body));
   }
 
   private static Proc cases(int n, Expr target, Pattern pattern) {

@@ -2,14 +2,16 @@ package tollgate.kernel.hostile;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.IntFunction;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Sort;
 
-/** The hostile families. Each program takes one purse and no arguments. */
+/** The hostile families. Each {@link #program} takes one purse and no arguments. */
 public enum Family {
   WIDE_PAR(true, Bloat::widePar),
   DEEP_PAR(true, Bloat::deepPar),
@@ -25,20 +27,20 @@ public enum Family {
   ACCENTED_TEXTS(true, Bloat::accentedTexts),
   SIMILAR_SETS(true, Bloat::similarSets),
   DEEP_QUOTES(true, Bloat::deepQuotes),
-  MANY_NAMES(true, Bloat::manyNames),
+  MANY_NAMES((n, _, free) -> Bloat.manyNames(n, free)),
   MANY_CAPTURES(true, Bloat::manyCaptures),
-  CAPTURED_CONSTANTS(true, Bloat::capturedConstants),
-  STACKS_UNDER_BRANCHES(true, Bloat::stacksUnderBranches),
+  CAPTURED_CONSTANTS((n, _, free) -> Bloat.capturedConstants(n, free)),
+  STACKS_UNDER_BRANCHES((n, _, free) -> Bloat.stacksUnderBranches(n, free)),
   SIZES_UNDER_BRANCHES(true, Bloat::sizesUnderBranches),
   LITERAL_CASES(true, Bloat::literalCases),
   WIDE_JOINS(true, Bloat::wideJoins),
-  SHARED_SORTS(true, Bloat::sharedSorts),
-  LONG_TOLLS(true, Bloat::longTolls),
-  JUMBLED_PATTERNS(Jumble::patterns),
+  SHARED_SORTS((n, _, free) -> Bloat.sharedSorts(n, free)),
+  LONG_TOLLS((n, _, free) -> Bloat.longTolls(n, free)),
+  JUMBLED_PATTERNS((n, seed, _) -> Jumble.patterns(n, seed)),
   JUMBLED_CAPTURES(Jumble::captures),
-  JUMBLED_DATA(Jumble::data),
-  JUMBLED_EXPRESSIONS(Jumble::expressions),
-  JUMBLED_PROCESSES(Jumble::processes),
+  JUMBLED_DATA((n, seed, _) -> Jumble.data(n, seed)),
+  JUMBLED_EXPRESSIONS((n, seed, _) -> Jumble.expressions(n, seed)),
+  JUMBLED_PROCESSES((n, seed, _) -> Jumble.processes(n, seed)),
   /** This and the next two are refused only at their very end. */
   UNDERFUNDED(false, Bloat::underfunded),
   COPIED_STACK(false, Bloat::copiedStack),
@@ -53,8 +55,17 @@ public enum Family {
   /** More than any family needs for each of its bytes. */
   private static final int FUEL_PER_BYTE = 4;
 
+  private static final Header DEPOSITING =
+      new Header(
+          List.of(new Header.Parameter("depositMax", Sort.Basic.NAT)),
+          Header.PLAIN.purses(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of());
+
   private interface Generator {
-    Proc body(int units, long seed);
+    Proc body(int units, long seed, int freeSlot);
   }
 
   private final boolean isValid;
@@ -64,7 +75,7 @@ public enum Family {
 
   Family(boolean isValid, IntFunction<Proc> withUnits) {
     this.isValid = isValid;
-    this.generator = (units, _) -> withUnits.apply(units);
+    this.generator = (units, _, _) -> withUnits.apply(units);
   }
 
   Family(Generator generator) {
@@ -82,19 +93,31 @@ public enum Family {
    * milliseconds, so a flood builds one and calls {@link #reseed}.
    */
   public byte[] program(int sizeBytes, long seed) {
+    return program(Header.PLAIN, sizeBytes, seed);
+  }
+
+  /**
+   * A valid family's program with one parameter, {@code depositMax}, so that a crowded ledger runs
+   * it.
+   */
+  public byte[] depositingProgram(int sizeBytes, long seed) {
+    return program(DEPOSITING, sizeBytes, seed);
+  }
+
+  private byte[] program(Header header, int sizeBytes, long seed) {
     if (sizeBytes < BYTES_MIN) {
       throw new IllegalArgumentException("a hostile program needs " + BYTES_MIN + " bytes or more");
     }
     int fits = 0;
     for (int tooMany = sizeBytes; tooMany - fits > 1; ) {
       int units = (fits + tooMany) / 2;
-      if (encode(units, sizeBytes, seed).length <= sizeBytes) {
+      if (encode(header, units, sizeBytes, seed).length <= sizeBytes) {
         fits = units;
       } else {
         tooMany = units;
       }
     }
-    return reseed(encode(fits, sizeBytes, seed), seed);
+    return reseed(encode(header, fits, sizeBytes, seed), seed);
   }
 
   /** A copy of a family's program that has a hash of its own for each seed. */
@@ -105,10 +128,11 @@ public enum Family {
     return copy;
   }
 
-  private byte[] encode(int units, int sizeBytes, long seed) {
+  private byte[] encode(Header header, int units, int sizeBytes, long seed) {
     Linear fuel = Linear.of((long) FUEL_PER_BYTE * sizeBytes);
     String source = "0".repeat(SEED_CHARACTERS);
+    int freeSlot = header.parameters().size() + header.purses().size();
     return ProgramCodec.encode(
-        new Program(Header.PLAIN, fuel, generator.body(units, seed), source));
+        new Program(header, fuel, generator.body(units, seed, freeSlot), source));
   }
 }

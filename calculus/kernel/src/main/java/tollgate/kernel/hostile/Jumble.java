@@ -54,9 +54,9 @@ final class Jumble {
     return Bloat.withFullHand(List.of(), trees(n, new Jumble(seed)::process));
   }
 
-  static Proc captures(int n, long seed) {
+  static Proc captures(int n, long seed, int free) {
     SplittableRandom random = new SplittableRandom(seed);
-    return Bloat.withConstant(Bloat.captures(n, () -> random.nextInt(4)));
+    return Bloat.withConstant(free, Bloat.captures(n, () -> random.nextInt(4)));
   }
 
   private static Proc trees(int n, IntFunction<Proc> tree) {

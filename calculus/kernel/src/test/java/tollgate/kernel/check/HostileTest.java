@@ -33,6 +33,10 @@ class HostileTest {
       byte[] program = family.program(size, 1);
       assertThat(program.length).isBetween(size * 9 / 10, size);
       assertThat(Checker.check(program) instanceof VerifiedProgram).isEqualTo(family.isValid());
+      if (family.isValid()) {
+        assertThat(Checker.check(family.depositingProgram(size, 1)).orThrow().bytes())
+            .hasSizeLessThanOrEqualTo(size);
+      }
       assertThat(Hash.of(Family.reseed(program, 2))).isNotEqualTo(Hash.of(program));
     }
   }

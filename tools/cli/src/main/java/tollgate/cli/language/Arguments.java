@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Sort;
 import tollgate.prover.Literals;
@@ -32,12 +33,15 @@ public final class Arguments {
     List<Data> values = new ArrayList<>();
     for (Header.Parameter parameter : header.parameters()) {
       String text = given.get(parameter.name());
-      if (text == null) {
+      if (text != null) {
+        values.add(parse(parameter, text, addresses));
+      } else if (LedgerParameter.is(parameter)) {
+        values.add(LedgerParameter.LEFT_OUT);
+      } else {
         throw Failure.usage(
             "the program needs --arg %s=<%s>"
                 .formatted(parameter.name(), Notation.of(parameter.sort())));
       }
-      values.add(parse(parameter, text, addresses));
     }
     return values;
   }

@@ -11,6 +11,7 @@ import tollgate.cli.language.Arguments;
 import tollgate.client.Draft;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Notation;
 import tollgate.schema.TextFile;
 
@@ -39,9 +40,9 @@ final class ArgumentOptions {
       }
     }
     List<String> missing =
-        declared.stream()
-            .filter(name -> !given.containsKey(name))
-            .map(name -> "--arg " + name + "=VALUE")
+        header.parameters().stream()
+            .filter(it -> !given.containsKey(it.name()) && !LedgerParameter.is(it))
+            .map(it -> "--arg " + it.name() + "=VALUE")
             .toList();
     if (!missing.isEmpty()) {
       throw Failure.usage("give " + String.join(" ", missing) + ". " + list(header));

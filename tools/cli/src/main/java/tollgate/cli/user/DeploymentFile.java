@@ -108,10 +108,11 @@ final class DeploymentFile {
       lines.add(
           row("takes", "up to " + count(need.feeMax()) + " more from the payer, for new purses"));
     }
-    if (need.keeps() && need.depositMax() > 0) {
-      String limit =
-          need.depositMax() == Long.MAX_VALUE ? "" : " of up to " + count(need.depositMax());
-      lines.add(row("may hold", "a deposit" + limit + " of the payer's, while room is crowded"));
+    if (need.depositMax() > 0) {
+      lines.add(
+          row(
+              "may hold",
+              "up to " + count(need.depositMax()) + " of the payer's, while room is crowded"));
     }
     intent
         .signers()

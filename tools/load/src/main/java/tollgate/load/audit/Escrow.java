@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Amount;
@@ -14,6 +13,7 @@ import tollgate.protocol.Receipt;
 /** The money that went through one auction or lane, from the receipts of all who called it. */
 final class Escrow {
   private static final Pattern LAST_WORD = Pattern.compile("\\(\"(sold|unsold|closed)\"");
+  private static final Pattern OPENING_LABEL = Pattern.compile("(bid|post)/");
   private static final long OPEN = Long.MAX_VALUE;
 
   private final Net money = new Net();
@@ -28,15 +28,15 @@ final class Escrow {
 
   /**
    * Whether an opening found no room and was undone, though its receipt lists its names. One that
-   * did open holds the fuel for its close. It is known by its program, since another process of the
-   * run may have sent it.
+   * did open holds the fuel for its close. It is known by those names, since another process of the
+   * run may have sent it, or an earlier release with other programs.
    */
   static boolean isUnwoundOpening(Receipt receipt) {
     return receipt.status() == Receipt.Status.FAULTED
         && RefusalCheck.foundNoRoom(receipt)
         && receipt.charge().held() == 0
-        && Stream.of(Example.AUCTION, Example.LANE)
-            .anyMatch(opening -> opening.program().hash().equals(receipt.program()));
+        && receipt.effects().names().stream()
+            .anyMatch(name -> OPENING_LABEL.matcher(name.label()).lookingAt());
   }
 
   void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {

@@ -12,13 +12,13 @@ record Armoury(
     List<byte[]> valid, List<byte[]> invalid, VerifiedProgram sleeper, VerifiedProgram waker) {
   private static final String SLEEPER =
       """
-      param turns: Nat
+      param turns: Nat, depositMax: Nat
       new spin in {
         contract spin(@left) = { if (left > 0) { spin!(left - 1) } } |
         for (<- @"flood/alarm") { spin!(turns) } until now() + 5000 else { Nil }
       }
       """;
-  private static final String WAKER = "@\"flood/alarm\"!()";
+  private static final String WAKER = "param depositMax: Nat\n@\"flood/alarm\"!()";
 
   static Armoury of(FloodPlan plan) {
     return new Armoury(programs(plan, true), programs(plan, false), prove(SLEEPER), prove(WAKER));
@@ -32,7 +32,12 @@ record Armoury(
     return Stream.of(Family.values())
         .filter(family -> family.isValid() == valid)
         .parallel()
-        .flatMap(family -> sizes.stream().map(size -> family.program(size, 0)))
+        .flatMap(
+            family ->
+                sizes.stream()
+                    .map(
+                        size ->
+                            valid ? family.depositingProgram(size, 0) : family.program(size, 0)))
         .toList();
   }
 

@@ -21,6 +21,9 @@ import tollgate.protocol.Window;
  * deployment's fuel, so a validator that throttles them throttles no one else.
  */
 final class Forger {
+  /** A flood that agreed to no deposit would be shut out of a crowded room. */
+  private static final Data ANY_DEPOSIT = new Data.Int(Long.MAX_VALUE);
+
   private static final long LIFETIME_MS = 30_000;
   private static final int TURNS_BITS_MAX = 18;
 
@@ -56,7 +59,11 @@ final class Forger {
       case BLOATED -> of(bloated(payer));
       case UNFUNDED -> {
         Purse empty = new Purse(funded.policy(), "empty " + random.nextInt(plan.keys()));
-        yield of(signed(new Payer(payer.key(), empty, nowMs), fresh(armoury.valid()), List.of()));
+        yield of(
+            signed(
+                new Payer(payer.key(), empty, nowMs),
+                fresh(armoury.valid()),
+                List.of(ANY_DEPOSIT)));
       }
       case DUPLICATE ->
           of(
@@ -78,12 +85,12 @@ final class Forger {
   private Deployment impersonation(long nowMs) {
     SigningKey victim = DevelopmentPurses.key(random.nextInt(population.users()));
     Payer payer = new Payer(victim, Purse.of(victim.publicKey()), nowMs);
-    return unsigned(payer, fresh(armoury.valid()), List.of())
+    return unsigned(payer, fresh(armoury.valid()), List.of(ANY_DEPOSIT))
         .withSignature(victim.publicKey(), strayedSignature);
   }
 
   private Deployment bloated(Payer payer) {
-    lastValid = signed(payer, fresh(armoury.valid()), List.of());
+    lastValid = signed(payer, fresh(armoury.valid()), List.of(ANY_DEPOSIT));
     return lastValid;
   }
 
@@ -92,8 +99,8 @@ final class Forger {
     wakesNext = !wakesNext;
     Data turns = new Data.Int(1L << random.nextInt(8, TURNS_BITS_MAX + 1));
     return wakesNext
-        ? signed(payer, armoury.sleeper().bytes(), List.of(turns))
-        : signed(payer, armoury.waker().bytes(), List.of());
+        ? signed(payer, armoury.sleeper().bytes(), List.of(turns, ANY_DEPOSIT))
+        : signed(payer, armoury.waker().bytes(), List.of(ANY_DEPOSIT));
   }
 
   private Deployment signed(Payer payer, byte[] program, List<Data> arguments) {

@@ -30,6 +30,12 @@ public final class Workload implements Iterable<Order> {
   /** The room that each lane books: some 150 loads. */
   private static final long LANE_ROOM_BYTES = 512 * 1024;
 
+  /**
+   * A user's main purse holds only fuel, and what it opens closes within the run. So it would
+   * rather have all of that purse held than be refused.
+   */
+  private static final long DEPOSIT_MAX = DevelopmentPurses.BALANCE;
+
   /** The programs that it deploys. */
   public static final List<Example> PROGRAMS =
       List.of(
@@ -114,19 +120,22 @@ public final class Workload implements Iterable<Order> {
               .arguments(
                   it.deposits().stream()
                       .map(row -> Invocation.tuple(address(row.purse()), row.tokens()))
-                      .toList());
+                      .toList(),
+                  DEPOSIT_MAX);
       case Action.Settle it ->
           signFor(it.broker(), run(Example.SETTLEMENT, order))
               .arguments(it.freight(), it.commission(), address(it.broker()));
       case Action.OpenAuction it ->
           run(Example.AUCTION, order)
-              .arguments(own, address(it.seller()), it.reserve(), startMs + it.closesAtMs());
+              .arguments(
+                  own, address(it.seller()), it.reserve(), startMs + it.closesAtMs(), DEPOSIT_MAX);
       case Action.Bid it ->
           call(Example.BID, "bid/", order, it).arguments(name(it.opening()), it.amount());
       case Action.Close it ->
           call(Example.CLOSE, "close/", order, it).arguments(name(it.opening()));
       case Action.OpenLane it ->
-          run(Example.LANE, order).arguments(own, startMs + it.closesAtMs(), LANE_ROOM_BYTES);
+          run(Example.LANE, order)
+              .arguments(own, startMs + it.closesAtMs(), LANE_ROOM_BYTES, DEPOSIT_MAX);
       case Action.Post it ->
           call(Example.POST_LOAD, "post/", order, it)
               .arguments(name(it.opening()), own, it.price());

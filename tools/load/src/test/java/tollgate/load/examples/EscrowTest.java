@@ -24,7 +24,12 @@ class EscrowTest {
       exchange.run(
           by(SHIPPER, Example.ESCROW)
               .arguments(
-                  "9", identity(CONSIGNEE), wallet(CARRIER).address(), 800, exchange.inMs(10_000))
+                  "9",
+                  identity(CONSIGNEE),
+                  wallet(CARRIER).address(),
+                  800,
+                  exchange.inMs(10_000),
+                  0)
               .purse(wallet(SHIPPER)));
 
   @Test

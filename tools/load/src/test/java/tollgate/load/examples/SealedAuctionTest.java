@@ -25,7 +25,12 @@ class SealedAuctionTest {
       exchange.run(
           by(SELLER, Example.SEALED_AUCTION)
               .arguments(
-                  "7", wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(10_000), 0));
+                  "7",
+                  wallet(SELLER).address(),
+                  exchange.inMs(5_000),
+                  exchange.inMs(10_000),
+                  15_000,
+                  0));
 
   @Test
   void theHighestOpenedBidPaysAndAllOtherEscrowGoesHome() {
@@ -54,12 +59,11 @@ class SealedAuctionTest {
   @Test
   void aBidCannotBeChangedCopiedOrLeftUncovered() {
     commit(ANN, digest(ANN, 300), 1_000);
+    assertThat(commit(BOB, digest(ANN, 300), 5)).containsExactly("(\"not a new digest\", \"7\")");
     commit(CAT, digest(CAT, 900), 899);
     exchange.after(5_000);
-    reveal(ANN, 301);
-    assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
-    reveal(BOB, 300);
-    assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
+    assertThat(reveal(ANN, 301)).containsExactly("(\"no such bid\", \"7\")");
+    assertThat(reveal(BOB, 300)).containsExactly("(\"no such bid\", \"7\")");
     assertThat(reveal(CAT, 900)).containsExactly("(\"not covered\", \"7\")");
 
     assertThat(output(exchange.after(5_000))).containsExactly("(\"unsold\", \"7\")");
