@@ -83,9 +83,27 @@ token: 240 seeds of `RandomHistoriesTest`'s three cases, and 70 more that added 
 the first rules, gave the same checkpoints in release 0.1.0. The only escrow that was stranded was that of auctions which closed
 under the first rules, and changing the rules does not free it.
 
-Two accepted deployments that fault were found by reading, and are left, since neither loses more than its steps. One pays an empty
-`purse` of its own: booking every purse and signer would refuse those that never pay them. The other is a reveal in a sealed auction
-that bids have filled: spare room would help honest bidders, but false reveals could take that too.
+Reading found three more faults, which are now mended.
+
+**The deposit was not signed.** A program without `depositMax` agreed to any, since a deposit comes back and old programs would then run in a
+crowded room. But others set the price, 1.4 billion tokens for an auction at the top, and a permanent contract may never see it again. Now none
+is the default. A small default would still be unsigned, and a client that filled in a dry run's quote would sign whatever one validator said.
+The clients pass 0, so 0.1.0's commands work until the room is crowded.
+
+The workload signs for its whole fuel purse. Any less would refuse, near the top price, auctions that got in before. The flood's own test
+failed next: its large programs agreed to nothing, and were refused. That would have made the flood easier, so they now agree to any deposit.
+
+**A deployment that paid an empty `purse` of its own** was accepted, and faulted.
+
+| Option | Why not |
+|---|---|
+| Book every purse and signer | It refuses a clerk who has no tokens and spends a company's |
+| Search the program for purses used as addresses | A walk of any program in the merge, for a rare case |
+| **A purse that nothing is drawn from is a payee** | Chosen. One that is drawn on has a place already. An empty purse that only consents is now refused too, and paying an empty `deployer()` can still fault |
+
+**Bids could fill a sealed auction, and then reveals faulted.** A count of bids would leave spare room, but a false reveal waited until the
+next cut, and could take it. So the auction keeps the set of its digests, which both counts the bids and answers a false reveal at once. Places go
+to the first comers. Giving them to the largest escrow would let a rich bidder evict all others for nothing, since unopened escrow goes home.
 
 ## Measured
 

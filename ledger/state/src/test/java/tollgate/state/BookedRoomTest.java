@@ -175,7 +175,7 @@ class BookedRoomTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5000, 1", "14999, 2", "200000, 40"})
+  @CsvSource({"5000, 1", "14999, 2", "200000, 40", "2000000, 400"})
   void inAFullRoomASealedAuctionTakesOnlyTheBidsThatItCanOpen(long roomBytes, int seats) {
     Data lot = new Data.Text("lot");
     long revealAtMs = exchange.nowMs + 60_000;
@@ -190,12 +190,13 @@ class BookedRoomTest {
     exchange.cut(auction);
     fillTo(FULL_BYTES);
     List<Cut.Entry> bids = new ArrayList<>();
-    for (int amount = 1; amount <= seats + 20; amount++) {
-      Hash digest = Hash.ofText("lot " + main(1).address() + " " + amount + " salt");
-      Data[] bid = {lot, new Data.Blob(Bytes.wrap(digest.toBytes())), new Data.Int(amount)};
+    for (int salt = 1; salt <= seats + 20; salt++) {
+      Hash digest = Hash.ofText("lot " + main(1).address() + " 2 " + salt);
+      Data[] bid = {lot, new Data.Blob(Bytes.wrap(digest.toBytes())), new Data.Int(2)};
       bids.add(exchange.call(1, example("commit.rho"), auction, "commit/lot", bid));
-      run(bids.getLast());
     }
+    exchange.cutOf(List.of(bids));
+    exchange.settle();
     assertThat(bids.subList(seats, bids.size()))
         .flatMap(bid -> exchange.answer(bid).effects().output())
         .containsOnly("(\"full\", \"lot\")");
@@ -203,16 +204,20 @@ class BookedRoomTest {
     // All in one cut, and the false ones first.
     exchange.nowMs = revealAtMs;
     List<Cut.Entry> reveals = new ArrayList<>();
-    for (int amount = seats + 20; amount > 0; amount--) {
-      Data[] opened = {lot, new Data.Int(amount), new Data.Text("salt")};
+    for (int salt = seats + 20; salt > 0; salt--) {
+      Data[] opened = {lot, new Data.Int(2), new Data.Text("" + salt)};
       reveals.add(exchange.call(1, example("reveal.rho"), auction, "reveal/lot", opened));
     }
     exchange.cutOf(List.of(reveals));
     exchange.settle();
+    assertThat(reveals)
+        .flatMap(it -> exchange.answer(it).effects().output())
+        .filteredOn(line -> line.contains("revealed"))
+        .hasSize(seats);
     exchange.nowMs += 60_000;
     exchange.cut();
     assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
-    assertThat(List.of(0, 1)).map(exchange::money).containsExactly(MONEY + seats, MONEY - seats);
+    assertThat(List.of(0, 1)).map(exchange::money).containsExactly(MONEY + 2, MONEY - 2);
   }
 
   @Test

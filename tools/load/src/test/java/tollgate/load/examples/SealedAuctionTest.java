@@ -29,7 +29,7 @@ class SealedAuctionTest {
                   wallet(SELLER).address(),
                   exchange.inMs(5_000),
                   exchange.inMs(10_000),
-                  15_000,
+                  6_000_000,
                   0));
 
   @Test
@@ -69,6 +69,17 @@ class SealedAuctionTest {
     assertThat(output(exchange.after(5_000))).containsExactly("(\"unsold\", \"7\")");
     assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain)).containsOnly(0L);
     exchange.assertNothingLeftOf(auction);
+  }
+
+  @Test
+  void itTakesAThousandBidsAtMost() {
+    for (int amount = 1; amount <= 1_000; amount++) {
+      assertThat(commit(ANN, digest(ANN, amount), amount)).containsExactly("(\"sealed\", \"7\")");
+    }
+    assertThat(commit(BOB, digest(BOB, 5), 5)).containsExactly("(\"full\", \"7\")");
+    assertThat(exchange.gain(BOB)).isZero();
+    exchange.after(5_000);
+    assertThat(reveal(ANN, 1_000)).containsExactly("(\"revealed\", \"7\", 1000)");
   }
 
   private static Hash digest(int user, long amount) {
