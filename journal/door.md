@@ -87,10 +87,17 @@ In the first flood's first 5 s a validator used 89% of a core against 47% when q
 validators on a flood seven times as heavy changed nothing (15% for the compiler against 15 and 18%, on four validators).
 The flood took the newcomers' rate and not the doubted's, probably since its pools kept opening connections.
 
-On eight validators the gain could not be shown. `tools/measure trouble 8`, twice, on 14 cores shared with the flood's generator and with
-other work (load average 19 to 34), gave a flooded p99 of 847 and 1,151 ms against a quiet 484 and 504, and 549 and 594 with the flood at
-one validator. The audits were clean. The validators' CPU rose only from 0.61 to 0.68 and from 0.66 to 0.73 of a core, so the shared cores
-may be the cause, but we did not prove it. At 33 hostile requests a second for each door, as among 300, eight gave 591 ms against 552.
+On eight validators no gain could be shown. `tools/measure trouble 8` ran three times, on 14 cores shared with the flood's generator and
+with other work (load average 11 to 37). The audits were clean.
+
+| | Quiet p99, ms | Flooded at all | At one | A validator's share of a core, quiet and flooded at all |
+|---|---|---|---|---|
+| `087ed48` | 484 | 847 | 549 | 0.61, 0.68 |
+| `1171159` | 504 | 1,151 | 594 | 0.66, 0.73 |
+| `7fc8098` | 593 | 1,156 | 595 | 0.62, 0.66 |
+
+The validators' CPU hardly rose and the generator ran later, so the shared cores may be the cause, but we did not prove it. At 33 hostile
+requests a second for each door, as among 300, eight gave 591 ms against 552.
 
 ### Wrong guesses
 
@@ -128,9 +135,15 @@ the network serves 2,500 a second and is offered twice that, and those who are d
 The first let each door keep its best stretch. The 5 s at the start is what got in before any door could know. The network stayed
 full throughout, and a five-fold burst of 5 s was served whole.
 
-Four real validators were held to two cores of a busy shared machine, one run each, so only the shape counts. Offered 4,500 a second
-for 25 s, 0.1.0 left 53,693 of 112,500 unserved. With the first window it was 16,613. With the second, and a client that scatters its retries,
-5,000 a second left 3,119 of 125,000 unserved, and receipts came at about 3,000 a second for as long as any were awaited.
+Four real validators were held to two cores of a shared machine and offered 6,000 a second for 25 s, about twice their limit. These are
+single unaudited runs, one after the other, each with its own release's client:
+
+| | Receipts a second, seconds 5 to 45 | Unserved, of 150,000 |
+|---|---|---|
+| 0.1.0 | 1,770, and falling | 62,505 |
+| `7fc8098` | 3,250, with no trend | 6,313 |
+
+About a tenth of the entries were still copies. Overloads of 4,500 and 5,000 a second on a much busier machine had the same shape.
 
 Two things showed only on real validators. Long waits made honest bids late and honest clients send copies, which cost them their
 standing, so both count a quarter while the door is limited. And at 3,500 a second one busy validator of 300 fell 13 s behind while the
