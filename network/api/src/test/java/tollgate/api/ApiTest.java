@@ -11,6 +11,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -40,12 +43,15 @@ import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Stage;
 
 /** Every call here is also checked against the OpenAPI description. Each test has its own user. */
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ApiTest {
   private static final String SUBMIT = "/v1/deployments?waitMs=60000";
+  private static final String SUBMIT_MANY = "/v1/batches?waitMs=60000";
   private static final String PRINT = "param text\nnew out(`rho:io:stdout`) in { out!(text) }";
   private static final String PUBLISH =
       "param text: String\nnew bid in { publish bid as \"bid/\" ++ text | contract bid(@n: Nat) = { Nil } }";
@@ -113,22 +119,13 @@ class ApiTest {
   void aBatchAnswersEachDeploymentOnItsOwn() throws Exception {
     List<byte[]> batch =
         List.of(call(3, PRINT, "a").toBytes(), new byte[] {9}, call(3, PRINT, "b").toBytes());
-    ByteBuffer frames =
-        ByteBuffer.wrap(
-            api.postBinary("/v1/batches?waitMs=60000", Batch.encodeRequest(batch)).body());
-    List<Answer> answers = new ArrayList<>();
-    while (frames.hasRemaining()) {
-      byte[] frame = new byte[frames.getInt()];
-      frames.get(frame);
-      answers.addAll(Batch.decodeFrame(frame));
-    }
-    assertThat(answers)
+    assertThat(answersIn(api.postBinary(SUBMIT_MANY, Batch.encodeRequest(batch))))
         .map(answer -> answer.index() + " " + answer.getClass().getSimpleName())
         .containsExactlyInAnyOrder(
             "0 Pending", "1 Rejected", "2 Pending", "0 Certified", "2 Certified");
 
     Object json = Map.of("deployments", batch.stream().map(Shapes::base64).toList());
-    assertThat(api.post("/v1/batches?waitMs=60000", json).json().get("answers").toString())
+    assertThat(api.post(SUBMIT_MANY, json).json().get("answers").toString())
         .containsSubsequence("executed", "malformed", "executed");
   }
 
@@ -283,6 +280,39 @@ class ApiTest {
   }
 
   @Test
+  void whoeverWaitsForATurnThatNeverComesIsThrottledAndMaySendAgain() throws Exception {
+    try (LoneValidator crowded = new LoneValidator(Optional.empty());
+        Contract door = new Contract(crowded.port());
+        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      crowded.start();
+      int sent = 0;
+      do { // Until the budget for large deployments is spent, and one has to wait.
+        crowded.holdStopwatchAfter(100_000);
+        Deployment large = call(++sent, "param text\nNil", "x".repeat(60_000));
+        assertThat(door.post("/v1/deployments", body(large)).status()).isEqualTo(202);
+      } while (crowded.read(metrics -> metrics.of(Stage.LOBBY).count()) == sent);
+
+      Deployment alone = call(0, PRINT, "a new program");
+      byte[] batch = Batch.encodeRequest(List.of(call(0, PUBLISH, "another").toBytes()));
+      Future<Reply> one = clients.submit(() -> door.post(SUBMIT, body(alone)));
+      Future<Reply> many = clients.submit(() -> door.postBinary(SUBMIT_MANY, batch));
+      while (crowded.read(metrics -> metrics.of(Count.ADMITTED)) < sent + 2) {
+        Thread.sleep(20);
+      }
+      crowded.resumeStopwatchAfter(10_000_000);
+
+      assertThat(one.get().error()).isEqualTo("429 throttled");
+      assertThat(answersIn(many.get()))
+          .map(Answer::toString)
+          .satisfiesExactly(
+              first -> assertThat(first).startsWith("Pending"),
+              last -> assertThat(last).startsWith("Rejected").contains("throttled"));
+      assertThat(door.get("/v1/deployments/" + alone.id()).error()).isEqualTo("404 unknown");
+      assertThat(door.post(SUBMIT, body(alone)).json().get("status").text()).isEqualTo("executed");
+    }
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void theDescriptionListsExactlyTheRoutesAndAllHaveBeenCalled() throws Exception {
     for (String path : List.of("/v1/ready", "/v1/status", "/v1/network", "/v1/openapi.json")) {
@@ -299,6 +329,17 @@ class ApiTest {
     assertThat(api.operations())
         .filteredOn(operation -> operation.contains(" /v1/"))
         .isSubsetOf(api.exercised);
+  }
+
+  private static List<Answer> answersIn(Reply stream) {
+    ByteBuffer frames = ByteBuffer.wrap(stream.body());
+    List<Answer> answers = new ArrayList<>();
+    while (frames.hasRemaining()) {
+      byte[] frame = new byte[frames.getInt()];
+      frames.get(frame);
+      answers.addAll(Batch.decodeFrame(frame));
+    }
+    return answers;
   }
 
   private static List<Hash> idsIn(JsonValue history) {

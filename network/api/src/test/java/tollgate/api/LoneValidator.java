@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import tollgate.codec.Hash;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
@@ -25,6 +27,7 @@ import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
+import tollgate.validator.metrics.Metrics;
 
 /** A real validator that is its own committee, with its API on loopback and all on one thread. */
 final class LoneValidator implements AutoCloseable {
@@ -35,6 +38,7 @@ final class LoneValidator implements AutoCloseable {
   private final Validator validator;
   private final ApiServer server;
   private volatile long frozenForMicros;
+  private volatile LongSupplier stopwatchMicros = LoneValidator::realMicros;
 
   /** It listens, but is not ready until it is started. */
   LoneValidator(Optional<ApiServer.Tls> tls) throws IOException {
@@ -69,6 +73,21 @@ final class LoneValidator implements AutoCloseable {
     frozenForMicros = micros;
   }
 
+  /** Skips ahead and then measures no time, so its budgets do not refill. Its timers still run. */
+  void holdStopwatchAfter(long skippedMicros) {
+    long heldMicros = stopwatchMicros.getAsLong() + skippedMicros;
+    stopwatchMicros = () -> heldMicros;
+  }
+
+  void resumeStopwatchAfter(long skippedMicros) {
+    long offsetMicros = stopwatchMicros.getAsLong() + skippedMicros - realMicros();
+    stopwatchMicros = () -> realMicros() + offsetMicros;
+  }
+
+  long read(ToLongFunction<Metrics> figure) throws InterruptedException {
+    return group.submit(() -> figure.applyAsLong(validator.metrics())).sync().getNow();
+  }
+
   int port() {
     return server.address().getPort();
   }
@@ -77,6 +96,10 @@ final class LoneValidator implements AutoCloseable {
   public void close() {
     server.close();
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private static long realMicros() {
+    return System.nanoTime() / 1000;
   }
 
   private static final class NoPeers implements Network {
@@ -97,7 +120,7 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public long nowMicros() {
-      return System.nanoTime() / 1000;
+      return stopwatchMicros.getAsLong();
     }
 
     @Override
