@@ -148,3 +148,19 @@ receipt with an event, and said so.
 
 The proof checker was rewritten for speed, and a stored cut must be judged the same. On 7.8 million inputs, made by changing bytes of 7,804 generated and
 hostile programs, the old and new checkers agreed on every one. They accepted 1.6 million.
+
+## Release 0.2.0 on one machine
+
+Every run of `run faults` on the way to it, each on a shared machine. None broke a promise.
+
+| Commit | Run | Deployments |
+|---|---|---|
+| `d384258` | 13 validators, so with relays and stewards; 300 a second; six rounds | 53,796 |
+| `b570dc9` | The usual, seed 22 | 397,206 |
+| `2818942` | 7 validators at 2,500 a second, the rate that calls for endorsements; five rounds | 318,513 |
+| `4a70433`, the release's validator | The usual, seed 24 | 331,799 |
+
+In the last, a new deployment had its receipt within 1.1 s of each fault inside the limit. With three old disks among eight the network
+halted there, as it may, and went on at `b570dc9`.
+
+One rehearsal of the script for real machines failed `progress-resumes`, rightly: by a mistake in its paths it had paused all seven validators, and noted two.
