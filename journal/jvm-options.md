@@ -77,3 +77,8 @@ The opposite fault showed on 300 validators. After a flood 185 MB were live, jus
 freed nothing, for 3% of the core when quiet and 8% in a flood. The heap grew only at 80%. Marking and growth now both begin at 75%. At 1,900 a
 second that took the markings in three minutes from 35 and 38 to 18 and 21, and their CPU from 1.75 s to 0.95 in 103 s (two validators of each kind in
 one network). Regions of 2 MB halved the collections that large arrays set off, but saved only 0.2 s more, and were not kept.
+
+At `207b315`, four validators on one pinned core each carried 833 a second for 30 minutes, with a p99 of 468 ms, none unserved and a clean
+audit. Read every 10 s from minute 2 on, they held 372 to 391 MiB, and the peak was 393. The means of the six periods of five minutes were
+378, 381, 383, 383, 383 and 383. That is one run; an earlier one, with marking still at 70% and no pinning, held 360 to 386.
+A validator among 300 has more live data, and was not measured for 30 minutes.
