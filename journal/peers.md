@@ -1,8 +1,68 @@
 # Against BFT-SMaRt
 
-**The target** is twice BFT-SMaRt's rate with 4 and with 16 replicas, on the same cores and with signed requests. **It is
-missed at both sizes.** A first race on a busy machine, described below, flattered Tollgate. This is the second, at `97f15b8`, by the same method
-with little else running, the systems taking turns, and the last 15 to 20 s measured:
+**The target** is twice BFT-SMaRt's rate with 4 and with 16 replicas, on the same cores and with signed requests. There have been
+three races. In the latest:
+
+- **With 4**, Tollgate answers 2.4 times as many, and runs 2.1 times as many. But its room for programs is then full, so 11% are refused,
+  and **one audit in three found unjustified refusals**.
+- **With 16**, it answered 2.3 to 3.1 times as many, but **not within a p99 of 2 s**: the rate chosen was past its limit. No audited run
+  shows the target met.
+
+## The third race
+
+A quiet 32-core virtual machine (AMD EPYC, family 25), loopback, JDK 25. Replicas shared 12 cores, and clients had 18 others. The systems
+took turns, and had the same heap options: `-XX:+UseTransparentHugePages -Xmx3g`, starting at 3 GiB with 4 replicas and at 1 with 16. That
+is more than a validator's usual 768 MiB. Each was loaded for 35 s with 4 replicas and 55 s with 16, and then measured for 15 s. Tollgate was at
+`4a70433`, untrained, with 200,000 purses, and its load rose in steps during that time. The rest is as in the first race's method.
+
+| Replicas | System | Offered | Answered a second | Refused | p99, ms | Cores | Audit |
+|---|---|---|---|---|---|---|---|
+| 4 | BFT-SMaRt | 400 clients | **9,327, 9,340, 9,620** | | 75, 73, 72 | 11.1 | |
+| 4 | Tollgate | 22,000 | **22,056, 22,609, 22,395** | 11.6, 10.6, 11.8% | 917, 1,063, 1,652 | 9.2 to 9.8 | **29 violations**, clean, clean |
+| 4 | Tollgate with a room of 2 GiB, at `55925f5` | 23,000 | 23,019, 23,105, 23,044 | 1.3% | 390, 409, 363 | 8.5 to 9.3 | clean |
+| 16 | BFT-SMaRt | 1,000 clients | **2,008, 2,058, 2,354** | | 1,068, 1,017, 862 | 12 | |
+| 16 | Tollgate | 6,500 | 5,999, 6,445, 5,429 | 25, 17, 36% | **14,548, 7,914, 21,299** | 12 | clean; 49 unserved in the third |
+
+Answers above what was offered are a backlog being worked off. The row with the larger room is from a build with that one constant changed,
+in a session of its own. BFT-SMaRt did no better with other numbers of clients: 9,564 with 800 on 4 replicas, and 1,940 with 480 on 16.
+
+**The processor matters.** BFT-SMaRt reached 15,213 and 3,227 in the second race, on a newer one (family 26). Do not divide this race's
+figures by those. On that machine, while it was shared, Tollgate answered 21,000 a second five times with a p99 of 363 to 707 ms on under 8.2 cores. Its limit there
+was not found, and twice 15,213 has not been shown.
+
+The gains since the second race are in [signatures](signatures.md) and [execution speed](execution-speed.md).
+
+### The room is the first limit with 4
+
+Each open auction counts as 24 KiB of a room of 256 MiB, so the freight workload fills it at about 16,000 a second. Past that, openings are
+refused and so are their bids. Refusals are cheap, so those answers flatter the rate: 19,457, 19,666 and 19,403 a second ran. With the larger room nothing
+is diluted, and the rate is higher still, since the door then doubts no one.
+
+The violations' text was not kept, but five more runs at 21,000 gave 86, 46, 0, 50 and 0. All that were listed were `queue-full` refusals on a single purse,
+at one or two heights, of deployments that the purse could afford. The likely cause is in [the merge rule](../docs/ledger.md#the-merge-rule): a
+deployment that waits for funds holds its place, all behind it on that purse wait too, and past 256 they are refused for good. It was seen only
+with the room full, and **is not mended**.
+
+### The limit is a cliff
+
+Single runs while looking for the rates, with shorter or equal warm-ups. None was audited.
+
+| Replicas | Commit | Offered | Answered a second | p99, ms |
+|---|---|---|---|---|
+| 4 | `a241c57`, with the usual heap | 20,000 | 19,864 | 480 |
+| 4 | `a241c57` | 24,000 | 26,553, catching up | 7,131 |
+| 4 | `a241c57` | 26,000 | 15,213 | unserved |
+| 16 | `9a60c6f`, with a wider door | 6,000 | 5,901 | 628, worst second |
+| 16 | `abb7e7d` | 7,000 | 6,994 | 891, worst second |
+| 16 | `a241c57` | 7,500 | 5,726 | 17,867 |
+| 16 | `a241c57` | 9,000 | 5,733 | unserved |
+
+Past the limit, late endorsements and resent copies add work, and the rate falls by a fifth to a third. With 16, two early commits carried what
+the release could not. The compiler took 7 µs a deployment in those runs and 15 in the release's, but whether that is the cause or an effect was not found.
+
+## The second race
+
+At `97f15b8`, by the first race's method with little else running, the systems taking turns, and the last 15 to 20 s measured. Both targets were missed.
 
 | Replicas | System | Offered | Served a second | p99, ms | Replica cores | CPU µs a request |
 |---|---|---|---|---|---|---|
@@ -66,7 +126,7 @@ the door admits more than the network can run, and waits pass the deployments' l
 Best against best, with p99 under 2 s, the rates are 1.2× and 1.7×. By CPU a request, Tollgate does 1.3× and 1.2× as much.
 Neither system's limit was found on idle cores, hence the second race.
 
-## Where Tollgate's time goes
+## Where Tollgate's time went in the first race
 
 | Share of one validator's CPU, by `perf` | 4 validators at 6,000 | 16 at 2,500, overloaded |
 |---|---|---|
@@ -82,7 +142,7 @@ In both systems every replica checks every signature, which sets a floor. At 16,
 core and its loop takes about a quarter of a core whatever the rate, so the cost of a request falls as the rate rises. Slower
 cuts under load, and checking each signature on fewer validators, are the two ways left to gain a factor of two.
 
-## What overload showed
+## What overload showed in the first race
 
 - One collector thread paused validators for 41% of the time at 13,000 a second. Fixed: see `jvm-options.md`.
 - Once waits pass the client's patience, resent deployments are looked up in the history. Each lookup decoded a whole cut,
