@@ -66,6 +66,9 @@ also cost 30 MB or more in every validator, for a cut 15,000 times larger than t
 - **No room to wait is no verdict.** A full half used to refuse an honest call that overtook its publisher, and an overload run seems to have met that with no flood at all (`peers.md`).
   Our first fix ranked all waiters by payer and age and refused the losers, and taught the audit to accept that (f466aa5). It still ended honest bids, so both parts were undone.
   A newcomer with no room is now dropped unjudged and comes again. Those that wait already stay, since no lane would bring them back, and the second half is for payers with nothing waiting.
+- **A held place gives way to a full queue.** At 21,000 a second, audits of four runs in eight found 29 to 86 refusals unjustified. One large demand held its place
+  on a hot purse, more than 256 small ones queued behind it, and the rest were refused for good although the purse could pay. The audit was right. Leaving them unjudged would not
+  do for those that wait already, since no lane brings them back. Holding a place only guards against starving, so under the second rules they are accepted.
 - **A full program table evicts nothing.** With least-recently-used eviction, 64 large programs would flush the ones in use, and each deployment sent by hash would lose a round.
 
 ## Do the tests notice?

@@ -8,7 +8,8 @@ public enum Rules {
   /** Release 0.1.0's: nothing is reserved, and room goes to whoever asks first. */
   V1,
   /**
-   * Room and purses are {@linkplain Bookings booked} at acceptance, and events name their emitter.
+   * Room and purses are {@linkplain Bookings booked} at acceptance, events name their emitter, and
+   * a full queue refuses no one who can pay.
    */
   V2;
 

@@ -137,7 +137,13 @@ public final class Merge<C extends Claim> {
     if (shortPurse != NONE) {
       return delayHoldingPlace(claim, shortPurse);
     }
-    return heldPurse != NONE ? waitForFunds(claim, heldPurse) : reserve(firstPart, endPart);
+    if (heldPurse != NONE) {
+      Ruling waiting = waitForFunds(claim, heldPurse);
+      if (waiting == DELAY || !standing.passesFullQueues()) {
+        return waiting;
+      }
+    }
+    return reserve(firstPart, endPart);
   }
 
   private boolean isContended(int firstPart, int endPart) {

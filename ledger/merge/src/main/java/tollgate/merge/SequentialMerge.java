@@ -79,7 +79,11 @@ public final class SequentialMerge<C extends Claim> {
     for (Amount part : demand) {
       C oldest = oldestShort.get(part.purse());
       if (oldest != null && oldest.cutsWaited() < Merge.HOLD_CUTS) {
-        return waitForFunds(claim, part.purse());
+        Ruling waiting = waitForFunds(claim, part.purse());
+        if (waiting == DELAY || !standing.passesFullQueues()) {
+          return waiting;
+        }
+        break;
       }
     }
     demand.forEach(part -> reserved.merge(part.purse(), part.tokens(), Long::sum));

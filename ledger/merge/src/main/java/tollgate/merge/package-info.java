@@ -11,7 +11,8 @@
  *   <li>A claim that does not fit is delayed if the purse's outstanding reserves could cover it,
  *       and otherwise refused. For a few cuts, a purse's oldest such claim delays the later ones.
  *   <li>The queue of delayed claims is bounded, for each purse and in all. Past that, a claim that
- *       waits for funds is refused, and one that waits for the ledger is left unjudged.
+ *       lacks funds is refused, one that only waits its turn is accepted, and one that waits for
+ *       the ledger is left unjudged.
  * </ol>
  *
  * <p>No program is read or run, and the cost is linear in the claims and the purses they touch.

@@ -15,6 +15,7 @@ import tollgate.kernel.Shape;
 import tollgate.machine.Booking;
 import tollgate.machine.Bookings;
 import tollgate.machine.Publication;
+import tollgate.machine.Rules;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.merge.Standing;
@@ -29,14 +30,16 @@ final class CutStanding implements Standing<Candidate> {
   private final Books books;
   private final Bookings bookings;
   private final long timeMs;
+  private final Rules rules;
   private final Ruling whenReady;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
 
-  CutStanding(Books books, Bookings bookings, long timeMs) {
+  CutStanding(Books books, Bookings bookings, long timeMs, Rules rules) {
     this.books = books;
     this.bookings = bookings;
     this.timeMs = timeMs;
+    this.rules = rules;
     this.whenReady = books.machine().isOverloaded() ? DELAY : ACCEPT;
   }
 
@@ -77,6 +80,11 @@ final class CutStanding implements Standing<Candidate> {
     }
     Booking booking = candidate.booking();
     return booking == null ? whenReady : examine(booking);
+  }
+
+  @Override
+  public boolean passesFullQueues() {
+    return rules != Rules.V1;
   }
 
   @Override
