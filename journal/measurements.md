@@ -73,3 +73,64 @@ The baseline was not run for these. Every load in the table had no unserved depl
   target gives them, and they were still compiling. The warm load after the ramp has no figure and no audit: all
   three runs reached the limit of about two minutes that they were given before it was reported.
 - The third `rate` run also reached its time limit, after its last audit and report.
+
+## The baseline against 0.2.0, at 16 validators
+
+The first three loads of `tools/measure trouble`, run in turn from `baseline` and from `ab06833`, after `tollgate train` for
+the latter. All 18 loads had no unserved deployment and a clean audit. **This section and the next two predate `c4ec2db`**,
+the last fix to the merge, and were not repeated after it.
+
+| Load | Commit | p50 | p99 | Worst region's p99 | Cores a validator | Peak MiB so far |
+|---|---|---|---|---|---|---|
+| Cold, 30 s | baseline | 442, 417, 426 | 1006, 877, 857 | 1119, 961, 901 | 1.22, 1.10, 1.17 | 347, 354, 390 |
+| | `ab06833` | 407, 413, 412 | 597, 602, 584 | 649, 654, 648 | 0.83, 0.80, 0.83 | 326, 329, 341 |
+| Quiet, 25 s | baseline | 411, 400, 401 | 530, 513, 514 | 545, 527, 526 | 0.78, 0.71, 0.67 | 415, 406, 430 |
+| | `ab06833` | 399, 403, 406 | 531, 534, 542 | 545, 545, 556 | 0.59, 0.59, 0.60 | 364, 367, 382 |
+| Flood from 1,000 keys at all, 25 s | baseline | 519, 467, 476 | 2014, 1477, 1799 | 2064, 1515, 1851 | 1.31, 1.24, 1.28 | 678, 617, 607 |
+| | `ab06833` | 414, 411, 423 | 677, 628, 739 | 721, 687, 804 | 0.79, 0.78, 0.82 | 416, 420, 411 |
+
+| | baseline | `ab06833` |
+|---|---|---|
+| Hostile really sent, of 250,000 offered | 35,410, 35,759, 35,808 | 37,057, 36,874, 37,127 |
+| The flood's p99 over the quiet one | 3.80, 2.88, 3.50 | 1.27, 1.18, 1.36 |
+| Its worst one-second p99 | 2838, 1653, 2171 | 778, 727, 885 |
+| The same, after its first 4 s | 1180, 695, 847 | 531, 540, 558 |
+| Seconds that the cores waited for their host | 54, 11, 18 | 7, 4, 14 |
+
+- **The cold and the flooded p99 fell**, by a third and by over a half. CPU and memory fell in every load.
+- **The quiet p99 is no better.** Its median is 20 ms worse, and all three runs lie above the baseline's range. We did not look for the cause.
+- **The flood misses its target of 1.2 times in two runs of three.** It is the network's first flood, and the harm is in its
+  first three seconds, which weigh heavily in 25. Only 15% of what was offered could be sent.
+- Each commit ran its own generator and examples. The later flood has the same kinds of deployment, and agrees to deposits.
+- The narrow flood, the burst and the kill were not repeated. The loads are short, and the validators were not pinned.
+
+## 64 validators, at `4fa50bc`
+
+`tools/measure wide`, with two loads of 60 s in place of its 15 s one, on a 32-core development machine. **Only the first run
+had the machine to itself.** Another network, loaded on 14 of the cores, ran beside the end of the second and all of the third.
+All nine loads had no unserved deployment and a clean audit.
+
+| Load | p50 | p99 | Worst region's p99 | Cores a validator | Peak MiB so far |
+|---|---|---|---|---|---|
+| Ramp from cold to 833, 45 s | 414, 431, 554 | 1297, 632, 998 | 1377, 655, 1108 | 0.46, 0.41, 0.39 | 355, 342, 318 |
+| 833 a second, 60 s | 412, 414, 500 | 556, 567, 943 | 584, 609, 988 | 0.36, 0.32, 0.34 | 379, 385, 376 |
+| Another 60 s | 387, 428, 433 | 513, 571, 614 | 529, 596, 663 | 0.32, 0.28, 0.32 | 410, 402, 408 |
+
+The ramp's p99 was 3.6 to 4.5 s at `6ccfd7f`, on another machine of the same size. Once warm, 64 validators answer about as
+soon as 16. Memory passes the goal of 400 MiB and was still rising. Two minutes do not show ten, and there was no flood or fault.
+
+## `bench ledger` at 0.2.0
+
+In deployments a second, with the default options. `4fa50bc` and `ab06833` have the same code outside the tests.
+
+| Machine | Commit | Runs | A cut's p99 in ms |
+|---|---|---|---|
+| The quiet one, after each run's loads | `ab06833` | 29,857; 25,859; 32,171 | 128, 124, 116 |
+| The development one, idle | `4fa50bc` | 24,537; 27,032; 26,782 | 165, 151, 128 |
+| The same, 5 to 54% busy, the two in turn | `4fa50bc` | 30,186; 32,139; 36,939 | 121, 129, 107 |
+| | 0.1.0 (`c532bb1`) | 31,080; 37,851; 28,484 | 20, 20, 148 |
+
+**The target of 30,000 is not met reliably.** One of the six quiet runs reached it, and their median is 26,900. But the same
+build ranged from 24,537 to 36,939 on one machine within 15 minutes, and was faster when that machine was busier. Noise of that
+size hides any difference from 0.1.0, so these runs neither show nor rule out a cost of the second rules. The slowest cuts do
+differ: over 100 ms in all nine runs, against one of three. [Execution speed](execution-speed.md) has more on those pauses.
