@@ -158,9 +158,37 @@ Every run of `run faults` on the way to it, each on a shared machine. None broke
 | `d384258` | 13 validators, so with relays and stewards; 300 a second; six rounds | 53,796 |
 | `b570dc9` | The usual, seed 22 | 397,206 |
 | `2818942` | 7 validators at 2,500 a second, the rate that calls for endorsements; five rounds | 318,513 |
-| `4a70433`, the release's validator | The usual, seed 24 | 331,799 |
+| `4a70433` | The usual, seed 24 | 331,799 |
+| `c4ec2db`, the release's validator | The usual, seed 25 | 363,187 |
 
-In the last, a new deployment had its receipt within 1.1 s of each fault inside the limit. With three old disks among eight the network
-halted there, as it may, and went on at `b570dc9`.
+In the last, a new deployment had its receipt within 3.0 s of each fault inside the limit. With three old disks among eight the network
+halted at `4a70433`, as it may, and went on in the other two. The witness could not have found the `queue-full` refusals that `c4ec2db`
+[mends](merge.md): it does not judge that reason, and its rates fill no queue.
 
 One rehearsal of the script for real machines failed `progress-resumes`, rightly: by a mistake in its paths it had paused all seven validators, and noted two.
+
+## Release 0.2.0 on 300 validators
+
+The same six faults were repeated twice on real machines. All 22 checks held at all four witnesses, and the audits were clean.
+
+| First new receipt, in seconds | `7fc8098` | `c4ec2db` |
+|---|---|---|
+| After 99 were paused | 3.4 to 8.6 | 3.6 to 3.8 |
+| After 99 were cut off | 0.5 to 0.9 | 1.5 to 1.9 |
+| After 99 were killed | 1.0 to 1.2 | 0.8 to 1.1 |
+| After an even split ended | 4.9 to 5.2 | 4.5 to 5.4 |
+| After 100 paused ones woke | 5.1 to 6.6 | 5.1 to 5.4 |
+| After the restart from a power cut | 29 | 27 to 28 |
+| Deployments in the history | 276,690 | 277,113 |
+| Unserved, of the load's 266,560 | 10,829 | 9,261 |
+
+### An open fault: 99 paused all but stop the network
+
+The reports were clean, and the load's receipts for each second were not. At `7fc8098`, about 16 heights were certified in the first 14 s of the pause, with two
+silences of 4 s. At `c4ec2db` one burst of receipts came after 4 s, and then none for 12 s, until the paused woke. At `2b442b0` the same fault had cost one second.
+Nothing was lost or wrong. `progress-resumes` passed because it asks for one receipt during a fault, which is too little: it should bound the longest silence.
+
+The networks had just started, but their p99 had been near 0.5 s for 15 s. The cause was not found. A guess from reading: the leader was among the
+paused in these two runs. A paused validator's links stay up, so a new leader, who has had no reports, counts it as present and draws it as a relay.
+Then about 37% of ballots lose both relays of some region, while every vote is needed, and a term can time out before its leader learns who is there.
+To test that, pause 99 with and without the leader, and read `skip_votes` and `appeals`. Eight validators use no relays, so `run faults` cannot show it.
