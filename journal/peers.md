@@ -4,9 +4,8 @@
 three races. In the latest:
 
 - **With 4**, Tollgate answers 2.4 times as many, and runs 2.1 times as many. But its room for programs is then full, so 11% are refused,
-  and **one audit in three found unjustified refusals**.
-- **With 16**, it answered 2.3 to 3.1 times as many, but **not within a p99 of 2 s**: the rate chosen was past its limit. No audited run
-  shows the target met.
+  and one audit in three found unjustified refusals, whose cause was mended afterwards.
+- **With 16**, it answers 5,000 a second, which is 2.1 times BFT-SMaRt's best run. At 6,500 it failed all three runs. The goal of 5 times is missed.
 
 ## The third race
 
@@ -22,9 +21,11 @@ is more than a validator's usual 768 MiB. Each was loaded for 35 s with 4 replic
 | 4 | Tollgate with a room of 2 GiB, at `55925f5` | 23,000 | 23,019, 23,105, 23,044 | 1.3% | 390, 409, 363 | 8.5 to 9.3 | clean |
 | 16 | BFT-SMaRt | 1,000 clients | **2,008, 2,058, 2,354** | | 1,068, 1,017, 862 | 12 | |
 | 16 | Tollgate | 6,500 | 5,999, 6,445, 5,429 | 25, 17, 36% | **14,548, 7,914, 21,299** | 12 | clean; 49 unserved in the third |
+| 16 | BFT-SMaRt, once more before the next row | 1,000 clients | **2,374** | | 878 | 12 | |
+| 16 | Tollgate at `c4ec2db`, three runs in a row | 5,000 | **5,049, 5,049, 4,981** | 1.3% | 625, 478, 607 | 10.4 to 11.0 | clean |
 
 Answers above what was offered are a backlog being worked off. The row with the larger room is from a build with that one constant changed,
-in a session of its own. BFT-SMaRt did no better with other numbers of clients: 9,564 with 800 on 4 replicas, and 1,940 with 480 on 16.
+in a session of its own. The last two rows are from another session too; with the warm-up included, that p99 was 1,516, 1,870 and 2,543 ms. BFT-SMaRt did no better with other numbers of clients: 9,564 with 800 on 4 replicas, and 1,940 with 480 on 16.
 
 **The processor matters.** BFT-SMaRt reached 15,213 and 3,227 in the second race, on a newer one (family 26). Do not divide this race's
 figures by those. On that machine, while it was shared, Tollgate answered 21,000 a second five times with a p99 of 363 to 707 ms on under 8.2 cores. Its limit there
@@ -41,7 +42,9 @@ is diluted, and the rate is higher still, since the door then doubts no one.
 The violations' text was not kept, but five more runs at 21,000 gave 86, 46, 0, 50 and 0. All that were listed were `queue-full` refusals on a single purse,
 at one or two heights, of deployments that the purse could afford. The likely cause is in [the merge rule](../docs/ledger.md#the-merge-rule): a
 deployment that waits for funds holds its place, all behind it on that purse wait too, and past 256 they are refused for good. It was seen only
-with the room full, and **is not mended**.
+with the room full. Since `c4ec2db` the merge accepts what a purse can pay when there is no room to wait. The three seeds that had failed were then clean, with
+none unserved and a p99 of 500, 644 and 336 ms. Two of them were first run while other work filled the machine, which left 29,223 and 87,006 unserved, also with clean audits. A seed fixes the workload
+but not its timing, so this is evidence and not proof. The race with 4 was not repeated.
 
 ### The limit is a cliff
 
