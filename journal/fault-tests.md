@@ -192,3 +192,7 @@ The networks had just started, but their p99 had been near 0.5 s for 15 s. The c
 paused in these two runs. A paused validator's links stay up, so a new leader, who has had no reports, counts it as present and draws it as a relay.
 Then about 37% of ballots lose both relays of some region, while every vote is needed, and a term can time out before its leader learns who is there.
 To test that, pause 99 with and without the leader, and read `skip_votes` and `appeals`. Eight validators use no relays, so `run faults` cannot show it.
+
+The schedule pauses every third validator, and with Asia remote those include the leaders of three terms in a row, which explains the first 4 s. The silence after
+that did not show on consensus's simulated cores: with 99 of 300 silent and three such leaders, six seeds all resumed in 4 to 7 s and went on. Having a new leader draw its
+relays from those who voted to skip gave 4 to 8 s on the same seeds, so it was not kept. The next step is the real fault again, with the validators' metrics and logs kept.

@@ -71,6 +71,43 @@ its 15th second to its 45th, with the long terms' leader in us-west.
 The order is the forecast's. The last row was meant to bring the median to 400 ms. It saves about 25 ms of waiting, and lost them again in
 queues for the cores.
 
+## Floods and bursts at 300
+
+Honest p99 in ms, with 10,000 hostile deployments a second spread over all validators. The quiet p99 was 530 to 620.
+
+| Commit | The flood | p99 | Without its first seconds |
+|---|---|---|---|
+| 0.1.0 | 40 s | 12,279 | |
+| 6084547 | A network's first, 45 s | 1,200 | |
+| 6084547 | Its second, 30 s, not audited | 675 | |
+| 2b442b0 | A first, 40 s | 911 | 624, after 3 s |
+| 7fc8098 | A first, 60 s | 883 | 591, after 5 s |
+| c4ec2db | A first, 60 s | 851 | 571, after 5 s |
+| c4ec2db | Its second, 60 s | 617 | |
+
+In the first four, flood and honest load came from one process and began together, so a cold generator was counted as the flood's doing.
+Later floods came from a second process, a minute into the load.
+
+One load at 7fc8098 went wrong through our own mistake. The generator in us-east was given a start time 10 s after the others', so it
+derived other ids for the same auctions. A quarter of all deployments then pinned an auction that never came, waited their 30 s and were given up as
+unserved. Their senders came to be doubted too, so that some 3% of transfers and settlements in us-west went unserved with them. The audits were clean, and the median
+in the other three regions stayed at 500 to 590 ms.
+
+A five-fold burst that followed on that network was served whole at a p99 of 1,534 ms. But it made many bids late: 1,930 of Asia's 4,418 were refused.
+That cost their connections their standing, and further bids and closes from them waited up to 14 s after the burst had passed. The door takes an honest user's
+bad luck for waste here, and that is not mended.
+
+## A thousand
+
+| Commit | Cores each | Ready after | p50 / p99 at 833 a second |
+|---|---|---|---|
+| 0.1.0 | 0.28 | never | |
+| 6084547, not audited | 0.32 | 60 to 70 s | 2,505 / 5,173, with no idle time on some machines |
+| 170b2a1 | 0.57 | 29 to 41 s | 886 / 1,721 from the 30th second, and still falling at the 120th |
+
+In the last, a validator fetched a block about five times a second, against 0.4 at 300, so bundles often lost their race with the cut. That is
+where to look next.
+
 ## The median's goal
 
 With the leader outside Asia, wire time alone is about 300 ms for the median user. The wait for the next cut adds 25, and each of the three rounds some 30
@@ -93,4 +130,4 @@ blocks go to the leader and the bundler alone.
 The compiler needs about 12 CPU-seconds, and on one core it takes them from the validator. An ahead-of-time cache trained on a
 loaded validator cut the CPU of the first 30 s from 27.6 s to 24.0 and the cold p99 from 296 ms to 173 (two validators, no
 delays, one run each). It needs a training run under load at every build, and was at first not kept. It later proved the largest gain: see
-[warm-up.md](warm-up.md).
+[warm-up.md](warm-up.md). It was taken up again later: see [warm-up.md](warm-up.md).
