@@ -25,7 +25,7 @@ is more than a validator's usual 768 MiB. Each was loaded for 35 s with 4 replic
 | 16 | Tollgate at `c4ec2db`, three runs in a row | 5,000 | **5,049, 5,049, 4,981** | 1.3% | 625, 478, 607 | 10.4 to 11.0 | clean |
 
 Answers above what was offered are a backlog being worked off. The row with the larger room is from a build with that one constant changed,
-in a session of its own. The last two rows are from another session too; with the warm-up included, that p99 was 1,516, 1,870 and 2,543 ms. BFT-SMaRt did no better with other numbers of clients: 9,564 with 800 on 4 replicas, and 1,940 with 480 on 16.
+on another occasion. The last two rows are from a third; with the warm-up included, that p99 was 1,516, 1,870 and 2,543 ms. BFT-SMaRt did no better with other numbers of clients: 9,564 with 800 on 4 replicas, and 1,940 with 480 on 16.
 
 **The processor matters.** BFT-SMaRt reached 15,213 and 3,227 in the second race, on a newer one (family 26). Do not divide this race's
 figures by those. On that machine, while it was shared, Tollgate answered 21,000 a second five times with a p99 of 363 to 707 ms on under 8.2 cores. Its limit there
