@@ -196,3 +196,4 @@ To test that, pause 99 with and without the leader, and read `skip_votes` and `a
 The schedule pauses every third validator, and with Asia remote those include the leaders of three terms in a row, which explains the first 4 s. The silence after
 that did not show on consensus's simulated cores: with 99 of 300 silent and three such leaders, six seeds all resumed in 4 to 7 s and went on. Having a new leader draw its
 relays from those who voted to skip gave 4 to 8 s on the same seeds, so it was not kept. The next step is the real fault again, with the validators' metrics and logs kept.
+A second suspect is [the pace](strain.md): the late certificates of that one burst slow it, which also puts off the appeals and resent cuts that get round dead relays.
