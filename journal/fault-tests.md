@@ -197,3 +197,26 @@ The schedule pauses every third validator, and with Asia remote those include th
 that did not show on consensus's simulated cores: with 99 of 300 silent and three such leaders, six seeds all resumed in 4 to 7 s and went on. Having a new leader draw its
 relays from those who voted to skip gave 4 to 8 s on the same seeds, so it was not kept. The next step is the real fault again, with the validators' metrics and logs kept.
 A second suspect is [the pace](strain.md): the late certificates of that one burst slow it, which also puts off the appeals and resent cuts that get round dead relays.
+
+## How long a silence may be
+
+`progress-resumes` asked for one receipt during a fault, and so passed a burst followed by 12 s of silence. These bounds replace that.
+They were fixed before any run was judged by them.
+
+The target for a third killed is that finality resumes in 5 s, and then the p99 is at most 2 s. The rest follows from it.
+
+| Question | Answer | Why |
+|---|---|---|
+| How long until receipts resume? | 5 s | The target. A silence that ends within those 5 s is part of resuming, even after a burst |
+| And each later silence? | 2 s | In a fault of some seconds, a longer one puts more than 1% of waits over 2 s |
+| More for a pause or a cut, which breaks no link? | No | A user cannot tell them from a kill. Finding out takes one timeout of 1 s, and 5 s has room for it |
+| More for several silent leaders in a row? | 1 s for each after the third at the start, and after the first later on | Only a timeout finds each out. By [the stated ones](../docs/protocol.md#leaders), with 0.3 s for a round of skip votes, the first costs 1.3 s, the next two 0.9 and 1.0, and a receipt 0.6: 3.8 s. A later term's end meets one at 0.75 s |
+| More for killed leaders, or for live ones who are skipped? | No | A broken link needs no timeout, and skipping a live leader is the fault that is looked for |
+| At most? | Under 10 s | So that nothing passes which the old check failed |
+| Until when? | Until the victims are ready | They count as out until then, and their return must not stall the rest |
+
+A trickle would pass any bound on silence. So `waits-recover` holds the load's p99 to the same 2 s, from the moment at which finality is due.
+That is fair to silent victims too, since the client passes over one after 0.7 s, or 1.2 s if it had admitted the deployment.
+
+A receipt breaks a silence only if its deployment was signed after the fault began, and its height is the highest yet. Otherwise a look-up of an
+old receipt would count. The silent leaders are counted from the views that validators report, not from what the fault aimed at.

@@ -5,7 +5,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from witness import wire
-from witness.evidence import Evidence, LoadAnswer
+from witness.evidence import Evidence
+from witness.load import Answer, Load
 from witness.record import Closing, Exchange, Fault, Header, Line, Payment
 from witness.report import Report
 from witness.wire import Status, digest, nat, sized
@@ -52,7 +53,7 @@ def transfer(id_: bytes, tokens: int) -> Outcome:
 
 @dataclass
 class Story:
-    """Two race for a purse, validator 3 is cut off and restarted, and a third payment follows."""
+    """Two race for a purse, the network splits, validator 3 restarts, and a third pays."""
 
     cuts: list[list[Outcome]] = field(
         default_factory=lambda: [
@@ -69,7 +70,7 @@ class Story:
     stolen: int = 0
     """Moves there from the payer's, with no receipt."""
     lines: list[Line] = field(default_factory=list)
-    load: list[LoadAnswer] = field(default_factory=list)
+    load: list[Answer] = field(default_factory=list)
 
     def broken(self) -> set[str]:
         return self.report().broken()
@@ -77,13 +78,14 @@ class Story:
     def report(self) -> Report:
         payments = ((PAID, 500, 60_000), (LATER, 12_500, 1), (UNSENT, 500, 1))
         purses = PAYER.hex(), SHARED.hex(), PAYEE.hex()
-        lines: list[Line] = [Header(4), Fault("minority", 3_000, 12_000, [3], [3]), Closing(20_000)]
+        lines: list[Line] = [Header(4), Fault("split", 3_000, 12_000, [0, 1, 2, 3], [3])]
         lines += [Payment(i.hex(), ms, *purses, tokens, ms + 4_000) for i, ms, tokens in payments]
         lines += [Payment(FORGED.hex(), 500, *purses, 1, is_forged=True)]
         lines += [self.receipt(0, 1_100, 1), self.balances(1, 2_100, 2), self.latest(3, 4_000, 2)]
-        lines += [self.receipt(0, 13_100, 4), self.status(3, 14_000, 4), self.history(20_100)]
+        lines += [self.receipt(0, 13_100, 4), *(self.status(v, 14_000, 4) for v in range(4))]
+        lines += [Closing(20_000), self.history(20_100)]
         lines += [self.balances(2, 20_200, 4), denial("submit", 15_000, UNSENT, "expired", 410)]
-        return Report(Evidence.of(lines + self.lines, self.load))
+        return Report(Evidence.of(lines + self.lines, Load(self.load)))
 
     def status(self, validator: int, at_ms: int, height: int, is_ready: bool = True) -> Exchange:
         body = json.dumps(
@@ -158,10 +160,19 @@ def denial(kind: str, at_ms: int, id_: bytes, error: str, code: int) -> Exchange
     return Exchange(kind, 1, id_.hex(), at_ms, at_ms, code, body)
 
 
+def metrics(at_ms: int, view: int = 0, drifts: int = 0) -> Exchange:
+    body = f"tollgate_view {view}\ntollgate_drifts_total {drifts}\n".encode()
+    return Exchange("metrics", 1, "", at_ms, at_ms, 200, body)
+
+
 def page(
-    at_ms: int, receipts: list[tuple[bytes, int]], is_last: bool = False, cursor: str = ""
+    at_ms: int,
+    receipts: list[tuple[bytes, int]],
+    is_last: bool = False,
+    cursor: str = "",
+    after: str = "",
 ) -> Exchange:
     """Of the shared purse's history."""
     items = [{"id": i.hex(), "height": at, "cursor": f"{cursor}{at}"} for i, at in receipts]
     body = json.dumps({"receipts": items, "more": not is_last}).encode()
-    return Exchange("history", 1, SHARED.hex(), at_ms, at_ms, 200, body)
+    return Exchange("history", 1, SHARED.hex() + (after and f"@{after}"), at_ms, at_ms, 200, body)

@@ -6,10 +6,11 @@ import unittest
 from contextlib import closing
 from pathlib import Path
 
-from tests.story import PAID, Story, denial, page, transfer
+from tests.story import PAID, Story, denial, metrics, page, transfer
 from witness import diary, record
 from witness.closing import Closer
 from witness.evidence import Evidence
+from witness.load import Load
 from witness.network import Api, Network
 from witness.probes import Signed
 from witness.record import Exchange, Fault, Header, Recorder
@@ -42,8 +43,11 @@ class StoryApi(Api):
     def lookup(self, validator: int, id_: str) -> Exchange:
         return denial("lookup", 0, PAID, "unknown", 404)
 
-    def history(self, validator: int, purse: bytes) -> Exchange:
+    def history(self, validator: int, purse: bytes, cursor: str = "") -> Exchange:
         return page(0, [])
+
+    def metrics(self, validator: int) -> Exchange:
+        return metrics(0)
 
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
         return self._story.balances(validator, 0, 1)
@@ -66,7 +70,7 @@ class ClosingTest(unittest.TestCase):
         with closing(Recorder(self.file)) as recorder:
             recorder.write(Header(len(HOSTS)))
             Closer(StoryApi(recorder), opening_height=3).close([PAID], [Signed(PAID.hex(), b"", 0)])
-        evidence = Evidence.of(record.read(self.file), [])
+        evidence = Evidence.of(record.read(self.file), Load())
         heights = [cut.checkpoint.height for cut in evidence.history]
         self.assertEqual(heights, list(range(4, HEIGHTS + 1)))
         heard = [s.exchange.validator for s in evidence.shown if s.exchange.kind == "checkpoint"]

@@ -9,7 +9,8 @@ from pathlib import Path
 from witness import record, wire
 from witness.devnet import ROOT
 from witness.ed25519 import Key
-from witness.evidence import Evidence, read_load
+from witness.evidence import Evidence
+from witness.load import Load, Wait
 from witness.network import address_of
 from witness.report import Report
 
@@ -47,9 +48,9 @@ class FormatsTest(unittest.TestCase):
         domain, body = VECTORS["networkId"] + "00", bytes.fromhex(vector["bytes"])
 
         def broken(domain: str, keys: list[str], body: bytes) -> set[str]:
-            answer = record.Exchange("lookup", 0, vector["id"], 0, 0, 200, body)
+            answer = record.Exchange("lookup", 0, vector["id"], 0, 2**62, 200, body)
             return Report(
-                Evidence.of([record.Header(len(keys), domain, keys), answer], [])
+                Evidence.of([record.Header(len(keys), domain, keys), answer], Load())
             ).broken()
 
         self.assertEqual(broken(domain, keys, body), set())
@@ -69,9 +70,11 @@ class FormatsTest(unittest.TestCase):
             self.assertEqual(balances, {bytes.fromhex(vector["address"]): vector["balance"]})
 
     def test_the_record_of_the_load(self) -> None:
-        answers = list(read_load(ROOT / "tools/load/src/test/vectors/record.jsonl"))
+        load = Load.read([ROOT / "tools/load/src/test/vectors/record.jsonl"])
+        answers = load.answers
         self.assertEqual([answer.height for answer in answers[:2]], [77, None])
         self.assertEqual(answers[0].digest.hex(), "fffffffb")
+        self.assertEqual(load.waits[:2], [Wait(5, 420), Wait(5, float("inf"))])
 
     def test_a_record_reads_back_with_faults_that_another_wrote(self) -> None:
         exchange = record.Exchange("cuts", 1, "", 2, 3, 200, b"\0\xff")

@@ -13,12 +13,14 @@ from tests.story import (
     SHARED,
     Story,
     denial,
+    metrics,
     page,
     transfer,
 )
 from witness.devnet import ROOT
-from witness.evidence import Evidence, LoadAnswer
-from witness.record import Fault, Header
+from witness.evidence import Evidence
+from witness.load import Answer, Load
+from witness.record import Exchange, Fault, Header, Payment
 from witness.report import PROMISES, Report
 from witness.wire import Status, digest
 
@@ -34,15 +36,16 @@ class PromisesTest(unittest.TestCase):
 
     def test_an_honest_record_is_clean_and_tests_every_promise(self) -> None:
         self.story.cuts[3][0].emitters = (b"", PAID + PAYER)
-        self.story.load = [LoadAnswer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
+        self.story.load = [Answer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
         self.story.lines = [page(20_300, [(LATER, 4), (REFUSED, 2)])]
         report = self.story.report()
         self.assertTrue(report.is_clean(), report.text())
         untested = [name for name, looks in report.findings.items() if not looks]
-        self.assertEqual(untested, ["signed-by-a-quorum"], "only the vectors have real signatures")
+        # Only the vectors have real signatures, and test_progress has the faults within the limit.
+        self.assertEqual(untested, ["signed-by-a-quorum", "waits-recover", "serves-again"])
 
     def test_a_record_with_no_history_is_not_clean(self) -> None:
-        self.assertFalse(Report(Evidence.of([Header(4)], [])).is_clean())
+        self.assertFalse(Report(Evidence.of([Header(4)], Load())).is_clean())
 
     def test_a_fault_that_the_probes_did_not_watch_is_not_clean(self) -> None:
         for from_ms, until_ms in ((100, 600), (12_400, 12_600), (700, 700)):
@@ -70,7 +73,7 @@ class PromisesTest(unittest.TestCase):
 
     def test_a_receipt_of_the_load_that_is_lost_or_changed(self) -> None:
         for id_ in (OTHER, PAID):
-            self.story.load = [LoadAnswer(id_, 1, b"1234")]
+            self.story.load = [Answer(id_, 1, b"1234")]
             self.assert_breaks("saved")
 
     def test_a_validator_that_lacks_a_receipt_at_the_close(self) -> None:
@@ -87,6 +90,13 @@ class PromisesTest(unittest.TestCase):
         ):
             self.story.lines = [page(20_300, whole, is_last=True), spoiled]
             self.assert_breaks("pages-leave-nothing-out")
+
+    def test_a_gap_or_an_overlap_between_two_pages(self) -> None:
+        whole = [(LATER, 4), (REFUSED, 2), (PAID, 1)]
+        for start in range(3):
+            second = page(20_400, whole[start:], is_last=True, after="4")
+            self.story.lines = [page(20_300, whole[:1]), second]
+            self.assert_breaks(*([] if start == 1 else ["pages-leave-nothing-out"]))
 
     def test_an_emitter_that_is_unknown_refused_to_come_resigned_or_left_out(self) -> None:
         for spoiled in (bytes(64), REFUSED + PAYER, LATER + PAYER, PAID + PAYEE, b""):
@@ -105,12 +115,33 @@ class PromisesTest(unittest.TestCase):
         self.story.lines = [Story(times_ms=(0, 1_001)).latest(1, 1_100, 1)]
         self.assert_breaks("no-fork")
 
+    def test_a_drift_that_is_under_way_or_already_mended(self) -> None:
+        self.story.lines = [metrics(900)]
+        self.assert_breaks()
+        for told in (
+            Exchange("status", 1, "", 9, 9, 503, b'{"phase": "drifted"}'),
+            metrics(900, drifts=1),
+        ):
+            self.story.lines = [told]
+            self.assert_breaks("no-drift")
+
+    def test_a_cut_from_the_future(self) -> None:
+        self.story.lines = [self.story.receipt(0, -1_500, 1)]
+        self.assert_breaks()
+        self.story.lines = [self.story.receipt(0, -1_501, 1)]
+        self.assert_breaks("nothing-from-the-future")
+
+    def test_a_payment_that_is_accepted_before_its_window(self) -> None:
+        purses = PAYER.hex(), SHARED.hex(), PAYEE.hex()
+        self.story.lines = [Payment(PAID.hex(), 500, *purses, 60_000, 4_500, from_ms=1_001)]
+        self.assert_breaks("time-goes-forward")
+
     def test_expired_for_one_that_ran(self) -> None:
         self.story.lines = [denial("submit", 16_000, PAID, "expired", 410)]
         self.assert_breaks("expired-is-true")
 
     def test_expired_for_one_of_the_load_that_ran(self) -> None:
-        self.story.load = [LoadAnswer(PAID, None)]
+        self.story.load = [Answer(PAID, None)]
         self.assert_breaks("expired-is-true")
 
     def test_a_cut_that_is_no_later_than_its_parent(self) -> None:
@@ -119,7 +150,7 @@ class PromisesTest(unittest.TestCase):
 
     def test_a_payment_that_is_accepted_after_its_window(self) -> None:
         self.story.times_ms = (0, 1_000, 2_000, 8_000, 16_501)
-        self.assert_breaks("time-goes-forward")
+        self.assert_breaks("time-goes-forward", "nothing-from-the-future")
 
     def test_invalid_is_only_for_the_forged(self) -> None:
         self.story.lines = [denial("submit", 600, FORGED, "invalid", 400)]

@@ -17,7 +17,8 @@ from subprocess import CalledProcessError
 from witness import diary, record
 from witness.closing import Closer, StalledError, await_ready, await_receipt
 from witness.devnet import ROOT, Devnet, launch, tollgate
-from witness.evidence import Evidence, read_load
+from witness.evidence import Evidence
+from witness.load import Load
 from witness.nemesis import ROUNDS, Nemesis
 from witness.network import Api, Network
 from witness.probes import Probes
@@ -94,7 +95,7 @@ def run_check(options: argparse.Namespace) -> bool:
 
 def _judge(records: list[Path], loads: list[Path]) -> bool:
     lines = (line for path in records for line in record.read(path))
-    report = Report(Evidence.of(lines, [each for path in loads for each in read_load(path)]))
+    report = Report(Evidence.of(lines, Load.read(loads)))
     print(report.text())
     return report.is_clean()
 
@@ -120,7 +121,8 @@ def _recording(
         raise ValueError(f"{network_file} has no development purses for the probes to spend")
     program = _transfer_program(program_file)
     with closing(Recorder(out)) as recorder:
-        recorder.write(Header(len(network.apis), network.domain.hex(), network.vote_keys))
+        domain, leaders = network.domain.hex(), network.rota.order
+        recorder.write(Header(len(network.apis), domain, network.vote_keys, leaders))
         api = Api(network, recorder)
         yield api, Probes(network, api, program, seed)
 
@@ -147,7 +149,7 @@ def _parser() -> argparse.ArgumentParser:
     faults = commands.add_parser("faults", help="harm a new local network under load, and check")
     faults.set_defaults(run=run_faults)
     faults.add_argument("--dir", type=Path, help="a new folder for the network and the record")
-    faults.add_argument("--validators", type=int, default=8, choices=range(4, 65), metavar="N")
+    faults.add_argument("--validators", type=int, default=13, choices=range(4, 65), metavar="N")
     faults.add_argument("--purses", type=int, default=2_000_000)
     faults.add_argument("--rate", type=int, default=833, help="of the freight workload")
     faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")

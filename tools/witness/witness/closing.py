@@ -61,7 +61,8 @@ class Closer:
         starts = range(0, len(purses), _PURSES_A_READ)
         _insist(lambda at: api.balances(self._turn(), purses[at : at + _PURSES_A_READ], 0), starts)
         self._look_up(confirmed)
-        _insist(lambda validator: api.history(validator, own_purses[0]), range(api.size))
+        self._page(own_purses[0])
+        _insist(api.metrics, range(api.size))
         _insist(api.latest, range(api.size))
         self._read_history(await_ready(api))
 
@@ -74,6 +75,13 @@ class Closer:
             return self._api.lookup(turn % self._api.size, signed.id)
 
         _insist(ask, range(turns), lambda answer: answer.code in (200, 404, 410))
+
+    def _page(self, purse: bytes) -> None:
+        """Each validator gives the newest page, and then the one after its neighbour's."""
+        api, everyone = self._api, range(self._api.size)
+        pages = _insist(lambda validator: api.history(validator, purse), everyone)
+        cursors = [json.loads(page.body).get("cursor") or "" for page in pages]
+        _insist(lambda validator: api.history(validator, purse, cursors[validator - 1]), everyone)
 
     def _read_history(self, last_height: int) -> Counter[bytes]:
         """Returns how often each purse was used."""

@@ -2,13 +2,14 @@
 
 import json
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
-from pathlib import Path
 
 from witness import wire
-from witness.record import Closing, Exchange, Fault, Header, Line, Payment
+from witness.leaders import Rota
+from witness.load import Load
+from witness.record import Closing, Exchange, Fault, Header, Line, Payment, fault_limit
 from witness.wire import Checkpoint, Receipt
 
 Finding = str | None
@@ -47,32 +48,13 @@ class Shown:
         )
 
 
-@dataclass(frozen=True)
-class LoadAnswer:
-    """What `tollgate load` was told of one deployment: a receipt in brief, or that it expired."""
-
-    id: bytes
-    height: int | None
-    digest: bytes = b""
-
-
-def read_load(path: Path) -> Iterator[LoadAnswer]:
-    with path.open("rb") as file:
-        # A load that was stopped may leave half a line.
-        for line in (json.loads(text) for text in file if text.endswith(b"\n")):
-            if answer := line.get("answer"):
-                digest = answer["digest"].to_bytes(4, signed=True)
-                yield LoadAnswer(bytes.fromhex(line["id"]), answer["height"], digest)
-            elif line.get("unserved") == "expired":
-                yield LoadAnswer(bytes.fromhex(line["id"]), None)
-
-
 @dataclass
 class Evidence:
-    load: list[LoadAnswer]
+    load: Load
     validators: int = 0
     domain: bytes = b""
     vote_keys: list[bytes] = field(default_factory=list)
+    rota: Rota = field(default_factory=lambda: Rota([]))
     closing_ms: int | None = None
     payments: dict[bytes, Payment] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
@@ -80,11 +62,12 @@ class Evidence:
     denied: list[Exchange] = field(default_factory=list)
     pages: list[Exchange] = field(default_factory=list)
     """Of a purse's history, which is its validator's word."""
+    metrics: list[Exchange] = field(default_factory=list)
     unproved: list[str] = field(default_factory=list)
     history: list[Cut] = field(default_factory=list)
 
     @staticmethod
-    def of(lines: Iterable[Line], load: list[LoadAnswer]) -> "Evidence":
+    def of(lines: Iterable[Line], load: Load) -> "Evidence":
         evidence = Evidence(load)
         for line in lines:
             match line:
@@ -92,6 +75,7 @@ class Evidence:
                     evidence.validators = line.validators
                     evidence.domain = bytes.fromhex(line.domain)
                     evidence.vote_keys = [bytes.fromhex(key) for key in line.vote_keys]
+                    evidence.rota = Rota(line.leaders)
                 case Payment():
                     evidence.payments[bytes.fromhex(line.id)] = line
                 case Fault():
@@ -100,6 +84,8 @@ class Evidence:
                     evidence.closing_ms = line.at_ms
                 case Exchange(code=200, kind="history"):
                     evidence.pages.append(line)
+                case Exchange(code=200, kind="metrics"):
+                    evidence.metrics.append(line)
                 case Exchange(code=200):
                     evidence._take(line)
                 case Exchange() if line.code >= 400:
@@ -114,6 +100,14 @@ class Evidence:
         for receipt in (receipt for cut in self.history for receipt in cut.receipts):
             by_id[receipt.id].append(receipt)
         return dict(by_id)
+
+    @cached_property
+    def views(self) -> list[tuple[int, int]]:
+        """When a validator was in which view, by its own word."""
+        return [(each.got_ms, each.metric("view")) for each in self.metrics]
+
+    def is_within_limit(self, fault: Fault) -> bool:
+        return len(fault.isolated) <= fault_limit(self.validators) and not fault.may_halt
 
     def watched(self, fault: Fault) -> bool:
         """Whether the probes ran from before the fault until after it."""

@@ -10,6 +10,7 @@ from functools import partial
 
 from witness.closing import StalledError, await_ready, await_receipt
 from witness.devnet import Devnet
+from witness.leaders import TERM_VIEWS
 from witness.network import Api
 from witness.probes import Probes
 from witness.record import Fault, fault_limit, isolated_by, now_ms
@@ -18,11 +19,17 @@ from witness.record import Fault, fault_limit, isolated_by, now_ms
 _HOLD_S = 13
 _DOWN_S = 3
 _CALM_S = 3
+_LEADERS = 3
+# A term that has this many views left outlasts the time that a fault takes to begin.
+_VIEWS_LEFT_MIN = 100
 
 ROUNDS = [
     "kill",
     "pause",
     "minority",
+    "kill-leaders",
+    "pause-leaders",
+    "cut-off-leaders",
     "split",
     "tear",
     "corrupt",
@@ -53,6 +60,9 @@ class Nemesis:
             "kill": partial(self._crash, few),
             "pause": partial(self._pause, few),
             "minority": partial(self._partition, few),
+            "kill-leaders": lambda name: self._crash(self._leaders(), name, down_s=_HOLD_S),
+            "pause-leaders": lambda name: self._pause(self._leaders(), name),
+            "cut-off-leaders": lambda name: self._partition(self._leaders(), name),
             "split": partial(self._partition, self._some(self._api.size // 2)),
             "tear": partial(self._crash, few, harm=partial(net.tear, chance=self._random)),
             "corrupt": partial(self._crash, few, harm=partial(net.corrupt, chance=self._random)),
@@ -60,7 +70,7 @@ class Nemesis:
             "wipe-one": partial(self._crash, few[:1], harm=net.wipe),
             "rollback": partial(self._roll_back, few),
             "kill-recovering": partial(self._kill_recovering, few),
-            "kill-too-many": partial(self._crash, too_many),
+            "kill-too-many": partial(self._crash, too_many, down_s=_HOLD_S),
             "pause-too-many": partial(self._pause, too_many),
             "blackout": partial(self._crash, self._everyone),
             "blackout-and-wipe": partial(
@@ -82,31 +92,35 @@ class Nemesis:
     def do_the_worst(self) -> None:
         """Gives too many an old disk, and then none. The network need not survive either."""
         victims = self._some(self._limit + 1)
-        fault = self._roll_back(victims, "rollback-too-many")
+        fault = self._roll_back(victims, "rollback-too-many", _HOLD_S)
         self._api.recorder.write(replace(fault, may_halt=True))
         time.sleep(2 * _HOLD_S)
-        fault = self._crash(victims, "wipe-too-many", self._devnet.wipe)
+        fault = self._crash(victims, "wipe-too-many", self._devnet.wipe, _HOLD_S)
         time.sleep(2 * _HOLD_S)
         # Lost validators may not vote, so there is still no quorum although all are running.
         self._api.recorder.write(replace(fault, until_ms=now_ms(), restarted=[], may_halt=True))
 
     def _crash(
-        self, victims: list[int], name: str, harm: Callable[[int], None] = lambda _: None
+        self,
+        victims: list[int],
+        name: str,
+        harm: Callable[[int], None] = lambda _: None,
+        down_s: int = _DOWN_S,
     ) -> Fault:
         self._devnet.kill(victims)
         from_ms = now_ms()
         for victim in victims:
             harm(victim)
-        time.sleep(_HOLD_S if self._limit < len(victims) < self._api.size else _DOWN_S)
+        time.sleep(down_s)
         fault = Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size), victims)
         self._devnet.start(victims)
         return fault
 
-    def _roll_back(self, victims: list[int], name: str) -> Fault:
+    def _roll_back(self, victims: list[int], name: str, down_s: int = _DOWN_S) -> Fault:
         for victim in victims:
             self._devnet.save_disk(victim)
         time.sleep(_HOLD_S)
-        return self._crash(victims, name, self._devnet.roll_back)
+        return self._crash(victims, name, self._devnet.roll_back, down_s)
 
     def _kill_recovering(self, victims: list[int], name: str) -> Fault:
         self._api.recorder.write(self._crash(victims, name + "-first", self._devnet.wipe))
@@ -129,6 +143,14 @@ class Nemesis:
         from_ms = now_ms()
         time.sleep(_HOLD_S)
         return Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size))
+
+    def _leaders(self) -> list[int]:
+        """As many as may be out: the leader, the next two, and others."""
+        while self._probes.view % TERM_VIEWS > TERM_VIEWS - _VIEWS_LEFT_MIN:
+            await_receipt(self._probes.confirmed, now_ms())
+        leaders = self._api.rota.coming(self._probes.view, min(_LEADERS, self._limit))
+        others = [each for each in self._everyone if each not in leaders]
+        return sorted(leaders + self._random.sample(others, self._limit - len(leaders)))
 
     def _some(self, count: int) -> list[int]:
         return sorted(self._random.sample(self._everyone, count))

@@ -6,16 +6,18 @@ import re
 import secrets
 from collections import deque
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from witness.ed25519 import Key
+from witness.leaders import Rota
 from witness.record import Exchange, Payment, Recorder, now_ms
 from witness.wire import digest, nat, sized, statement
 
 TIMEOUT_S = 6
 _BINARY = "application/octet-stream"
+_TEXTUAL = ("status", "history", "metrics")
 _USERS_MAX = 40_000
 _INT, _BYTES = b"\2", b"\5"
 
@@ -28,6 +30,7 @@ class Network:
     regions: list[str]
     vote_keys: list[str]
     users: int
+    remote_regions: list[str] = field(default_factory=list)
 
     @staticmethod
     def read(path: Path) -> "Network":
@@ -38,7 +41,12 @@ class Network:
             [seat["region"] for seat in file["validators"]],
             [seat["voteKey"] for seat in file["validators"]],
             min(_USERS_MAX, file["funding"].get("developmentPurses", 0) // 2),
+            file.get("remoteRegions", []),
         )
+
+    @property
+    def rota(self) -> Rota:
+        return Rota.of(self.regions, self.remote_regions)
 
     def named(self, name: str) -> list[int]:
         """The validators of a region or a host, or those with numbers such as 7 or 0-23."""
@@ -72,20 +80,25 @@ class Cashier:
     key: Key
     forger: Key | None = None
     """Signs in the key's place."""
+    other_domain: bytes | None = None
+    """Stands in for the network's."""
+    opens_ms: int = -10_000
+    """When the window opens, from the signing."""
 
     def sign(self, label: str, to: bytes, tokens: int, lifetime_ms: int) -> tuple[Payment, bytes]:
-        signed_ms, slack_ms = now_ms(), 10_000
-        window = nat(signed_ms - slack_ms) + nat(slack_ms + lifetime_ms)
+        signed_ms, domain = now_ms(), self.other_domain or self.domain
+        from_ms, until_ms = signed_ms + self.opens_ms, signed_ms + lifetime_ms
+        window = nat(from_ms) + nat(until_ms - from_ms)
         arguments = b"\2" + _BYTES + sized(to) + _INT + nat(2 * tokens)
         purses = b"".join(b"\1\1\1\0" + sized(each.encode()) for each in ("", label))
         call = digest(self.program) + sized(arguments) + b"\1" + self.key.public + b"\2" + purses
-        intent = b"\1" + self.domain + window + secrets.token_bytes(8) + call + b"\0"
+        intent = b"\1" + domain + window + secrets.token_bytes(8) + call + b"\0"
         id_ = digest(b"D" + intent)
-        signature = (self.forger or self.key).sign(statement("deployment", self.domain, id_))
+        signature = (self.forger or self.key).sign(statement("deployment", domain, id_))
         payer, source = address_of(self.key).hex(), address_of(self.key, label).hex()
-        until_ms, is_forged = signed_ms + lifetime_ms, self.forger is not None
+        is_forged = bool(self.forger or self.other_domain)
         payment = Payment(
-            id_.hex(), signed_ms, payer, source, to.hex(), tokens, until_ms, is_forged
+            id_.hex(), signed_ms, payer, source, to.hex(), tokens, until_ms, is_forged, from_ms
         )
         return payment, intent + b"\1" + signature + sized(self.program)
 
@@ -95,12 +108,16 @@ class Api:
 
     def __init__(self, network: Network, recorder: Recorder) -> None:
         self.size = len(network.apis)
+        self.rota = network.rota
         self.recorder = recorder
         self._urls = [urlsplit(api) for api in network.apis]
         self._idle = [deque[http.client.HTTPConnection]() for _ in network.apis]
 
     def status(self, validator: int) -> Exchange:
         return self._ask("status", validator, "/v1/status")
+
+    def metrics(self, validator: int) -> Exchange:
+        return self._ask("metrics", validator, "/metrics")
 
     def latest(self, validator: int) -> Exchange:
         return self._ask("checkpoint", validator, "/v1/checkpoints/latest")
@@ -114,9 +131,9 @@ class Api:
     def cuts(self, validator: int, heights: range) -> Exchange:
         return self._ask("cuts", validator, f"/v1/cuts?from={heights.start}&limit={len(heights)}")
 
-    def history(self, validator: int, purse: bytes) -> Exchange:
-        path = f"/v1/purses/{purse.hex()}/history?limit=20"
-        return self._ask("history", validator, path, purse.hex())
+    def history(self, validator: int, purse: bytes, cursor: str = "") -> Exchange:
+        path = f"/v1/purses/{purse.hex()}/history?limit=20" + (cursor and f"&cursor={cursor}")
+        return self._ask("history", validator, path, purse.hex() + (cursor and f"@{cursor}"))
 
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
         body = b"\1" + nat(len(addresses)) + b"".join(addresses)
@@ -127,9 +144,7 @@ class Api:
         self, kind: str, validator: int, path: str, subject: str = "", body: bytes | None = None
     ) -> Exchange:
         connection = self._connection(validator)
-        headers = (
-            {} if kind in ("status", "history") else {"Accept": _BINARY, "Content-Type": _BINARY}
-        )
+        headers = {} if kind in _TEXTUAL else {"Accept": _BINARY, "Content-Type": _BINARY}
         sent_ms = now_ms()
         try:
             connection.request("POST" if body else "GET", path, body, headers)

@@ -12,12 +12,15 @@ from functools import partial
 
 from witness.network import Api, Cashier, Network, address_of
 from witness.record import now_ms
+from witness.wire import nat
 
 _LIFETIME_MS = 4_000
 _GRACE_MS = 10_000
 _POLLS_A_SECOND = 80
+_METRICS_A_SECOND = 8
 _SENDERS = 96
 _RACERS_MAX = 8
+_OTHER_EPOCH = 1_000
 
 
 @dataclass(frozen=True)
@@ -34,7 +37,12 @@ class Probes:
         self._payer, self._racer = (
             Cashier(network.domain, program, network.quiet_user(rank)) for rank in (0, 1)
         )
-        self._thief = replace(self._payer, forger=self._racer.key)
+        self._cheats = [
+            replace(self._payer, forger=self._racer.key),
+            replace(self._payer, other_domain=bytes(32) + network.domain[32:]),
+            replace(self._payer, other_domain=network.domain[:32] + nat(_OTHER_EPOCH)),
+            *(replace(self._payer, opens_ms=soon_ms) for soon_ms in (300, 1_000, 3_000)),
+        ]
         self._contested_label = "witness " + secrets.token_hex(8)
         self._contested = address_of(self._racer.key, self._contested_label)
         self._payee = secrets.token_bytes(32)
@@ -46,6 +54,8 @@ class Probes:
         self.confirmed: list[Signed] = []
         self.height = 0
         """About the highest that any validator has reported."""
+        self.view = 0
+        """The same for views."""
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -60,7 +70,7 @@ class Probes:
         # Each validator has its own poller, so that one that hangs hides no other.
         poll_s = self._api.size / _POLLS_A_SECOND
         steps: list[tuple[float, Callable[[], None]]]
-        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (2.0, self._steal)]
+        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (1.0, self._cheat)]
         steps += [(poll_s, partial(self._poll, each)) for each in range(self._api.size)]
         with ThreadPoolExecutor(len(steps)) as pool:
             loops = [pool.submit(repeat, *step) for step in steps]
@@ -87,8 +97,10 @@ class Probes:
         for validator, signed in spends:
             self._send(validator, signed)
 
-    def _steal(self) -> None:
-        self._send(self._some(1)[0], self._sign(self._thief, "", self._payee, 1))
+    def _cheat(self) -> None:
+        """Pays with another's signature, with another network's deployment, or too early."""
+        cheat = self._random.choice(self._cheats)
+        self._send(self._some(1)[0], self._sign(cheat, "", self._payee, 1))
 
     def _send_late(self) -> None:
         """Sends a copy around or long after the time at which its id is forgotten."""
@@ -105,6 +117,9 @@ class Probes:
             return
         if status.code == 200:
             self.height = max(self.height, json.loads(status.body)["height"])
+        if self._random.random() < _METRICS_A_SECOND / _POLLS_A_SECOND:
+            view = self._api.metrics(validator).metric("view")
+            self.view = max(self.view, view)
         self._api.latest(validator)
         self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
         if self._signed:

@@ -9,8 +9,7 @@ _SLACK_MS = 2_000
 """For a fault to take hold, for a busy machine, and for the clocks to differ."""
 _STALE_MS = 5_000
 _AGE_MS_MAX = 10_000
-_RESUME_MS_MAX = 120_000
-_LONG_FAULT_MS = 10_000
+_AHEAD_MS_MAX = 500
 _ABOUT_THE_PAST = ("submit", "lookup", "cuts")
 
 
@@ -40,6 +39,13 @@ def nothing_old_as_current(evidence: Evidence) -> Iterator[Finding]:
             yield expect(shown.height >= int(asked.subject), f"{shown} is below its minHeight")
 
 
+def nothing_from_the_future(evidence: Evidence) -> Iterator[Finding]:
+    """A cut's time is held to the voters' clocks, or it could close windows and auctions early."""
+    for shown in (each for each in evidence.shown if each.chain):
+        ahead_ms = shown.chain[-1].time_ms - shown.exchange.got_ms
+        yield expect(ahead_ms <= _AHEAD_MS_MAX + _SLACK_MS, f"{shown} was {ahead_ms} ms ahead")
+
+
 def silent_until_caught_up(evidence: Evidence) -> Iterator[Finding]:
     """A validator that has started shows at least all that anyone had shown before it did."""
     for fault in evidence.faults:
@@ -50,41 +56,6 @@ def silent_until_caught_up(evidence: Evidence) -> Iterator[Finding]:
             if asked.validator in fault.restarted and asked.sent_ms >= fault.until_ms:
                 is_caught_up = shown.height >= height or asked.kind in _ABOUT_THE_PAST
                 yield expect(is_caught_up, f"{shown} is below {height}, after {fault.name}")
-
-
-def progress_resumes(evidence: Evidence) -> Iterator[Finding]:
-    for fault in (each for each in evidence.faults if not each.may_halt):
-        after_ms = first_receipt_ms(evidence, fault.until_ms)
-        has_resumed = after_ms is not None and after_ms <= _RESUME_MS_MAX
-        yield expect(has_resumed, f"no new deployment was confirmed after {fault.name}")
-        yield expect(ready_ms(evidence, fault) is not None, f"not all came back from {fault.name}")
-        length_ms = fault.until_ms - fault.from_ms
-        if 3 * len(fault.isolated) < evidence.validators and length_ms >= _LONG_FAULT_MS:
-            during_ms = first_receipt_ms(evidence, fault.from_ms)
-            goes_on = during_ms is not None and during_ms < length_ms
-            yield expect(goes_on, f"{fault.name} stalled the network, within the fault limit")
-
-
-def first_receipt_ms(evidence: Evidence, since_ms: int) -> int | None:
-    """How long it took until a deployment signed since then had a receipt."""
-    waits = (
-        shown.exchange.got_ms - since_ms
-        for shown in evidence.shown
-        if shown.receipt
-        and shown.receipt.id in evidence.payments
-        and evidence.payments[shown.receipt.id].signed_ms >= since_ms
-    )
-    return min(waits, default=None)
-
-
-def ready_ms(evidence: Evidence, fault: Fault) -> int | None:
-    """How long after the fault the last of its victims said that it was ready."""
-    waits: dict[int, int] = {}
-    for asked in (shown.exchange for shown in evidence.shown):
-        if asked.sent_ms >= fault.until_ms and asked.says_ready():
-            waits.setdefault(asked.validator, asked.got_ms - fault.until_ms)
-    victims = {*fault.isolated, *fault.restarted}
-    return max((waits[each] for each in victims), default=0) if victims <= waits.keys() else None
 
 
 def _by_the_isolated(evidence: Evidence, fault: Fault) -> Iterator[Shown]:

@@ -44,7 +44,7 @@ def saved(evidence: Evidence) -> Iterator[Finding]:
             confirmed.add(receipt.id)
             is_kept = receipt in evidence.receipts.get(receipt.id, [])
             yield expect(is_kept, f"{shown} gave a receipt that is lost or changed")
-    for answer in evidence.load:
+    for answer in evidence.load.answers:
         if answer.height is not None and answer.height > evidence.heights().start:
             kept = [(r.height, digest(r.raw)[:4]) for r in evidence.receipts.get(answer.id, [])]
             is_kept = (answer.height, answer.digest) in kept
@@ -58,16 +58,19 @@ def saved(evidence: Evidence) -> Iterator[Finding]:
 
 
 def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
-    """A page of a purse's history has no gap, and a cursor means the same on every validator."""
+    """No page of a purse's history has or leaves a gap, and cursors are the same everywhere."""
     cursors: dict[tuple[str, int], str] = {}
     newest_first = [r for cut in evidence.history for r in cut.receipts][::-1]
-    for purse in {asked.subject for asked in evidence.pages}:
+    for purse in {asked.subject.partition("@")[0] for asked in evidence.pages}:
         address = bytes.fromhex(purse)
         expected = [(r.id.hex(), r.height) for r in newest_first if r.concerns(address)]
-        for asked in (each for each in evidence.pages if each.subject == purse):
-            page = json.loads(asked.body)
+        for asked in (each for each in evidence.pages if each.subject.startswith(purse)):
+            page, after = json.loads(asked.body), asked.subject.partition("@")[2]
             given = {(each["id"], each["height"]): each["cursor"] for each in page["receipts"]}
-            start = next((at for at, each in enumerate(expected) if each in given), 0)
+            starts = (at for at, each in enumerate(expected) if each in given)
+            if after:
+                starts = (at + 1 for at, each in enumerate(expected) if cursors.get(each) == after)
+            start = next(starts, 0)
             end = start + len(given) if page["more"] else None
             is_whole = list(given) == expected[start:end]
             agrees = all(cursors.setdefault(each, own) == own for each, own in given.items())
@@ -115,21 +118,29 @@ def no_fork(evidence: Evidence) -> Iterator[Finding]:
         yield expect(is_joined, f"the history breaks after height {earlier.checkpoint.height}")
 
 
+def no_drift(evidence: Evidence) -> Iterator[Finding]:
+    """One that computes another state hides it and rebuilds, so only its own word tells."""
+    statuses = [shown.exchange for shown in evidence.shown] + evidence.denied
+    for asked in evidence.metrics + [each for each in statuses if each.kind == "status"]:
+        problem = f"validator {asked.validator} had drifted by {asked.got_ms}"
+        yield expect(not asked.says_drifted(), problem)
+
+
 def time_goes_forward(evidence: Evidence) -> Iterator[Finding]:
-    """So a window that has closed stays closed, and nothing is accepted after it."""
+    """So a window that has closed stays closed, and nothing is accepted outside its own."""
     for cut in evidence.history:
         is_later = cut.checkpoint.time_ms > cut.below.time_ms
         yield expect(is_later, f"height {cut.checkpoint.height} is no later than its parent")
         for receipt in cut.receipts:
             payment = evidence.payments.get(receipt.id)
             if payment and payment.until_ms and receipt.debits:
-                is_in_time = cut.checkpoint.time_ms <= payment.until_ms
-                yield expect(is_in_time, f"{payment.id} was accepted after its window")
+                is_in_time = payment.from_ms <= cut.checkpoint.time_ms <= payment.until_ms
+                yield expect(is_in_time, f"{payment.id} was accepted outside its window")
 
 
 def expired_is_true(evidence: Evidence) -> Iterator[Finding]:
     ids = [bytes.fromhex(asked.subject) for asked in evidence.denied if asked.error() == "expired"]
-    for id_ in ids + [answer.id for answer in evidence.load if answer.height is None]:
+    for id_ in ids + [answer.id for answer in evidence.load.answers if answer.height is None]:
         never_ran = all(r.refusal == Refusal.EXPIRED for r in evidence.receipts.get(id_, []))
         yield expect(never_ran, f"{id_.hex()} was called expired, and has a receipt")
 

@@ -1,6 +1,7 @@
 """The record: one JSON object a line, named by its `line` field. Times are ms since 1970."""
 
 import json
+import re
 import threading
 import time
 from base64 import b64decode, b64encode
@@ -20,6 +21,8 @@ class Header:
     validators: int
     domain: str = ""
     vote_keys: list[str] = field(default_factory=list)
+    leaders: list[int] = field(default_factory=list)
+    """In the order of their terms."""
     version: int = VERSION
 
 
@@ -36,6 +39,9 @@ class Payment:
     until_ms: int | None = None
     """The end of its window."""
     is_forged: bool = False
+    """Whether it has another's signature, or is for another network."""
+    from_ms: int = 0
+    """The start of its window."""
 
 
 @dataclass(frozen=True)
@@ -45,7 +51,7 @@ class Exchange:
     kind: str
     validator: int
     subject: str
-    """A deployment's id, or the `minHeight` of a read."""
+    """A deployment's id, the `minHeight` of a read, or a purse and perhaps `@` and a cursor."""
     sent_ms: int
     got_ms: int
     code: int
@@ -55,8 +61,18 @@ class Exchange:
         """A stalled validator's status comes with 200 too."""
         return self.kind == "status" and self.code == 200 and json.loads(self.body)["ready"] is True
 
+    def says_drifted(self) -> bool:
+        if self.kind == "status":
+            return bool(json.loads(self.body).get("phase") == "drifted")
+        return self.metric("drifts_total") > 0
+
+    def metric(self, name: str) -> int:
+        """One that is starting lacks some."""
+        found = re.search(rb"^tollgate_%b (\d+)$" % name.encode(), self.body, re.MULTILINE)
+        return int(found[1]) if found else 0
+
     def error(self) -> str:
-        is_error = self.code >= 400 and self.kind != "status"
+        is_error = self.code >= 400 and self.kind not in ("status", "metrics")
         return str(json.loads(self.body)["error"]["code"]) if is_error else ""
 
 
@@ -73,6 +89,10 @@ class Fault:
     """Those who were dead, and were started at `until_ms`."""
     may_halt: bool = False
     """Whether the network may stay stopped afterwards."""
+
+    def is_silent(self, validator: int) -> bool:
+        """Whether it is a victim whose links do not break, as a dead one's do."""
+        return validator in self.isolated and validator not in self.restarted
 
 
 def fault_limit(validators: int) -> int:

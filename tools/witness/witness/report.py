@@ -5,9 +5,12 @@ from collections.abc import Callable, Iterator
 from witness import promises_faults as faults
 from witness import promises_history as history
 from witness import promises_money as money
+from witness import promises_progress as progress
 from witness.evidence import Evidence, Finding
+from witness.record import Fault
 
 _EXAMPLES = 5
+_COLUMNS = "lasted", "leaders", "first", "longest", "later", "p99", "after", "ready"
 
 PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
     check.__name__.replace("_", "-"): check
@@ -19,6 +22,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         history.emitters_are_real,
         history.judged_once,
         history.no_fork,
+        history.no_drift,
         history.time_goes_forward,
         history.expired_is_true,
         history.errors_are_true,
@@ -32,8 +36,11 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         money.balances_match,
         faults.minority_finalizes_nothing,
         faults.nothing_old_as_current,
+        faults.nothing_from_the_future,
         faults.silent_until_caught_up,
-        faults.progress_resumes,
+        progress.progress_resumes,
+        progress.waits_recover,
+        progress.serves_again,
     )
 }
 
@@ -53,21 +60,7 @@ class Report:
 
     def text(self) -> str:
         evidence = self._evidence
-        lines = [
-            f"{'fault':24}{'lasted':>8}{'receipt from start':>20}{'from end':>10}{'ready':>8}  ms"
-        ]
-        for fault in evidence.faults:
-            start, end, ready = (
-                "never" if wait is None else wait
-                for wait in (
-                    faults.first_receipt_ms(evidence, fault.from_ms),
-                    faults.first_receipt_ms(evidence, fault.until_ms),
-                    faults.ready_ms(evidence, fault),
-                )
-            )
-            lasted = fault.until_ms - fault.from_ms
-            note = "" if evidence.watched(fault) else "  not watched from start to end"
-            lines.append(f"{fault.name:24}{lasted:>8}{start:>20}{end:>10}{ready:>8}{note}")
+        lines = [_row("fault", *_COLUMNS), *map(self._fault_row, evidence.faults)]
         lines += ["", f"{'promise':28}{'checked':>10}{'broken':>8}"]
         for name, findings in self.findings.items():
             problems = [finding for finding in findings if finding]
@@ -76,5 +69,29 @@ class Report:
             lines += [f"    {problem}" for problem in problems[:_EXAMPLES]]
         sizes = len(evidence.history), len(evidence.receipts), len(evidence.shown)
         lines += ["", "{} heights, {} deployments, {} answers".format(*sizes)]
-        lines += [f"{len(evidence.load)} of the load's answers were held to that history"]
+        lines += [f"{len(evidence.load.answers)} of the load's answers were held to that history"]
         return "\n".join([*lines, "clean" if self.is_clean() else "NOT CLEAN"])
+
+    def _fault_row(self, fault: Fault) -> str:
+        """docs/promises.md explains the columns."""
+        evidence = self._evidence
+        start, end, ready = (
+            "never" if wait is None else wait
+            for wait in (
+                progress.first_receipt_ms(evidence, fault.from_ms),
+                progress.first_receipt_ms(evidence, fault.until_ms),
+                progress.ready_ms(evidence, fault),
+            )
+        )
+        lengths = [silence.length_ms for silence in progress.silences(evidence, fault)]
+        passed = progress.leaders_passed(evidence, fault.from_ms, fault.until_ms)
+        out = sum(leader in fault.isolated for leader in passed)
+        p99 = progress.load_p99_ms(evidence, fault)
+        during = max(lengths, default="-"), max(lengths[1:], default="-"), p99 or "-"
+        lasted = fault.until_ms - fault.from_ms
+        row = _row(fault.name, lasted, f"{out}/{len(passed)}", start, *during, end, ready)
+        return row + ("" if evidence.watched(fault) else "  not watched from start to end")
+
+
+def _row(name: str, *cells: object) -> str:
+    return f"{name:24}" + "".join(f"{cell!s:>9}" for cell in cells)
