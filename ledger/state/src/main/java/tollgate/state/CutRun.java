@@ -62,8 +62,7 @@ final class CutRun {
         MergeOrder.of(
             books.delayed().candidatesAt(cut.height(), bookings), takeInLanes(), cut.height());
     List<Ruling> rulings =
-        Merge.judge(
-            order, cut.timeMs(), new CutStanding(books, bookings, cut.timeMs(), cut.rules()));
+        Merge.judge(order, cut.timeMs(), new CutStanding(books, bookings, cut.timeMs()));
     for (int position = 0; position < order.size(); position++) {
       enact(rulings.get(position), order.get(position), position);
     }

@@ -30,16 +30,14 @@ final class CutStanding implements Standing<Candidate> {
   private final Books books;
   private final Bookings bookings;
   private final long timeMs;
-  private final Rules rules;
   private final Ruling whenReady;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
 
-  CutStanding(Books books, Bookings bookings, long timeMs, Rules rules) {
+  CutStanding(Books books, Bookings bookings, long timeMs) {
     this.books = books;
     this.bookings = bookings;
     this.timeMs = timeMs;
-    this.rules = rules;
     this.whenReady = books.machine().isOverloaded() ? DELAY : ACCEPT;
   }
 
@@ -84,7 +82,7 @@ final class CutStanding implements Standing<Candidate> {
 
   @Override
   public boolean passesFullQueues() {
-    return rules != Rules.V1;
+    return bookings.rules() != Rules.V1;
   }
 
   @Override

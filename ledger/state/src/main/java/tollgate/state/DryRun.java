@@ -18,12 +18,10 @@ final class DryRun {
   private final Books books;
   private final Bookings bookings;
   private final long timeMs;
-  private final Rules rules;
   private final Receipts writer;
 
   DryRun(Books books, Checkpoint last, Rules rules) {
     this.books = books;
-    this.rules = rules;
     this.bookings = books.bookings(rules, last);
     this.timeMs = last.timeMs();
     this.writer = new Receipts(last.height() + 1, timeMs, rules);
@@ -32,7 +30,7 @@ final class DryRun {
   Receipt of(Call call) {
     Candidate impatient =
         Candidate.of(call, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null, bookings);
-    CutStanding standing = new CutStanding(books, bookings, timeMs, rules);
+    CutStanding standing = new CutStanding(books, bookings, timeMs);
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }
