@@ -49,7 +49,7 @@ A deposit also goes home once the room is half empty. Otherwise a flood that had
 
 A computed address, or an auction from 0.1.0, has no pin. So an activation that would retire its program and finds no room
 retires it anyway, and the escrow goes home. Sending home the stacks of any continuation that finds no room would have been wider, but a
-bidder could then destroy an auction's state. So a program that pays an unbooked address and never retires can still strand a stack.
+bidder could then destroy an auction's state. So a program that pays an unbooked address and never retires could still strand a stack, until [lodging](lodging.md).
 
 ## Changing the rules
 

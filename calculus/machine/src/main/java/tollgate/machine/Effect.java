@@ -54,6 +54,9 @@ sealed interface Effect {
 
   record Rehome(Stack stack, Hash home) implements Effect {}
 
+  /** Keeps room for a payee that the table of purses has no place for. It is judged apart. */
+  record Lodge(Hash address) implements Effect {}
+
   record Emit(List<Hash> topics, String text) implements Effect {}
 
   record Publish(String label, Name name) implements Effect {

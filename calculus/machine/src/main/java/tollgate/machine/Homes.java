@@ -50,14 +50,20 @@ final class Homes {
     return count;
   }
 
-  boolean haveRoomFor(List<Hash> payees) {
+  /** The payees that have no place, unless there is room for them all. */
+  List<Hash> leftOut(List<Hash> payees) {
     if (payees.isEmpty() || opened.size() + notLookedUp.size() + payees.size() <= vacancies) {
-      return true;
+      return List.of();
     }
     opened.addAll(newAmong(notLookedUp));
     notLookedUp.clear();
-    int more = newAmong(payees).size();
-    return more == 0 || opened.size() + more <= vacancies;
+    List<Hash> more = newAmong(payees);
+    return opened.size() + more.size() <= vacancies ? List.of() : more;
+  }
+
+  /** Whether an address that was lodged can do without: it is out of use, or the table has room. */
+  boolean canRelease(Hash lodger) {
+    return vacancies > 0 || !hasPlace(lodger);
   }
 
   /** Counts addresses that were booked, or the payees of an activation that is published. */

@@ -105,6 +105,8 @@ final class Publisher {
       case Effect.Deposit deposit -> books.deposit(deposit.stack(), deposit.purse());
       case Effect.Drop drop -> books.sendHome(drop.stack());
       case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
+      case Effect.Lodge lodge ->
+          rendezvous.keep(new Term.Lodging(state.takeSerial(), Keeper.of(author), lodge.address()));
       case Effect.Emit emit ->
           emit.topics().forEach(topic -> books.report().emit(topic, emit.text(), author));
       case Effect.Publish name ->

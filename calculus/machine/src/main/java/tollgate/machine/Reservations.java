@@ -48,11 +48,13 @@ final class Reservations {
     Occupancy occupancy = state.occupancy();
     for (Term.Reservation ended : occupancy.takeVacated()) {
       state.remove(ended);
-      refund(ended.deployment(), ended.fuel());
+      end(ended);
     }
     for (Booked each : booked) {
-      if (occupancy.keepsAnything(each.author().serial())) {
+      if (occupancy.isLive(each.author().serial())) {
         state.add(reservation(each));
+      } else if (occupancy.lodgedBytes(each.author().serial()) > 0) {
+        end(reservation(each));
       } else {
         refund(each.author().id(), each.deposit());
       }
@@ -65,6 +67,16 @@ final class Reservations {
         refund(paid.deployment(), paid.fuel());
       }
     }
+  }
+
+  /** Were lodgings to hold none of the deposit, they could fill the priced room for nothing. */
+  private void end(Term.Reservation ended) {
+    long lodgedBytes = state.occupancy().lodgedBytes(ended.tenant().author());
+    Term.Reservation rest = ended.forLodgings(lodgedBytes);
+    if (lodgedBytes > 0) {
+      state.add(rest);
+    }
+    refund(ended.deployment(), ended.fuel().split(rest.tokens()).rest());
   }
 
   private Term.Reservation reservation(Booked booked) {

@@ -94,14 +94,28 @@ final class Room {
     if (occupancy.fitsFloor(author, moreBytes)) {
       return true;
     }
-    Occupancy.Use use = occupancy.with(author, moreBytes);
-    boolean fits =
-        use.signerBytes() <= budget.shareBytes(use.totalBytes(), rules)
-            && hasRoomFor(author.code());
+    boolean fits = isWithinShare(occupancy.with(author, moreBytes, 0)) && hasRoomFor(author.code());
     if (fits) {
       occupancy.admit(author);
     }
     return fits;
+  }
+
+  /**
+   * Whether an activation may open so many purses that the table has no places for. A root may not:
+   * its fault leaves nothing behind, and otherwise no transfer would pay the fee.
+   */
+  boolean lodges(Author author, Task.Work work, int purses) {
+    if (!rules.lodgesPurses() || (work instanceof Task.Start start && start.isRoot())) {
+      return false;
+    }
+    long bytes = (long) purses * Footprint.LODGING;
+    Occupancy occupancy = state.occupancy();
+    return occupancy.lodgesFree(author, bytes) || isWithinShare(occupancy.with(author, 0, bytes));
+  }
+
+  private boolean isWithinShare(Occupancy.Use use) {
+    return use.signerBytes() <= budget.shareBytes(use.totalBytes(), rules);
   }
 
   /** About what the hand weighs once it is shared out, which cuts a run at each border. */

@@ -11,7 +11,16 @@ public enum Rules {
    * Room and purses are {@linkplain Bookings booked} at acceptance, events name their emitter, and
    * a full queue refuses no one who can pay.
    */
-  V2;
+  V2,
+  /**
+   * A new purse that was not booked and finds the table crowded is {@linkplain
+   * tollgate.machine.state.Term.Lodging lodged} in the room of the program that pays it.
+   */
+  V3;
 
-  public static final Rules LATEST = V2;
+  public static final Rules LATEST = V3;
+
+  boolean lodgesPurses() {
+    return compareTo(V3) >= 0;
+  }
 }

@@ -51,6 +51,11 @@ final class Scheduler {
    */
   void begin(int deployments) {
     leftovers.forgetOldRetirements();
+    for (Term.Lodging lodging : state.lodgings().dueAt(cut.height())) {
+      if (homes.canRelease(lodging.address())) {
+        state.remove(lodging);
+      }
+    }
     Timetable timetable = state.space().timetable();
     List<Term> due = timetable.due(cut.timeMs(), budget.timersMax());
     newcomersLeft = due.size() + deployments;
@@ -153,7 +158,10 @@ final class Scheduler {
     state.remove(task);
     boolean reachedItsEnd = fault == null;
     List<Hash> payees = activation.payees();
-    if (fault == null && !homes.haveRoomFor(payees)) {
+    List<Hash> lodgers = fault == null ? homes.leftOut(payees) : List.of();
+    if (lodgers.isEmpty() || room.lodges(activation.author(), task.work(), lodgers.size())) {
+      lodgers.forEach(address -> activation.add(new Effect.Lodge(address)));
+    } else {
       fault = Homes.fault();
     }
     Room.Grant grant = fault == null ? room.grant(activation, task.work()) : Room.Grant.NONE;

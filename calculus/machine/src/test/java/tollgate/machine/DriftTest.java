@@ -53,8 +53,8 @@ class DriftTest {
   void theRaceGivesTheCommittedHashesAndUsesEveryTypeOfRecord() throws IOException {
     List<byte[]> written = new ArrayList<>();
     assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
-    // Only a ledger books room, and its own vectors pin that record.
-    assertThat(RecordTypes.missingFrom(written)).containsExactly("RESERVATION");
+    // Only a ledger books room, and its own vectors pin those records.
+    assertThat(RecordTypes.missingFrom(written)).containsExactly("RESERVATION", "LODGING");
   }
 
   @Test

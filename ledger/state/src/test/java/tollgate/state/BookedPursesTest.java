@@ -152,7 +152,8 @@ class BookedPursesTest {
   }
 
   @Test
-  void anAuctionThatComputesAnAddressWithNoPlaceEndsAndRefundsItsBid() {
+  void underTheSecondRulesAnAuctionThatComputesAnAddressWithNoPlaceEndsAndRefundsItsBid() {
+    exchange.under(Rules.V2);
     String computing =
         example("auction.rho")
             .replace(

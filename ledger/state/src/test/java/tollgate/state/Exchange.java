@@ -141,10 +141,25 @@ final class Exchange {
         Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
     builder.signer(key(user).publicKey()).purse(main(user));
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
-    Deployment deployment =
-        Deployment.unsigned(more.apply(builder).build())
-            .signedBy(key(user))
-            .withProgram(Bytes.wrap(program.bytes()));
+    return attach(Deployment.unsigned(more.apply(builder).build()).signedBy(key(user)), program);
+  }
+
+  /** A transfer whose payee pays the fuel. */
+  Cut.Entry sweep(int from, long amount, int to) {
+    VerifiedProgram program = programOf(example("transfer.rho"));
+    Intent intent =
+        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++)
+            .signer(key(to).publicKey())
+            .signer(key(from).publicKey())
+            .purse(main(to))
+            .purse(wallet(from))
+            .arguments(List.of(address(wallet(to)), new Data.Int(amount)))
+            .build();
+    return attach(Deployment.unsigned(intent).signedBy(key(to)).signedBy(key(from)), program);
+  }
+
+  private static Cut.Entry attach(Deployment signed, VerifiedProgram program) {
+    Deployment deployment = signed.withProgram(Bytes.wrap(program.bytes()));
     return new Cut.Entry(Authorized.check(deployment, NETWORK).orThrow(), program);
   }
 

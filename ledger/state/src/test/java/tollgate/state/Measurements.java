@@ -18,8 +18,8 @@ import tollgate.machine.value.Value;
 /**
  * Prints figures for the journal. Run it on this module's test class path, with {@code
  * -Dtollgate.root} and the serial collector. {@code heap} compares what hogs really keep with what
- * is counted; {@code programs} does so for code; {@code full} reaches both ceilings; {@code bursts}
- * times the cuts that are not sliced.
+ * is counted; {@code programs} and {@code lodgings} do so for code and for purses; {@code full}
+ * reaches both ceilings; {@code bursts} times the cuts that are not sliced.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // After an exception there is nothing left to measure.
 final class Measurements {
@@ -40,6 +40,7 @@ final class Measurements {
     switch (args[0]) {
       case "heap" -> hogs().forEach(Measurements::heap);
       case "programs" -> programs();
+      case "lodgings" -> lodgings();
       case "full" -> BothFull.measure();
       default -> IntStream.range(0, 4).forEach(_ -> bursts());
     }
@@ -67,6 +68,10 @@ final class Measurements {
   private static void heap(String name, Hog hog) {
     Exchange exchange = new Exchange(Budget.DEFAULT).withoutChecks();
     Cut.Entry entry = exchange.deploy(1, HOG.formatted(hog.term()), hog.argument(), count(25_000));
+    compareHeap(name, exchange, entry);
+  }
+
+  private static void compareHeap(String name, Exchange exchange, Cut.Entry entry) {
     long before = heapBytes();
     exchange.cut(entry);
     exchange.settle();
@@ -78,6 +83,25 @@ final class Measurements {
         "%-18s counted %4.1f MiB; real/counted %.2f, restored %.2f%n",
         name, counted / (1 << 20), live / counted, afterRestoring / counted);
     Reference.reachabilityFence(List.of(exchange, restored));
+  }
+
+  private static void lodgings() {
+    String source =
+        """
+        param n: Nat
+        new pay in {
+          pay!(n, draw(payer, n)) |
+          contract pay(@i, @funds) = {
+            if (i > 0) {
+              split funds at 1 into one, rest {
+                deposit(one, ("%s" ++ (100000 + i).toString()).toUtf8Bytes()) | pay!(i - 1, rest)
+              } else { Nil }
+            }
+          }
+        }"""
+            .formatted("x".repeat(26));
+    Exchange exchange = new Exchange(Budget.DEFAULT.withPursesMax(0)).withoutChecks();
+    compareHeap("lodgings", exchange, exchange.deploy(1, source, count(30_000)));
   }
 
   private static void programs() {

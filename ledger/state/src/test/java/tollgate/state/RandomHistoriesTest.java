@@ -91,7 +91,7 @@ class RandomHistoriesTest {
         new Exchange(slices.withRoom(ROOM_BYTES).withPursesMax(random.nextInt(30, 150)), RICH);
     RandomHistory history = new RandomHistory(exchange, random, ROOM_BYTES);
     for (int cut = 0; cut < CUTS; cut++) {
-      exchange.under(cut < firstCutOfSecondRules ? Rules.V1 : Rules.V2);
+      exchange.under(rulesAt(cut, firstCutOfSecondRules));
       List<Cut.Entry> entries = new ArrayList<>();
       for (int left = random.nextInt(20); left > 0; left--) {
         boolean isHonest = random.nextBoolean();
@@ -109,6 +109,14 @@ class RandomHistoriesTest {
       assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(ROOM_BYTES);
     }
     runOut();
+  }
+
+  /** The second rules last as long as the first did. */
+  private static Rules rulesAt(int cut, int firstCutOfSecondRules) {
+    if (cut >= 2 * firstCutOfSecondRules) {
+      return Rules.V3;
+    }
+    return cut < firstCutOfSecondRules ? Rules.V1 : Rules.V2;
   }
 
   private void runOut() {

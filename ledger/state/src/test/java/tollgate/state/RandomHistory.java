@@ -64,6 +64,14 @@ final class RandomHistory {
                       + body)
           .toList();
 
+  private static final String UNBOOKED_ESCROW =
+      """
+      param to: ByteArray, time: Int, depositMax: Nat
+      purse wallet
+      new kept, due in {
+        kept!(draw(wallet, 3)) | due!() at time | for (<- due & @pay <- kept) { deposit(pay, to) }
+      }""";
+
   private record Opened(String name, Cut.Entry entry) {}
 
   private final Exchange exchange;
@@ -81,9 +89,12 @@ final class RandomHistory {
     this.roomBytes = roomBytes;
   }
 
-  /** One of the examples, used as its comments say. Money comes from wallets alone. */
+  /**
+   * One of the examples, used as its comments say, or an escrow for an address that is not booked.
+   * Money comes from wallets alone.
+   */
   Cut.Entry honest() {
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(15)) {
       case 0 -> open(auctions, "auction.rho", anyone(), number(1, 3), soon());
       case 1 -> open(lanes, "lane.rho", soon(), new Data.Int(roomBytes / 32));
       case 2 -> open(escrows, "escrow.rho", someUser(), anyone(), number(0, 20), soon());
@@ -96,6 +107,7 @@ final class RandomHistory {
       case 10 -> call(sponsors, "quote.rho", "quote/", listOf(8, () -> number(0, 9)));
       case 11 -> exchange.openPurse(user(), random.nextInt(ADDRESSES), random.nextInt(100_000));
       case 12 -> exchange.deploy(user(), example("payout.rho"), rows());
+      case 13 -> exchange.deploy(user(), UNBOOKED_ESCROW, anyone(), soon());
       default -> transfer();
     };
   }

@@ -63,11 +63,11 @@ final class Node {
         Settings.STANDARD
             .withTuning(Tuning.STANDARD.withRemoteRegions(network.remoteRegions()))
             .withRetention(config.archive() ? Retention.ARCHIVE : Retention.STANDARD)
-            .withRules2FromMs(network.rules2FromMs());
-    if (network.rules2FromMs() == NetworkFile.NEVER) {
+            .withRulesFromMs(network.rules2FromMs(), network.rules3FromMs());
+    if (network.rules3FromMs() == NetworkFile.NEVER) {
       LOG.log(
           Level.WARNING,
-          "the network runs the rules of 0.1.0. CHANGELOG.md says how to change that");
+          "the network runs the rules of an earlier release. CHANGELOG.md says how to change that");
     }
     validator = new Validator(host, committee, files.key(), genesis, settings);
     LOG.log(

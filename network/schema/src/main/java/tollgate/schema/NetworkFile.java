@@ -25,6 +25,7 @@ import tollgate.crypto.PublicKey;
  * @param rules2FromMs the cut time from which the second rules apply: 0 in a network that was
  *     founded with them, and {@link #NEVER} in one of release 0.1.0 until its operators agree on a
  *     time
+ * @param rules3FromMs the same for the third rules, which include the second, and release 0.2.0
  * @param validators in committee order
  * @param remoteRegions regions far from the rest, whose validators never lead
  */
@@ -33,6 +34,7 @@ public record NetworkFile(
     long epoch,
     Funding funding,
     long rules2FromMs,
+    long rules3FromMs,
     List<Seat> validators,
     Set<String> remoteRegions) {
   /** Its name in a development network's folder. */
@@ -97,7 +99,7 @@ public record NetworkFile(
 
   /** A network that is founded with this release. */
   public NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
-    this(networkId, epoch, funding, 0, validators, Set.of());
+    this(networkId, epoch, funding, 0, 0, validators, Set.of());
   }
 
   /** Reads a network file, or the one in a folder. */
@@ -113,6 +115,7 @@ public record NetworkFile(
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
         json.find("rules2FromMs").map(JsonValue::nat).orElse(NEVER),
+        json.find("rules3FromMs").map(JsonValue::nat).orElse(NEVER),
         json.get("validators").list(Seat::fromJson),
         Set.copyOf(
             json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())));
@@ -126,6 +129,7 @@ public record NetworkFile(
         "epoch", epoch,
         "funding", funding,
         "rules2FromMs", rules2FromMs == NEVER ? null : rules2FromMs,
+        "rules3FromMs", rules3FromMs == NEVER ? null : rules3FromMs,
         "remoteRegions", remoteRegions.isEmpty() ? null : List.copyOf(remoteRegions),
         "validators", validators.stream().map(Seat::toJson).toList());
   }
@@ -136,11 +140,13 @@ public record NetworkFile(
   }
 
   public NetworkFile withValidators(List<Seat> seats) {
-    return new NetworkFile(networkId, epoch, funding, rules2FromMs, seats, remoteRegions);
+    return new NetworkFile(
+        networkId, epoch, funding, rules2FromMs, rules3FromMs, seats, remoteRegions);
   }
 
   public NetworkFile withRemoteRegions(Set<String> regions) {
-    return new NetworkFile(networkId, epoch, funding, rules2FromMs, validators, regions);
+    return new NetworkFile(
+        networkId, epoch, funding, rules2FromMs, rules3FromMs, validators, regions);
   }
 
   public Domain domain() {
@@ -163,7 +169,10 @@ public record NetworkFile(
       out.bytes(member.voteKey().array()).text(member.region());
     }
     remoteRegions.forEach(region -> out.text("remote").text(region));
-    return (rules2FromMs == 0 ? out.text("rules 2") : out).digest();
+    if (rules2FromMs == 0) {
+      out.text("rules 2");
+    }
+    return (rules3FromMs == 0 ? out.text("rules 3") : out).digest();
   }
 
   /** Decompresses every vote key, so keep the result. */

@@ -5,37 +5,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A data folder is stamped with its network's fingerprint, and opens for no other. */
 class NetworkFileTest {
-  private static final Path RELEASED =
-      Path.of(System.getProperty("tollgate.root"), "vectors", "network-0.1.0.json");
-  private static final String FINGERPRINT =
+  private static final String FIRST =
       "ce4a3289365ae6a2ed7de5f9025c63630c7a8d5b2cba597fc071d65cb981eb4f";
+  private static final String SECOND =
+      "5f2af6373d706f269e435bbd7f595fb9b3a8b1ef4c13f742202aeda84436e57b";
 
   @TempDir Path folder;
 
-  private NetworkFile withRules2From(long timeMs) throws IOException {
+  private static Path fileOf(String release) {
+    return Path.of(System.getProperty("tollgate.root"), "vectors", "network-" + release + ".json");
+  }
+
+  private NetworkFile with(String release, String field, long timeMs) throws IOException {
     String text =
-        Files.readString(RELEASED).replaceFirst("\\{", "{\"rules2FromMs\": " + timeMs + ",");
+        Files.readString(fileOf(release))
+            .replaceFirst("\\{", "{\"" + field + "\": " + timeMs + ",");
     return NetworkFile.read(Files.writeString(folder.resolve("edited.json"), text));
   }
 
-  @Test
-  void aFileOfTheFirstReleaseKeepsItsRulesAndItsFingerprint() throws IOException {
-    NetworkFile released = NetworkFile.read(RELEASED);
-    assertThat(released.rules2FromMs()).isEqualTo(NetworkFile.NEVER);
-    assertThat(released.fingerprint()).hasToString(FINGERPRINT);
-    assertThat(released.toText()).isEqualTo(Files.readString(RELEASED));
+  @ParameterizedTest
+  @CsvSource({"0.1.0, " + NetworkFile.NEVER + ", " + FIRST, "0.2.0, 0, " + SECOND})
+  void aFileOfAnEarlierReleaseKeepsItsRulesAndItsFingerprint(
+      String release, long rules2FromMs, String fingerprint) throws IOException {
+    NetworkFile released = NetworkFile.read(fileOf(release));
+    assertThat(released.rules2FromMs()).isEqualTo(rules2FromMs);
+    assertThat(released.rules3FromMs()).isEqualTo(NetworkFile.NEVER);
+    assertThat(released.fingerprint()).hasToString(fingerprint);
+    assertThat(released.toText()).isEqualTo(Files.readString(fileOf(release)));
   }
 
-  @Test
-  void aTimeForNewRulesKeepsTheFingerprintButAFoundingWithThemDoesNot() throws IOException {
-    NetworkFile changing = withRules2From(1_800_000_000_000L);
-    assertThat(changing.fingerprint()).hasToString(FINGERPRINT);
-    assertThat(changing.toText()).contains("1800000000000");
-    assertThat(withRules2From(0).fingerprint()).isNotEqualTo(changing.fingerprint());
+  @ParameterizedTest
+  @CsvSource({"0.1.0, rules2FromMs, " + FIRST, "0.2.0, rules3FromMs, " + SECOND})
+  void aTimeForNewRulesKeepsTheFingerprintButAFoundingWithThemDoesNot(
+      String release, String field, String fingerprint) throws IOException {
+    NetworkFile changing = with(release, field, 1_800_000_000_000L);
+    assertThat(changing.fingerprint()).hasToString(fingerprint);
+    assertThat(changing.toText()).contains("\"" + field + "\" : 1800000000000");
+    assertThat(with(release, field, 0).fingerprint()).isNotEqualTo(changing.fingerprint());
   }
 }

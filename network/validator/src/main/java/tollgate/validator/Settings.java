@@ -13,15 +13,17 @@ import tollgate.validator.history.Retention;
  *     checking of signatures
  * @param rules2FromMs the cut time from which the second rules apply. It must be the same
  *     everywhere
+ * @param rules3FromMs the same for the third rules
  */
 public record Settings(
     Tuning tuning,
     Retention retention,
     long snapshotIntervalMs,
     int busyPerSecond,
-    long rules2FromMs) {
+    long rules2FromMs,
+    long rules3FromMs) {
   public static final Settings STANDARD =
-      new Settings(Tuning.STANDARD, Retention.STANDARD, 60_000, 2_000, 0);
+      new Settings(Tuning.STANDARD, Retention.STANDARD, 60_000, 2_000, 0, 0);
 
   public Settings {
     if (snapshotIntervalMs <= 0) {
@@ -30,26 +32,31 @@ public record Settings(
   }
 
   public Settings withTuning(Tuning other) {
-    return new Settings(other, retention, snapshotIntervalMs, busyPerSecond, rules2FromMs);
+    return new Settings(
+        other, retention, snapshotIntervalMs, busyPerSecond, rules2FromMs, rules3FromMs);
   }
 
   public Settings withRetention(Retention other) {
-    return new Settings(tuning, other, snapshotIntervalMs, busyPerSecond, rules2FromMs);
+    return new Settings(
+        tuning, other, snapshotIntervalMs, busyPerSecond, rules2FromMs, rules3FromMs);
   }
 
   public Settings withSnapshotIntervalMs(long other) {
-    return new Settings(tuning, retention, other, busyPerSecond, rules2FromMs);
+    return new Settings(tuning, retention, other, busyPerSecond, rules2FromMs, rules3FromMs);
   }
 
   public Settings withBusyPerSecond(int other) {
-    return new Settings(tuning, retention, snapshotIntervalMs, other, rules2FromMs);
+    return new Settings(tuning, retention, snapshotIntervalMs, other, rules2FromMs, rules3FromMs);
   }
 
-  public Settings withRules2FromMs(long other) {
-    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, other);
+  public Settings withRulesFromMs(long second, long third) {
+    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, second, third);
   }
 
   Rules rulesAt(long cutTimeMs) {
+    if (cutTimeMs >= rules3FromMs) {
+      return Rules.V3;
+    }
     return cutTimeMs < rules2FromMs ? Rules.V1 : Rules.V2;
   }
 }

@@ -46,7 +46,7 @@ public record Scenario(
     // These rates are low, so half the seeds count any rate as busy, and share out signatures.
     int busyPerSecond = seed % 2 == 0 ? 0 : Settings.STANDARD.busyPerSecond();
     Settings settings =
-        new Settings(tuning(random), RETENTION, random.nextLong(2_000, 8_000), busyPerSecond, 0);
+        new Settings(tuning(random), RETENTION, random.nextLong(2_000, 8_000), busyPerSecond, 0, 0);
     List<Fault> faults = shuffled(List.of(Fault.values()), random);
     return new Scenario(
         seed,

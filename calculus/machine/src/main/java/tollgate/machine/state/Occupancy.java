@@ -19,12 +19,17 @@ import tollgate.machine.value.Footprint;
  *
  * <p>A deployment is a <em>resident</em> while the state refers to its code. A resident counts as
  * at least its floor, and its program counts once for its signer and once in the total.
+ *
+ * <p>Lodgings never use the floor, or callers could fill it for good. They are free up to a quarter
+ * of what the deployment counts as otherwise, so memory may pass the total by a quarter at most.
  */
 public final class Occupancy {
   /**
    * The least floor. A resident may always keep its floor, which is counted whether used or not.
    */
   public static final int FLOOR_BYTES = 24 * 1024;
+
+  private static final int BYTES_FOR_A_FREE_LODGED_BYTE = 4;
 
   /** What a signer's deployments, and all deployments, keep or would keep. */
   public record Use(long signerBytes, long totalBytes) {}
@@ -45,6 +50,7 @@ public final class Occupancy {
     final Signer signer;
     long floorBytes = FLOOR_BYTES;
     long termBytes;
+    long lodgedBytes;
     int holds;
 
     Tenant(Signer signer) {
@@ -52,7 +58,11 @@ public final class Occupancy {
     }
 
     long bytes() {
-      return holds > 0 ? Math.max(floorBytes, termBytes) : termBytes;
+      return withLodgings(holds > 0 ? Math.max(floorBytes, termBytes) : termBytes, lodgedBytes);
+    }
+
+    boolean isLive() {
+      return holds > 0 || termBytes > 0;
     }
   }
 
@@ -68,7 +78,7 @@ public final class Occupancy {
   private final List<Author> admitted = new ArrayList<>();
   private final Reserved reserved;
 
-  /** Reservations whose deployments have kept nothing at some moment, oldest first. */
+  /** Reservations whose deployments were not live at some moment, oldest first. */
   private final SortedMap<Long, Term.Reservation> vacated = new TreeMap<>();
 
   private long totalBytes;
@@ -93,14 +103,24 @@ public final class Occupancy {
     promisedBytes = bytes;
   }
 
-  public boolean keepsAnything(long author) {
-    return tenants.containsKey(author);
+  /** Whether a deployment keeps anything but lodgings. */
+  public boolean isLive(long author) {
+    Tenant tenant = tenants.get(author);
+    return tenant != null && tenant.isLive();
   }
 
-  /** The reservations that have come to keep nothing since this was last asked, oldest first. */
+  public long lodgedBytes(long author) {
+    Tenant tenant = tenants.get(author);
+    return tenant == null ? 0 : tenant.lodgedBytes;
+  }
+
+  /**
+   * The reservations whose deployments have ended, or ended and lost a lodging, since this was last
+   * asked, oldest first. After a restart it also gives some that have not changed.
+   */
   public List<Term.Reservation> takeVacated() {
     List<Term.Reservation> ended =
-        vacated.values().stream().filter(it -> !keepsAnything(it.tenant().author())).toList();
+        vacated.values().stream().filter(it -> !isLive(it.tenant().author())).toList();
     vacated.clear();
     return ended;
   }
@@ -132,12 +152,23 @@ public final class Occupancy {
     return tenant != null && tenant.holds > 0 && tenant.termBytes + moreBytes <= tenant.floorBytes;
   }
 
-  /** The use if a deployment were a resident, and kept so much more. */
-  public Use with(Author author, long moreBytes) {
+  /** Whether so much more in lodgings would add nothing to what a resident counts as. */
+  public boolean lodgesFree(Author author, long moreBytes) {
+    Tenant tenant = tenants.get(author.serial());
+    return tenant != null
+        && tenant.holds > 0
+        && tenant.lodgedBytes + moreBytes <= tenant.floorBytes / BYTES_FOR_A_FREE_LODGED_BYTE;
+  }
+
+  /** The use if a deployment were a resident, and kept so much more in terms and in lodgings. */
+  public Use with(Author author, long moreBytes, long moreLodgedBytes) {
     Tenant tenant = tenants.get(author.serial());
     long termBytes = moreBytes + (tenant == null ? 0 : tenant.termBytes);
     long floorBytes = tenant == null ? FLOOR_BYTES : tenant.floorBytes;
-    long growth = Math.max(floorBytes, termBytes) - (tenant == null ? 0 : tenant.bytes());
+    long lodgedBytes = moreLodgedBytes + lodgedBytes(author.serial());
+    long growth =
+        withLodgings(Math.max(floorBytes, termBytes), lodgedBytes)
+            - (tenant == null ? 0 : tenant.bytes());
     Signer signer = signers.get(author.deployer());
     Hash program = author.code().program().hash();
     boolean signerHasIt = signer != null && signer.residentsByProgram.containsKey(program);
@@ -187,6 +218,13 @@ public final class Occupancy {
       if (sign > 0) {
         setFloor(reservation.tenant(), reservation.floorBytes());
       }
+      return;
+    }
+    if (term instanceof Term.Lodging(_, Keeper keeper, _)) {
+      Tenant tenant = tenant(keeper.author(), keeper.signer());
+      long before = tenant.bytes();
+      tenant.lodgedBytes += sign * term.footprint();
+      settle(keeper.author(), tenant, before);
       return;
     }
     if (!(term instanceof Task task)) {
@@ -256,6 +294,11 @@ public final class Occupancy {
     }
   }
 
+  /** It never falls as {@code bytes} rises, so a program that shrinks or ends takes no more. */
+  private static long withLodgings(long bytes, long lodgedBytes) {
+    return bytes + Math.max(0, lodgedBytes - bytes / BYTES_FOR_A_FREE_LODGED_BYTE);
+  }
+
   /** Counts a key once more or once less, and says whether that was its first or its last. */
   private static <K> boolean changesPresence(Map<K, Integer> counts, K key, int sign) {
     Integer count = counts.merge(key, sign, (a, b) -> a + b == 0 ? null : a + b);
@@ -275,12 +318,12 @@ public final class Occupancy {
   private void settle(long author, Tenant tenant, long bytesBefore) {
     tenant.signer.bytes += tenant.bytes() - bytesBefore;
     totalBytes += tenant.bytes() - bytesBefore;
+    Term.Reservation reservation = tenant.isLive() ? null : reserved.of(author);
+    if (reservation != null) {
+      vacated.put(reservation.serial(), reservation);
+    }
     if (tenant.bytes() == 0) {
       tenants.remove(author);
-      Term.Reservation reservation = reserved.of(author);
-      if (reservation != null) {
-        vacated.put(reservation.serial(), reservation);
-      }
       if (--tenant.signer.tenants == 0) {
         signers.remove(tenant.signer.address);
       }

@@ -87,6 +87,7 @@ final class RecordReader {
               in.nat(),
               in.list(in.remaining(), Decoder::hash),
               new Stack(rope()));
+      case LODGING -> new Term.Lodging(in.nat(), Keeper.read(in), in.hash());
       default -> new Term.Exposed(in.nat(), in.nat(), Keeper.read(in), rope());
     };
   }

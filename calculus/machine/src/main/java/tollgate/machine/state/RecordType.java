@@ -26,7 +26,8 @@ enum RecordType {
   RETIRED,
   REGISTERED,
   EXPOSED,
-  RESERVATION;
+  RESERVATION,
+  LODGING;
 
   static final int VERSION = 1;
   private static final int HEAD_BYTES_MAX = 12;

@@ -96,6 +96,8 @@ final class RecordWriter {
         out.nat(it.floorBytes()).list(it.pinned(), (address, _) -> out.hash(address));
         yield draft(RecordType.RESERVATION, rope(it.fuel().runs()));
       }
+      case Term.Lodging it ->
+          draft(RecordType.LODGING, it.keeper().write(out.nat(it.serial())).hash(it.address()));
       case Term.Exposed exposed -> {
         exposed.keeper().write(out.nat(exposed.serial()).nat(exposed.run()));
         yield draft(RecordType.EXPOSED, rope(exposed.values()));

@@ -20,6 +20,7 @@ public final class State {
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
   private final Reserved reserved = new Reserved();
+  private final Lodgings lodgings = new Lodgings();
   private final Occupancy occupancy = new Occupancy(reserved);
   private final Records records = new Records(occupancy);
 
@@ -61,6 +62,10 @@ public final class State {
 
   public Reserved reserved() {
     return reserved;
+  }
+
+  public Lodgings lodgings() {
+    return lodgings;
   }
 
   public Occupancy occupancy() {
@@ -199,6 +204,7 @@ public final class State {
       case Term.Retired retired -> directory.add(retired);
       case Term.Registered registered -> directory.add(registered);
       case Term.Reservation reservation -> reserved.add(reservation);
+      case Term.Lodging lodging -> lodgings.add(lodging);
       case Term.Exposed _ -> {}
     }
     Run maker = makerOf(term);
@@ -220,6 +226,7 @@ public final class State {
       case Term.Retired retired -> directory.remove(retired);
       case Term.Registered registered -> directory.remove(registered);
       case Term.Reservation reservation -> reserved.remove(reservation);
+      case Term.Lodging lodging -> lodgings.remove(lodging);
       case Term.Exposed _ -> {}
     }
     Run maker = makerOf(term);

@@ -22,7 +22,8 @@ public sealed interface Term
         Term.Retired,
         Term.Registered,
         Term.Exposed,
-        Term.Reservation {
+        Term.Reservation,
+        Term.Lodging {
   /** The run of a term that belongs to none. */
   long NO_RUN = 0;
 
@@ -171,6 +172,24 @@ public sealed interface Term
 
     public Reservation withoutDeposit() {
       return new Reservation(serial, tenant, deployment, program, floorBytes, pinned, Stack.EMPTY);
+    }
+
+    /** What is left of it once the deployment keeps only lodgings: their part of the deposit. */
+    public Reservation forLodgings(long bytes) {
+      long keptBytes = Math.min(bytes, floorBytes);
+      Stack deposit = fuel.split(fuel.tokens() / floorBytes * keptBytes).first();
+      return new Reservation(serial, tenant, deployment, program, keptBytes, List.of(), deposit);
+    }
+  }
+
+  /**
+   * The room taken by a purse that a program opened while the table had no place for it. The purse
+   * is like any other. This outlasts the program, so purses can never outgrow the memory.
+   */
+  record Lodging(long serial, Keeper keeper, Hash address) implements Term {
+    @Override
+    public long footprint() {
+      return Footprint.LODGING;
     }
   }
 }

@@ -16,6 +16,9 @@ public final class Footprint {
   /** An address that a reservation keeps a place for. */
   public static final int PIN = 192;
 
+  /** A lodging, with its purse. */
+  public static final int LODGING = 1024;
+
   static final int NUMBER = 32;
   static final int OBJECT = 96;
   static final int NAME = 224;

@@ -38,11 +38,11 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
   public DataFolder openData() throws IOException {
     DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
     try {
-      RulesStamp.update(
-          new FileDisk(config.data()),
-          !data.disk().names().isEmpty(),
-          network.rules2FromMs(),
-          System.currentTimeMillis());
+      FileDisk folder = new FileDisk(config.data());
+      boolean hasCuts = !data.disk().names().isEmpty();
+      long nowMs = System.currentTimeMillis();
+      new RulesStamp(2).update(folder, hasCuts, network.rules2FromMs(), nowMs);
+      new RulesStamp(3).update(folder, hasCuts, network.rules3FromMs(), nowMs);
       return data;
     } catch (RuntimeException e) {
       data.close();

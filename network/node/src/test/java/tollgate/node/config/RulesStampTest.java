@@ -18,7 +18,7 @@ class RulesStampTest {
   @TempDir Path folder;
 
   private void start(long fromMs, long nowMs) {
-    RulesStamp.update(new FileDisk(folder), true, fromMs, nowMs);
+    new RulesStamp(2).update(new FileDisk(folder), true, fromMs, nowMs);
   }
 
   private void assertRefused(long fromMs, long nowMs) {
@@ -51,8 +51,25 @@ class RulesStampTest {
   }
 
   @Test
+  void aFolderOfTheSecondReleaseOpensUntouchedAndTakesTheThirdRulesOnlyWithNotice() {
+    FileDisk disk = new FileDisk(folder);
+    disk.open("rules-2-from-0").close();
+    RulesStamp third = new RulesStamp(3);
+    start(0, CHANGE_MS);
+    third.update(disk, true, NEVER, CHANGE_MS);
+    assertThat(disk.names()).containsExactly("rules-2-from-0");
+
+    assertThatThrownBy(() -> third.update(disk, true, CHANGE_MS, IN_TIME_MS + 1))
+        .hasMessageContaining("rules3FromMs");
+    third.update(disk, true, CHANGE_MS, IN_TIME_MS);
+    start(0, CHANGE_MS);
+    assertThat(disk.names())
+        .containsExactlyInAnyOrder("rules-2-from-0", "rules-3-from-" + CHANGE_MS);
+  }
+
+  @Test
   void anEmptyFolderTakesAnyTime() {
-    RulesStamp.update(new FileDisk(folder), false, CHANGE_MS, 2 * CHANGE_MS);
+    new RulesStamp(2).update(new FileDisk(folder), false, CHANGE_MS, 2 * CHANGE_MS);
     start(CHANGE_MS, 2 * CHANGE_MS);
     assertRefused(NEVER, 2 * CHANGE_MS);
   }

@@ -26,7 +26,12 @@ class ChangingRulesTest {
 
   // With no snapshot, a validator that starts replays the cuts on both sides of the change.
   private final Rig rig =
-      new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(1L << 40).withRules2FromMs(CHANGE_MS));
+      new Rig(
+          1,
+          4,
+          Settings.STANDARD
+              .withSnapshotIntervalMs(1L << 40)
+              .withRulesFromMs(CHANGE_MS, CHANGE_MS + 5_000));
 
   private boolean anEventNamesItsEmitter() {
     Deployment deployment = rig.deployments.run(PROGRAM, 0, rig.window(30_000));
