@@ -57,6 +57,13 @@ class ProverTest {
   }
 
   @Test
+  void theAdviceForAnUndefinedNameFitsTheMistake() {
+    assertThat(refusal("stdout!(1)", Options.DEFAULT).advice()).contains("(`rho:io:stdout`)");
+    assertThat(refusal("@0!('hi')", Options.DEFAULT).advice()).contains("double quotes");
+    assertThat(refusal("out!(1)", Options.DEFAULT).advice()).contains("`new out in`");
+  }
+
+  @Test
   void aCallThatWouldBounceOrFaultIsRefused() {
     Options options = reading(Map.of("a", SUMMER));
     assertThat(refusal("import sum from \"a\" sum!([])", options).message())

@@ -223,7 +223,7 @@ final class ExpressionParser {
 
   private static Proc integer(Position at, BigInteger value) {
     if (value.bitLength() >= Long.SIZE) {
-      throw new SyntaxException(at, "this number does not fit 64 bits; write BigInt(...)");
+      throw new SyntaxException(at, "this number does not fit 64 bits");
     }
     return new Proc.Int(at, value.longValue());
   }

@@ -2,6 +2,7 @@ package tollgate.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tollgate.syntax.Token.Kind;
 
 /** Parses a file. */
@@ -42,6 +43,10 @@ public final class Parser {
       }
     }
     Proc body = processes.parallel();
+    Position end = cursor.here();
+    if (Stream.of("param", "purse", "import").anyMatch(cursor::acceptWord)) {
+      throw new SyntaxException(end, "declarations come first in the file, before any process");
+    }
     cursor.expect(Kind.END, "`|` between processes, or the end of the file");
     return new Source(parameters, purses, imports, body);
   }

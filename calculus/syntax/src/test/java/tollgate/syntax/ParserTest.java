@@ -88,6 +88,7 @@ class ParserTest {
           Nil /* end => 1:5 => never closed
           x!(“a”) => 1:4 => straight quotes
           x!(9223372036854775808) => 1:4 => 64 bits
+          x!(1) param n: Nat => 1:7 => declarations come first
           x!("😀", $) => 1:9 => U+0024
           """)
   void pointsAtTheMistake(String source, String position, String message) {

@@ -103,9 +103,21 @@ final class Expressions {
           "unbound-variable",
           at(variable),
           "`" + variable.name() + "` is not defined",
-          "Check its spelling, or declare it with `new " + variable.name() + " in` or `param`.");
+          howToDefine(variable.name()));
     }
     return binding;
+  }
+
+  private static String howToDefine(String name) {
+    return switch (name) {
+      // A plain `new stdout` would be proved, and print nothing.
+      case "stdout", "stderr", "stdoutAck", "stderrAck" ->
+          "Declare it with its URI: new " + name + "(`rho:io:" + name + "`) in { ... }";
+      default ->
+          name.startsWith("'")
+              ? "Strings take double quotes."
+              : "Check its spelling, or declare it with `new " + name + " in` or `param`.";
+    };
   }
 
   private Expr apply(Proc whole, Op op, List<Proc> operands, Scope scope) {
