@@ -78,6 +78,17 @@ final class ArchitectureTest {
   }
 
   @Test
+  void onlyToolsUseTheHostileProgramsThatLieBesideTheKernel() {
+    classes()
+        .that()
+        .resideInAPackage("tollgate.kernel.hostile")
+        .should()
+        .onlyHaveDependentClassesThat()
+        .resideInAnyPackage(packages(Stream.of("kernel.hostile", "load", "sim", "bench", "cli")))
+        .check(CODE);
+  }
+
+  @Test
   void pureCodeHasNoSocketsFilesOrThreads() {
     noClasses()
         .that()
