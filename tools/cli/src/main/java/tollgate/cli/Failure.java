@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -70,7 +72,7 @@ public final class Failure extends RuntimeException {
           from(thrown.getCause());
       case SetupException e -> of(e.code(), String.valueOf(e.getMessage()));
       case MalformedException e -> of("malformed", String.valueOf(e.getMessage()));
-      case NoSuchFileException e -> of("no-such-file", e.getFile() + " does not exist");
+      case NoSuchFileException e -> of("no-such-file", missingPartOf(e) + " does not exist");
       case AccessDeniedException e -> of("io", "no permission to use " + e.getFile());
       case FileAlreadyExistsException e -> of("exists", e.getFile() + " already exists");
       case IOException e -> of("io", e.getMessage() == null ? e.toString() : e.getMessage());
@@ -80,6 +82,12 @@ public final class Failure extends RuntimeException {
         yield of("internal", "a bug in Tollgate: " + thrown);
       }
     };
+  }
+
+  /** A file that was to be created is missing only because its folder is. */
+  private static String missingPartOf(NoSuchFileException e) {
+    Path folder = Path.of(e.getFile()).getParent();
+    return folder == null || Files.exists(folder) ? e.getFile() : "the folder of " + e.getFile();
   }
 
   int exitCode() {

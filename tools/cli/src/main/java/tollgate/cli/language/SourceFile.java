@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import tollgate.cli.Failure;
+import tollgate.cli.OwnFormat;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
@@ -21,7 +22,12 @@ public record SourceFile(Path path, String text) {
   private static final int EXCERPT_COLUMNS_MAX = 100;
 
   public static SourceFile read(Path path) throws IOException {
-    return new SourceFile(path, TextFile.read(path));
+    String text = TextFile.read(path);
+    Optional<String> format = OwnFormat.of(text);
+    if (format.isPresent()) {
+      throw Failure.of("not-source", path + " is a " + format.get() + " file, not Rholang source");
+    }
+    return new SourceFile(path, text);
   }
 
   /** Reads and proves a file, or throws a {@link Failure} that points at the place. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
+import tollgate.cli.OwnFormat;
 import tollgate.cli.language.Arguments;
 import tollgate.client.Draft;
 import tollgate.kernel.Data;
@@ -62,7 +63,11 @@ final class ArgumentOptions {
   private Map<String, String> given() throws IOException {
     Map<String, String> given = new LinkedHashMap<>(texts);
     for (Map.Entry<String, Path> file : files.entrySet()) {
-      given.put(file.getKey(), TextFile.read(file.getValue()).stripTrailing());
+      String text = TextFile.read(file.getValue());
+      if (OwnFormat.of(text).orElse("").endsWith("-key")) {
+        throw Failure.usage(file.getValue() + " holds a secret key, and arguments are public");
+      }
+      given.put(file.getKey(), text.stripTrailing());
     }
     return given;
   }

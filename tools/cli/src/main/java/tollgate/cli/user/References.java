@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -35,9 +36,16 @@ final class References {
   }
 
   static PublicKey publicKey(String reference) throws IOException {
-    return HEX.matcher(reference).matches()
-        ? PublicKey.fromHex(reference)
-        : key(reference).publicKey();
+    if (!HEX.matcher(reference).matches()) {
+      return key(reference).publicKey();
+    }
+    PublicKey key = PublicKey.fromHex(reference);
+    // An address looks the same, and no one could sign for it. This tells apart 15 in 16.
+    if (!Ed25519.validatePublicKeyFull(key.bytes().array(), 0)) {
+      throw Failure.usage(reference + " is not a public key. Is it an address?")
+          .explained("Its owner can print both with: tollgate key show");
+    }
+    return key;
   }
 
   static Purse purse(String reference) throws IOException {

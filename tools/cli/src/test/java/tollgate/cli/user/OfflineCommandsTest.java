@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,44 @@ class OfflineCommandsTest {
 
     Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r-----"));
     assertThat(Call.of("key", "show", key).err()).contains("chmod 600");
+  }
+
+  @Test
+  void aKeyFileIsNeverPublishedAsSourceOrAsAnArgument() throws IOException {
+    Path key = folder.resolve("alice.key");
+    Call.of("key", "new", key);
+    Path reordered =
+        Files.writeString(folder.resolve("b.key"), "{\"seed\":\"00\",\"format\":\"tollgate-key\"}");
+    Path takesAny = Files.writeString(folder.resolve("any.rho"), "param who\nNil");
+    for (Path file : List.of(key, reordered, net.resolve("validator-0/validator.key"))) {
+      assertThat(Call.of("deploy", file, "--dir", net, "--json").errorCode())
+          .isEqualTo("not-source");
+      assertThat(Call.of("build", file, "--out", folder.resolve("p.json"), "--json").errorCode())
+          .isEqualTo("not-source");
+      assertThat(Call.of("deploy", takesAny, "--dir", net, "--arg-file", "who=" + file).err())
+          .contains("holds a secret key");
+      assertThat(Call.of("prove", file, "--json").errorCode()).isEqualTo("not-source");
+    }
+    Path source =
+        Files.writeString(folder.resolve("p.rho"), "{ @0!({\"format\": \"tollgate-key\"}) }");
+    assertThat(Call.of("prove", source).exitCode()).isZero();
+  }
+
+  @Test
+  void anAddressIsNotTakenForItsOwnersPublicKey() {
+    JsonValue owner = Call.of("key", "show", "dev:1", "--json").json();
+    Path purse = folder.resolve("a.purse");
+    assertThat(newPurse(purse, "dev:0", owner.get("address").text(), 2).out())
+        .contains("is not a public key");
+    assertThat(newPurse(purse, "dev:0", owner.get("publicKey").text(), 2).exitCode()).isZero();
+  }
+
+  @Test
+  void aFileThatCannotBeCreatedIsBlamedOnItsFolder() {
+    assertThat(Call.of("key", "new", folder.resolve("none/a.key")).err()).contains("the folder of");
+    assertThat(Call.of("prove", folder.resolve("a.rho")).err())
+        .contains("a.rho does not exist")
+        .doesNotContain("the folder of");
   }
 
   @Test
