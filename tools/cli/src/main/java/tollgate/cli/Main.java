@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,11 @@ public final class Main {
 
   /** Runs one command and returns its exit code. */
   public static int run(PrintStream out, PrintStream err, String... args) {
+    if (args.length > 0 && args[0].equals("help")) {
+      String[] asOption = Arrays.copyOfRange(args, 1, args.length + 1);
+      asOption[args.length - 1] = "--help";
+      return run(out, err, asOption);
+    }
     Console console = new Console(out, err, List.of(args).contains(JSON));
     try {
       return dispatch(commandLineFor(args).parseArgs(args), console);

@@ -26,7 +26,9 @@ public final class ReceiptText {
     } else if (receipt.status() == Receipt.Status.FOLLOW_UP) {
       lines.add(row("reductions", count(receipt.reductions())));
     } else {
-      lines.add(row("reductions", count(receipt.reductions())));
+      boolean isOverBound = receipt.reductions() > receipt.bound();
+      String why = isOverBound ? ", some prepaid by what it set off" : "";
+      lines.add(row("reductions", count(receipt.reductions()) + why));
       lines.add(row("bound", count(receipt.bound())));
       lines.add(row("charge", describe(receipt.charge())));
     }

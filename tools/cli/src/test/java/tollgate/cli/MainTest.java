@@ -35,6 +35,8 @@ class MainTest {
   @Test
   void everyCommandHasHelp() {
     assertThat(Call.of("--help").out()).contains("deploy", "devnet");
+    assertThat(Call.of("help")).isEqualTo(Call.of("--help"));
+    assertThat(Call.of("help", "key", "new").out()).startsWith("Usage: tollgate key new");
     for (Entry entry : tollgate.cli.user.Commands.ALL) {
       Call call = Call.of(entry.name(), "--help");
       assertThat(call.exitCode()).isZero();

@@ -10,6 +10,7 @@ import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.client.PurseNames;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.protocol.DevelopmentPurses;
@@ -35,9 +36,15 @@ final class Cast {
   }
 
   static Hash address(String reference) {
-    return reference.startsWith("dev:")
-        ? Purse.of(DevelopmentPurses.key(user(reference)).publicKey()).address()
-        : Hash.fromHex(reference);
+    if (reference.startsWith("dev:")) {
+      return Purse.of(DevelopmentPurses.key(user(reference)).publicKey()).address();
+    }
+    try {
+      return Hash.fromHex(reference);
+    } catch (MalformedException _) {
+      throw Failure.of(
+          "malformed", "run takes an Address as 64 hexadecimal digits or dev:N, not " + reference);
+    }
   }
 
   private static int user(String reference) {

@@ -2,8 +2,10 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,6 +52,11 @@ final class VerifyCommand implements Action {
       }
     }
     claim.json().put("verified", true);
+    Set<String> others = new LinkedHashSet<>(saved.fields().keySet());
+    others.removeAll(claim.json().keySet());
+    if (!others.isEmpty()) {
+      console.progress("the proof does not cover these fields: " + String.join(", ", others));
+    }
     console.result(claim.json(), "verified: " + claim.text());
     return OK;
   }

@@ -150,6 +150,8 @@ class UserCommandsTest {
         .isEqualTo("not-certified");
     Files.writeString(file, saved.replace("\"balance\":1", "\"balance\":9"));
     assertThat(desk.run("verify saved.json --json").errorCode()).isEqualTo("altered");
+    Files.writeString(file, saved.replaceFirst("\\{", "{\"frozen\":true,"));
+    assertThat(desk.run("verify saved.json").err()).contains("not cover these fields: frozen");
     Files.writeString(file, saved.replace("\"proof\":\"", "\"proof\":\"AAAA"));
     assertThat(desk.run("verify saved.json").err()).contains("saved.json: proof is damaged");
   }
