@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +44,10 @@ final class VerifyCommand implements Action {
       throw Failure.of("not-certified", "this network's committee did not certify " + file);
     }
     // Whoever opens the file reads its fields, and not its proof.
-    for (var field : JsonValue.parse(Json.toText(claim.json())).fields().entrySet()) {
-      Object stated = saved.find(field.getKey()).map(JsonValue::plain).orElse(null);
-      if (!Objects.equals(stated, field.getValue().plain())) {
-        throw Failure.of("altered", "\"" + field.getKey() + "\" is not what the proof says");
+    JsonValue proved = JsonValue.parse(Json.toText(claim.json()));
+    for (String name : claim.json().keySet()) {
+      if (!saved.find(name).map(JsonValue::plain).equals(proved.find(name).map(JsonValue::plain))) {
+        throw Failure.of("altered", "\"" + name + "\" is not what the proof says");
       }
     }
     claim.json().put("verified", true);

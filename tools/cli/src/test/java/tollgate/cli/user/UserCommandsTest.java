@@ -157,6 +157,14 @@ class UserCommandsTest {
   }
 
   @Test
+  void aRefusalCannotBeAddedToASavedReceipt() throws IOException {
+    String saved = desk.run("transfer 1 --from dev:60 --to dev:61 --json").out();
+    Files.writeString(
+        folder.resolve("added.json"), saved.replaceFirst("\\{", "{\"refusal\":{\"code\":\"x\"},"));
+    assertThat(desk.run("verify added.json").err()).contains("\"refusal\" is not what the proof");
+  }
+
+  @Test
   void aCallerIsProvedAgainstTheNamesOnTheLedger() throws IOException {
     deploy(
         """
