@@ -6,7 +6,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateEncodingException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 import tollgate.host.Network;
@@ -42,6 +45,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   private final int dialedPeer;
   private final long openedMicros;
   private int peer = NOBODY;
+  private @Nullable Future<?> deadline;
   private boolean closed;
   private boolean flushing;
 
@@ -102,9 +106,15 @@ final class Link extends ChannelInboundHandlerAdapter {
     flushing = false;
   }
 
+  /** Sets a deadline, which an accepted hello lifts. */
+  void closeAfter(long micros, String reason) {
+    deadline = channel.eventLoop().schedule(() -> close(reason), micros, TimeUnit.MICROSECONDS);
+  }
+
   void close(String reason) {
     if (!closed) {
       closed = true;
+      liftDeadline();
       inbox.clear();
       outbox.clear();
       // Closing below TLS skips its farewell, which a dead peer would make us wait for.
@@ -124,6 +134,7 @@ final class Link extends ChannelInboundHandlerAdapter {
           return;
         } else if (peer == NOBODY) {
           peer = owner.authenticate(this, frame, peerCertificate());
+          liftDeadline();
           owner.onLinked(this);
         } else {
           owner.onFrame(peer, frame);
@@ -150,6 +161,13 @@ final class Link extends ChannelInboundHandlerAdapter {
   @Override
   public String toString() {
     return String.valueOf(channel.remoteAddress());
+  }
+
+  /** A timer left to run out would keep in memory every connection of the last minute. */
+  private void liftDeadline() {
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
   }
 
   private byte[] peerCertificate() throws SSLPeerUnverifiedException, CertificateEncodingException {

@@ -75,6 +75,11 @@ public final class Mesh implements Network {
     shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());
   }
 
+  /** For each peer a link, a spare one and a dial; and the handshakes of strangers. */
+  public static int socketsMax(int members) {
+    return 3 * members + ACCEPTED_HANDSHAKES_MAX;
+  }
+
   /** Takes the port, and accepts nothing until {@link #start}. Not to be called on the loop. */
   public void bind(InetSocketAddress address) {
     ChannelFuture bound = sockets.listen(address, this::accept).awaitUninterruptibly();
@@ -149,13 +154,7 @@ public final class Mesh implements Network {
   private void shakeHands(Channel channel, int dialedPeer, Set<Link> handshakes) {
     Link link = new Link(shared, channel, dialedPeer, loop.nowMicros());
     handshakes.add(link);
-    loop.after(
-        HANDSHAKE_MICROS_MAX,
-        () -> {
-          if (handshakes.contains(link)) {
-            link.close("no hello came");
-          }
-        });
+    link.closeAfter(HANDSHAKE_MICROS_MAX, "no hello came");
     link.start();
   }
 
@@ -180,7 +179,7 @@ public final class Mesh implements Network {
     if (earlier != null) {
       earlier.close("it was replaced");
     }
-    loop.after(HANDSHAKE_MICROS_MAX, () -> spare.close("it was replaced"));
+    spare.closeAfter(HANDSHAKE_MICROS_MAX, "it was replaced");
   }
 
   private final class Events implements Link.Owner, Dialer.Links {

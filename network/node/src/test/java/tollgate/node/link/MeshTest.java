@@ -7,6 +7,7 @@ import static tollgate.node.link.Station.PATIENCE_SECONDS;
 import static tollgate.node.link.Station.key;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -18,7 +19,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -167,6 +172,21 @@ class MeshTest {
   }
 
   @Test
+  void connectionsThatHaveEndedAreNotKeptInMemory() throws Exception {
+    int count = 500;
+    Roster roster = Station.roster(2);
+    station(roster, 0).start();
+    long before = liveLinks();
+    for (int i = 0; i < count; i++) {
+      try (Socket socket = connect(roster.addresses().get(0))) {
+        socket.shutdownOutput();
+        assertThat(isClosedByPeer(socket)).isTrue();
+      }
+    }
+    assertThat(liveLinks() - before).isLessThan(count / 10);
+  }
+
+  @Test
   void anExceptionFromTheReceiverHalts() throws Exception {
     Roster roster = Station.roster(2);
     RuntimeException bug = new IllegalStateException("bug");
@@ -242,6 +262,20 @@ class MeshTest {
 
   private Socket connect(InetSocketAddress address) throws IOException {
     return keep(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  /** Counts them in the JVM's histogram of the heap, which it collects first. */
+  private static long liveLinks() throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {new String[0]},
+                new String[] {String[].class.getName()});
+    Matcher row =
+        Pattern.compile("(\\d+) +\\d+ +" + Link.class.getName() + "\\s").matcher("" + histogram);
+    return row.find() ? Long.parseLong(row.group(1)) : 0;
   }
 
   private static InetSocketAddress elsewhere() {
