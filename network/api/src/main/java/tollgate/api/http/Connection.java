@@ -1,12 +1,16 @@
 package tollgate.api.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -14,8 +18,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
@@ -36,14 +38,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Executor renderer;
   private final Account account;
   private final long number;
-
-  /** What had been read already when reading stopped: at most one buffer's worth. */
-  private final Queue<HttpObject> unread = new ArrayDeque<>(2);
+  private final RequestReader requests;
 
   private Phase phase = Phase.IDLE;
   private @Nullable Exchange exchange;
   private @Nullable Runnable giveUpTurn;
   private long bufferedBytes;
+  private long readerBytes;
   private boolean isSkippingBody;
   private boolean reading;
   private boolean closed;
@@ -54,17 +55,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.crowd = crowd;
     this.router = router;
     this.account = new Account(crowd.gifts());
+    this.requests = new RequestReader(crowd.limits().bodyBytesMax());
     this.number = crowd.join(this);
+  }
+
+  void start() {
+    channel.pipeline().addLast(new ResponseEncoder(), this);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (closed || !(message instanceof HttpObject part)) {
+    if (closed || !(message instanceof ByteBuf bytes)) {
       ReferenceCountUtil.release(message);
       return;
     }
-    unread.add(part);
-    buffer(sizeOf(part));
+    requests.add(bytes);
     readOn();
   }
 
@@ -144,8 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     buffer(-bufferedBytes);
     closed = true;
     crowd.leave(this, phase);
-    unread.forEach(ReferenceCountUtil::release);
-    unread.clear();
+    requests.clear();
     leaveQueue();
     if (exchange != null) {
       exchange.abandon();
@@ -186,19 +190,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     reading = true;
-    while (!unread.isEmpty() && (phase == Phase.IDLE || phase == Phase.RECEIVING)) {
-      HttpObject part = unread.remove();
+    for (HttpObject part = nextInTurn(); part != null; part = nextInTurn()) {
       try {
-        buffer(-sizeOf(part));
         read(part);
       } finally {
         ReferenceCountUtil.release(part);
       }
     }
     reading = false;
-    if (!closed && channel.config().isAutoRead() != unread.isEmpty()) {
-      channel.config().setAutoRead(unread.isEmpty());
+    long before = readerBytes;
+    readerBytes = requests.heldBytes();
+    buffer(readerBytes - before);
+    boolean wantsMore = isClientsTurn() || !requests.hasUnread();
+    if (!closed && channel.config().isAutoRead() != wantsMore) {
+      channel.config().setAutoRead(wantsMore);
     }
+  }
+
+  private @Nullable HttpObject nextInTurn() {
+    return isClientsTurn() ? requests.next(channel.pipeline().lastContext()) : null;
+  }
+
+  private boolean isClientsTurn() {
+    return phase == Phase.IDLE || phase == Phase.RECEIVING;
   }
 
   private void read(HttpObject part) {
@@ -250,7 +264,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       return;
     }
-    if (current.bodyBytes() + sizeOf(content) > crowd.limits().bodyBytesMax()) {
+    if (current.bodyBytes() + content.content().readableBytes() > crowd.limits().bodyBytesMax()) {
       refuseAsTooLarge(current);
       return;
     }
@@ -266,7 +280,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     current.abort(ErrorCode.TOO_LARGE, "a request's body has at most " + bytesMax + " bytes");
   }
 
-  private static int sizeOf(HttpObject part) {
-    return part instanceof HttpContent content ? content.content().readableBytes() : 0;
+  private final class ResponseEncoder extends HttpResponseEncoder {
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpResponse response) {
+      return (exchange != null && exchange.head().method().equals(HttpMethod.HEAD))
+          || super.isContentAlwaysEmpty(response);
+    }
   }
 }

@@ -2,8 +2,6 @@ package tollgate.api.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ExecutorService;
@@ -12,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves a router's routes on the channels that it is given, which must all be on its loop. */
 public final class HttpServer {
-  private static final int HEAD_BYTES_MAX = 8 << 10;
   private static final long SWEEP_MS = 2_000;
   private static final long CONNECTION_MICROS = 30;
   private static final long TLS_CONNECTION_MICROS = 2_000;
@@ -36,14 +33,7 @@ public final class HttpServer {
   }
 
   public void accept(Channel channel) {
-    HttpDecoderConfig config =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(HEAD_BYTES_MAX)
-            .setMaxHeaderSize(HEAD_BYTES_MAX)
-            .setMaxChunkSize(crowd.limits().bodyBytesMax());
-    channel
-        .pipeline()
-        .addLast(new HttpServerCodec(config), new Connection(channel, crowd, router, renderer));
+    new Connection(channel, crowd, router, renderer).start();
   }
 
   public Crowd crowd() {

@@ -65,6 +65,59 @@ class HttpServerTest {
   }
 
   @Test
+  void aLongPipelineIsAnsweredToItsEnd() {
+    Socket socket = bench.connect().get("/wait").send("GET /echo/x HTTP/1.1\r\n\r\n".repeat(300));
+    bench.waiting.getFirst().replyJson("first");
+    bench.advanceMs(1_000);
+    bench.advanceMs(1_000);
+    assertThat(socket.received().split("\"x\"")).hasSize(300);
+    assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void requestsThatWaitTheirTurnCountAgainstTheMemoryLimit() {
+    String pipeline = "GET /echo/x HTTP/1.1\r\n\r\n".repeat(100);
+    Socket socket = bench.connect().get("/wait").send(pipeline);
+    assertThat(bench.server.crowd().bufferedBytes()).isGreaterThanOrEqualTo(pipeline.length());
+    socket.channel.close();
+    assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void soDoesAHeadThatIsSmallOnTheWireAndLargeOnceParsed() {
+    Socket waiter = bench.connect().get("/wait");
+    Socket headers = bench.connect().send("GET /wait HTTP/1.1\r\n" + "a:\r\n".repeat(2_000));
+    Socket parameters = bench.connect().get("/wait?" + "a=1&".repeat(1_000));
+    assertThat(List.of(headers, parameters)).noneMatch(each -> each.channel.isOpen());
+    assertThat(waiter.channel.isOpen()).isTrue();
+    assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void aRequestMayArriveAByteAtATime() {
+    Socket socket = bench.connect();
+    String chunked =
+        "POST /good HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n";
+    (chunked + Bench.head("/good", 3) + "abc").chars().forEach(c -> socket.send("" + (char) c));
+    assertThat(socket.received()).containsSubsequence("\"bytes\":2", "\"bytes\":3");
+    assertThat(bench.server.crowd().bufferedBytes()).isZero();
+  }
+
+  @Test
+  void onlyTheAnswerToAHeadRequestLacksItsBody() {
+    Socket socket = bench.connect().send("HEAD /echo/1st HTTP/1.1\r\n\r\n").get("/echo/2nd");
+    assertThat(socket.received()).doesNotContain("1st").endsWith("\"2nd\"");
+  }
+
+  @Test
+  void aBodyWithTwoLengthsIsRefused() {
+    String lengths = "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n";
+    Socket socket = bench.connect().send("POST /good HTTP/1.1\r\n" + lengths + "\r\n0\r\n\r\n");
+    assertThat(socket.received()).contains("400");
+    assertThat(socket.channel.isOpen()).isFalse();
+  }
+
+  @Test
   void aClientThatLeavesEndsItsWait() {
     Socket socket = bench.connect().get("/wait");
     AtomicBoolean cleanedUp = new AtomicBoolean();
