@@ -27,7 +27,7 @@ public final class ApiServer implements AutoCloseable {
   /** PEM files. */
   public record Tls(Path certificateChain, Path privateKey) {}
 
-  public record Options(InetSocketAddress listen, Optional<Tls> tls) {}
+  public record Options(InetSocketAddress listen, Optional<Tls> tls, Limits limits) {}
 
   private final Channel listener;
   private final HttpServer http;
@@ -53,7 +53,9 @@ public final class ApiServer implements AutoCloseable {
         options.tls().isEmpty() ? Optional.empty() : Optional.of(load(options.tls().get()));
     EventLoop loop = group.next();
     HttpServer http =
-        loop.submit(() -> serve(loop, network, validator)).syncUninterruptibly().getNow();
+        loop.submit(() -> serve(loop, options.limits(), network, validator))
+            .syncUninterruptibly()
+            .getNow();
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -83,9 +85,10 @@ public final class ApiServer implements AutoCloseable {
     listener.eventLoop().execute(http::close);
   }
 
-  private static HttpServer serve(EventLoop loop, NetworkFile network, Validator validator) {
+  private static HttpServer serve(
+      EventLoop loop, Limits limits, NetworkFile network, Validator validator) {
     Router router = new Router();
-    HttpServer http = new HttpServer(router, Limits.DEFAULT, loop);
+    HttpServer http = new HttpServer(router, limits, loop);
     Watchers watchers = new Watchers(validator);
     new SubmissionRoutes(validator, loop).addTo(router);
     new ReceiptRoutes(validator, watchers).addTo(router);

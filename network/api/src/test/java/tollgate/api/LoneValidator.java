@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import tollgate.api.http.Limits;
 import tollgate.codec.Hash;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
@@ -57,7 +58,8 @@ final class LoneValidator implements AutoCloseable {
         new Validator(
             host, network.newCommittee(), key, Genesis.forDevelopment(100), Settings.STANDARD);
     ApiServer.Options options =
-        new ApiServer.Options(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
+        new ApiServer.Options(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, Limits.DEFAULT);
     server = ApiServer.start(options, group, NioServerSocketChannel.class, network, validator);
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tollgate.api.ApiServer;
+import tollgate.api.http.Limits;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
@@ -138,7 +139,8 @@ final class Node {
     ApiServer.Options options =
         new ApiServer.Options(
             Addresses.resolve(listen.api().orElse(Addresses.of(files.seat().api()))),
-            listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())));
+            listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
+            OpenFiles.fit(Limits.DEFAULT, OpenFiles.limit(), files.network().validators().size()));
     return ApiServer.start(
         options, loop.eventLoop(), EpollServerSocketChannel.class, files.network(), validator);
   }

@@ -20,4 +20,16 @@ public record Limits(
     int arrivalPercent) {
   public static final Limits DEFAULT =
       new Limits(8192, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
+
+  public Limits withConnectionsMax(int count) {
+    return new Limits(
+        count,
+        bodyBytesMax,
+        bufferedBytesMax,
+        transferMsMax,
+        idleMsMax,
+        wastePercent,
+        readPercent,
+        arrivalPercent);
+  }
 }
