@@ -211,7 +211,12 @@ final class Agreement {
     if (!certificates.isNews(ballot)) {
       return;
     }
+    long viewBefore = certificates.currentView();
     certificates.add(certificate);
+    if (ballot.kind() == Kind.SKIP && certificates.currentView() > viewBefore) {
+      attendance.onSkip(certificate.votes().voters());
+      lanes.rosters().onSkip(certificates.currentView(), certificate.votes().voters());
+    }
     relay.onCertificate(certificate);
     ownVotes.onCertificate(ballot);
     if (ballot.kind() != Kind.CHECKPOINT) {
@@ -223,9 +228,11 @@ final class Agreement {
     if (ballot.kind() == Kind.FINALIZE) {
       voter.onFinalization(ballot.number());
       patience.onFinalization();
-    } else if (ballot.kind() == Kind.NOTARIZE
-        && relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
-      attendance.reportSoon();
+    } else if (ballot.kind() == Kind.NOTARIZE) {
+      patience.onNotarization();
+      if (relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
+        attendance.reportSoon();
+      }
     }
     onCertified.accept(certificate);
     act();

@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.LongStream;
 import tollgate.consensus.Message.Presence;
 
 /**
@@ -39,6 +40,19 @@ final class Attendance {
     context.groups().within(group, heard).stream().forEach(i -> heardViews[i] = reportViews[group]);
   }
 
+  /**
+   * A term often fails because many have gone silent, whose links still look sound. Those who voted
+   * to skip it are known to be up.
+   */
+  void onSkip(BitSet voters) {
+    voters.stream()
+        .forEach(
+            voter -> {
+              reportViews[context.groups().of(voter)] = certificates.currentView();
+              heardViews[voter] = certificates.currentView();
+            });
+  }
+
   /** Without fresh word from a group, all of it that is linked counts. */
   BitSet present() {
     BitSet present = new BitSet();
@@ -52,12 +66,15 @@ final class Attendance {
     return present;
   }
 
+  /** Near the end of a term, its next leader is told too. */
   private void report(BitSet heard) {
-    int leader = context.terms().leaderOf(certificates.currentView());
-    if (leader == context.self()) {
-      onReport(leader, heard);
-    } else {
-      context.peers().send(leader, new Presence(heard));
-    }
+    long view = certificates.currentView();
+    int[] leaders =
+        LongStream.of(view, view + GROUP_LIFE_VIEWS)
+            .mapToInt(context.terms()::leaderOf)
+            .distinct()
+            .toArray();
+    onReport(context.self(), heard);
+    context.peers().send(leaders, new Presence(heard));
   }
 }

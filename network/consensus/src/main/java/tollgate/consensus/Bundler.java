@@ -43,7 +43,7 @@ final class Bundler {
 
   /** Sends blocks of ours on their way. */
   void publish(List<Block> blocks) {
-    if (!context.usesRelays() || context.tuning().bundleMicros() == 0) {
+    if (isDirect()) {
       context.peers().sendToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
@@ -53,6 +53,20 @@ final class Bundler {
     } else {
       context.peers().send(bundler, new Blocks(Hop.TO_BUNDLER, blocks));
     }
+  }
+
+  /**
+   * Sends blocks of ours again, to the leader and to someone new in each group. No one passes on
+   * what it already holds, so this reaches just the groups that missed them.
+   */
+  void publishAgain(List<Block> blocks) {
+    if (isDirect()) {
+      publish(blocks);
+      return;
+    }
+    context.peers().send(leader.getAsInt(), new Blocks(Hop.LAST, blocks));
+    int[] forwarders = IntStream.range(0, context.groups().count()).map(this::anyOf).toArray();
+    context.peers().send(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
   }
 
   /** Passes on blocks that we have verified, as their sender asked. */
@@ -82,9 +96,7 @@ final class Bundler {
     int[] forwarders =
         IntStream.range(0, context.groups().count())
             .filter(group -> group != context.ownGroup())
-            .map(
-                group ->
-                    isSmall ? bundlerOf(group) : context.peers().pick(roster.get().present(group)))
+            .map(group -> isSmall ? bundlerOf(group) : anyOf(group))
             .toArray();
     int leading = leader.getAsInt();
     if (Arrays.stream(forwarders).noneMatch(forwarder -> forwarder == leading)) {
@@ -101,11 +113,18 @@ final class Bundler {
   }
 
   private int bundlerOf(int group) {
-    Roster current = roster.get();
-    return Arrays.stream(current.onDuty(group, Duty.BUNDLE))
+    return Arrays.stream(roster.get().onDuty(group, Duty.BUNDLE))
         .filter(context.peers()::isLinked)
         .findFirst()
-        .orElseGet(() -> context.peers().pick(current.present(group)));
+        .orElseGet(() -> anyOf(group));
+  }
+
+  private int anyOf(int group) {
+    return context.peers().pick(roster.get().present(group));
+  }
+
+  private boolean isDirect() {
+    return !context.usesRelays() || context.tuning().bundleMicros() == 0;
   }
 
   private static boolean isSmall(List<Block> blocks) {

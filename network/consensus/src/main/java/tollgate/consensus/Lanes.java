@@ -84,8 +84,8 @@ final class Lanes {
     ownLane.onFinal(cut);
   }
 
-  void onTick(int leader) {
-    ownLane.onTick(leader, picker.mayHoldBack(context.self()));
+  void onTick() {
+    ownLane.onTick(picker.mayHoldBack(context.self()));
     fetcher.onTick(order.certificates().currentView());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import tollgate.consensus.Message.Blocks;
-import tollgate.consensus.Message.Hop;
 
 /** Makes our blocks, and proposes each payload until a cut that holds it is final. */
 final class OwnLane {
@@ -101,7 +99,7 @@ final class OwnLane {
     }
   }
 
-  void onTick(int leader, boolean mayBeHeldBack) {
+  void onTick(boolean mayBeHeldBack) {
     adjustPace();
     long patienceMicros = mayBeHeldBack ? 5 * RESEND_MICROS : RESEND_MICROS;
     if (pending.isEmpty()
@@ -112,9 +110,7 @@ final class OwnLane {
     context.counters().count("blocks_resent");
     List<Block> all = pending.values().stream().map(ours -> ours.block).toList();
     all.forEach(blocks::add);
-    // The leader can hand them on, and today's bundler can if our link to the leader is at fault.
-    context.peers().send(leader, new Blocks(Hop.LAST, all));
-    bundler.publish(all);
+    bundler.publishAgain(all);
     long sentMicros = context.nowMicros() + pendingBytes * RESEND_MICROS_PER_BYTE;
     pending.values().forEach(ours -> ours.sentMicros = sentMicros);
   }

@@ -24,6 +24,7 @@ final class Patience {
   private long term = -1;
   private long termStartMicros;
   private long progressMicros;
+  private boolean isHalfWay;
   private long declinedTerm = -1;
   private long proposedTerm = -1;
   private long proposedMicros;
@@ -43,6 +44,7 @@ final class Patience {
   void restart() {
     termStartMicros = context.nowMicros();
     progressMicros = termStartMicros;
+    isHalfWay = false;
   }
 
   void onView(long view) {
@@ -56,7 +58,19 @@ final class Patience {
     }
   }
 
+  /**
+   * Each of the two rounds of votes gets the full time. Further notarizations earn none, since liars
+   * could help with those and withhold the second round.
+   */
+  void onNotarization() {
+    if (!isHalfWay) {
+      isHalfWay = true;
+      progressMicros = context.nowMicros();
+    }
+  }
+
   void onFinalization() {
+    isHalfWay = false;
     progressMicros = context.nowMicros();
     if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
       shrunkMicros = progressMicros;

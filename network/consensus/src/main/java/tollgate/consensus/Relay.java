@@ -27,12 +27,15 @@ final class Relay {
   /** How long to wait for a group's stragglers before sending what we have. */
   private static final long LINGER_MICROS = 3_000;
 
+  /** How long to wait when a third of the group is missing, which may be for good. */
+  private static final long GIVE_UP_MICROS = 100_000;
+
   private record Slot(Ballot.Kind kind, long number) {}
 
   private static final class Count {
     final Tally tally;
     int sharedVoters;
-    boolean isLingering;
+    long waitMicros = Long.MAX_VALUE;
 
     Count(Tally tally) {
       this.tally = tally;
@@ -134,14 +137,22 @@ final class Relay {
     int[] expected = roster.present(context.ownGroup());
     if (count.sharedVoters < expected.length && Arrays.stream(expected).allMatch(voters::get)) {
       share(count);
-    } else if (!count.isLingering && 3 * voters.cardinality() > 2 * expected.length) {
-      count.isLingering = true;
-      context.loop().after(LINGER_MICROS, () -> share(count));
+    } else if (3 * voters.cardinality() > 2 * expected.length) {
+      shareWithin(count, LINGER_MICROS);
+    } else {
+      shareWithin(count, context.pace().stretch(GIVE_UP_MICROS));
+    }
+  }
+
+  private void shareWithin(Count count, long waitMicros) {
+    if (waitMicros < count.waitMicros) {
+      count.waitMicros = waitMicros;
+      context.loop().after(waitMicros, () -> share(count));
     }
   }
 
   private void share(Count count) {
-    count.isLingering = false;
+    count.waitMicros = Long.MAX_VALUE;
     if (certificates.isOpen(count.tally.ballot())
         && count.tally.nearbyVoters().cardinality() > count.sharedVoters) {
       count.tally.nearbySum().ifPresent(this::sendToOtherRelays);

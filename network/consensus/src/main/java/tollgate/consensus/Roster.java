@@ -32,13 +32,17 @@ final class Roster {
   private final long view;
   private final int[][] candidates;
 
-  Roster(Cut cut, Groups groups) {
-    view = cut.view();
+  Roster(long view, BitSet allPresent, Groups groups) {
+    this.view = view;
     candidates = new int[groups.count()][];
     for (int group = 0; group < groups.count(); group++) {
-      BitSet present = groups.within(group, cut.content().present());
+      BitSet present = groups.within(group, allPresent);
       candidates[group] = (present.isEmpty() ? groups.members(group) : present).stream().toArray();
     }
+  }
+
+  long view() {
+    return view;
   }
 
   /** The members of a group who are believed to be up. No one changes the array. */

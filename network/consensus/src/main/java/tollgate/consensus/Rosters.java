@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +13,24 @@ final class Rosters {
   private final Groups groups;
   private final NavigableMap<Long, Roster> byView = new TreeMap<>();
   private final NavigableMap<Long, Roster> byHeight = new TreeMap<>();
+  private Roster afterSkip;
 
   Rosters(Groups groups, Cut first) {
     this.groups = groups;
-    onCut(first);
+    afterSkip = onCut(first);
   }
 
   Roster onCut(Cut cut) {
-    Roster roster = byView.computeIfAbsent(cut.view(), _ -> new Roster(cut, groups));
+    Roster roster =
+        byView.computeIfAbsent(
+            cut.view(), view -> new Roster(view, cut.content().present(), groups));
     trim(byView);
     return roster;
+  }
+
+  /** Until the next term has a cut, blocks go through those who voted to skip the last. */
+  void onSkip(long nextView, BitSet voters) {
+    afterSkip = new Roster(nextView, voters, groups);
   }
 
   void onFinal(Cut cut) {
@@ -40,7 +49,7 @@ final class Rosters {
   /** The newest roster up to a view. Later ones may come from a leader whose turn never comes. */
   Roster newest(long viewMax) {
     var newest = byView.floorEntry(viewMax);
-    return (newest == null ? byView.firstEntry() : newest).getValue();
+    return newest == null || newest.getKey() < afterSkip.view() ? afterSkip : newest.getValue();
   }
 
   private static void trim(NavigableMap<Long, Roster> rosters) {

@@ -180,7 +180,7 @@ final class Run implements Recovery.Progress {
     }
     delivery.syncIfDue(recovery.hasPassedFence());
     agreement.onTick();
-    lanes.onTick(agreement.leader());
+    lanes.onTick();
     if (lanes.fetcher().isHistoryGone()
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();
