@@ -227,12 +227,10 @@ final class Agreement {
     }
     if (ballot.kind() == Kind.FINALIZE) {
       voter.onFinalization(ballot.number());
-      patience.onFinalization();
-    } else if (ballot.kind() == Kind.NOTARIZE) {
-      patience.onNotarization();
-      if (relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
-        attendance.reportSoon();
-      }
+      patience.onFinalization(ballot.number());
+    } else if (ballot.kind() == Kind.NOTARIZE
+        && relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
+      attendance.reportSoon();
     }
     onCertified.accept(certificate);
     act();

@@ -22,6 +22,7 @@ final class Fetcher {
   private static final long RETRY_MICROS = 300_000;
   private static final int BLOCKS_WANTED_MAX = 2048;
   private static final int GONE_WITNESSES = 3;
+  private static final int RECENT_VIEWS = 16;
 
   private static final class Want {
     long dueMicros;
@@ -78,18 +79,19 @@ final class Fetcher {
       deliveredHeight = chain.delivered().height();
       sayHistoryIsGone.clear();
     }
-    askForCuts();
+    askForCuts(currentView);
     askForBlocks(currentView);
   }
 
-  private void askForCuts() {
+  private void askForCuts(long currentView) {
     Map<Cut.Link, Want> earlier = cutWants;
     cutWants = new HashMap<>();
     for (Cut.Link link : chain.missingCuts()) {
       Want want = renew(earlier, cutWants, link);
       if (context.nowMicros() >= want.dueMicros) {
         context.counters().count("cut_fetches");
-        int source = isNearbyTurn(want) ? context.peers().pickNearby() : context.peers().pickAny();
+        int far = farSource(want, link.view(), currentView, context.peers().pickAny());
+        int source = isNearbyTurn(want) ? context.peers().pickNearby() : far;
         context.peers().send(source, new WantCuts(link, chain.tip().height()));
       }
     }
@@ -111,8 +113,7 @@ final class Fetcher {
       wantedBlocks.addAll(missing);
       Want want = renew(earlier, wants, cut.link());
       if (context.nowMicros() >= want.dueMicros) {
-        // Until a cut is notarized, only its leader is sure to hold its blocks.
-        int far = cut.view() >= currentView ? context.terms().leaderOf(cut.view()) : any;
+        int far = farSource(want, cut.view(), currentView, any);
         requests
             .computeIfAbsent(isNearbyTurn(want) ? nearby : far, _ -> new ArrayList<>())
             .add(new Wanted(cut.height(), missing));
@@ -126,6 +127,19 @@ final class Fetcher {
           context.counters().count("block_fetches");
           context.peers().send(source, new WantBlocks(wanted));
         });
+  }
+
+  /**
+   * Until a cut is notarized, only its leader is sure to hold its blocks. For a little longer it is
+   * still the best guess, since a third of the others may just have gone silent.
+   */
+  private int farSource(Want want, long view, long currentView, int any) {
+    int leader = context.terms().leaderOf(view);
+    boolean isBestGuess =
+        want.attempts == 1
+            && currentView - view <= RECENT_VIEWS
+            && context.peers().isLinked(leader);
+    return view >= currentView || isBestGuess ? leader : any;
   }
 
   /** Counts an attempt. Attempts alternate between a neighbour, who is quick, and anyone. */

@@ -39,12 +39,12 @@ final class Librarian {
   }
 
   void onWantCuts(int peer, WantCuts want) {
-    List<Cut> cuts = new ArrayList<>();
+    Batch batch = new Batch();
     Cut.Link next = want.newest();
     for (Cut cut = chain.find(next);
-        cut != null && cut.height() > want.aboveHeight() && hasRoom(cuts);
+        cut != null && cut.height() > want.aboveHeight() && batch.hasRoom();
         cut = chain.find(next)) {
-      cuts.add(cut);
+      batch.add(cut);
       next = cut.parent();
     }
     List<Archive.Place> places = new ArrayList<>();
@@ -55,16 +55,16 @@ final class Librarian {
     }
     long lowestHeight = lowestHeight();
     if (places.isEmpty()) {
-      context.peers().send(peer, new Cuts(cuts, lowestHeight));
+      context.peers().send(peer, new Cuts(batch.cuts, lowestHeight));
       return;
     }
     readFor(
         peer,
         () -> {
-          for (int i = 0; i < places.size() && hasRoom(cuts); i++) {
-            cuts.add(archive.readCut(places.get(i)));
+          for (int i = 0; i < places.size() && batch.hasRoom(); i++) {
+            batch.add(archive.readCut(places.get(i)));
           }
-          return new Cuts(cuts, lowestHeight);
+          return new Cuts(batch.cuts, lowestHeight);
         });
   }
 
@@ -131,9 +131,19 @@ final class Librarian {
     return Math.min(archive.lowestHeight(), chain.delivered().height() + 1);
   }
 
-  private static boolean hasRoom(List<Cut> cuts) {
-    return cuts.size() < CUTS_MAX
-        && cuts.stream().mapToInt(cut -> cut.blocks().size()).sum() < BLOCK_IDS_MAX;
+  /** As many cuts as fit in one frame. */
+  private static final class Batch {
+    final List<Cut> cuts = new ArrayList<>();
+    int blockIds;
+
+    boolean hasRoom() {
+      return cuts.size() < CUTS_MAX && blockIds < BLOCK_IDS_MAX;
+    }
+
+    void add(Cut cut) {
+      cuts.add(cut);
+      blockIds += cut.blocks().size();
+    }
   }
 
   /** As many blocks as fit in one frame. */

@@ -5,11 +5,17 @@ final class Patience {
   /** How long a term may go without a finalization. */
   private static final long STALL_MICROS = 1_000_000;
 
+  /**
+   * The same while its leader is heard from. When relays fall silent, each round of votes needs an
+   * appeal, and a skip would only throw that work away.
+   */
+  private static final long STRUGGLE_MICROS = 2_000_000;
+
   /** How long a new leader may take to be heard: the widest round trip, and some. */
   private static final long SILENCE_MICROS = 450_000;
 
-  /** How long a leader whose link is down may be silent. Its cuts may still come through relays. */
-  private static final long UNLINKED_MICROS = 150_000;
+  /** How long a leader that seems away may be silent. Its cuts may still come through relays. */
+  private static final long AWAY_MICROS = 150_000;
 
   private static final long NEGLECT_MICROS = 3_000_000;
   private static final long LATE_TIME_MS = 5_000;
@@ -21,10 +27,10 @@ final class Patience {
 
   private final Context context;
   private final Order order;
+  private final RollCall rollCall;
   private long term = -1;
   private long termStartMicros;
   private long progressMicros;
-  private boolean isHalfWay;
   private long declinedTerm = -1;
   private long proposedTerm = -1;
   private long proposedMicros;
@@ -38,18 +44,18 @@ final class Patience {
   Patience(Context context, Order order) {
     this.context = context;
     this.order = order;
+    rollCall = new RollCall(context);
   }
 
   /** Starts the clocks again, as when we begin to vote. */
   void restart() {
     termStartMicros = context.nowMicros();
     progressMicros = termStartMicros;
-    isHalfWay = false;
   }
 
   void onView(long view) {
     if (context.terms().termOf(view) != term) {
-      if (term >= 0 && (progressMicros == termStartMicros || hasLiveLeaderStalled())) {
+      if (term >= 0 && hasFailed() && !isLeaderAway()) {
         quarters = Math.min(QUARTERS_MAX, quarters + (proposedTerm >= term ? 2 : 1));
       }
       term = context.terms().termOf(view);
@@ -58,19 +64,12 @@ final class Patience {
     }
   }
 
-  /**
-   * Each of the two rounds of votes gets the full time. Further notarizations earn none, since liars
-   * could help with those and withhold the second round.
-   */
-  void onNotarization() {
-    if (!isHalfWay) {
-      isHalfWay = true;
-      progressMicros = context.nowMicros();
+  void onFinalization(long view) {
+    // One that comes late, from an earlier term, says nothing for this term's leader.
+    if (context.terms().termOf(view) == term) {
+      proposedTerm = Math.max(proposedTerm, term);
+      rollCall.end();
     }
-  }
-
-  void onFinalization() {
-    isHalfWay = false;
     progressMicros = context.nowMicros();
     if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
       shrunkMicros = progressMicros;
@@ -97,6 +96,7 @@ final class Patience {
       return false;
     }
     skippedMicros = context.nowMicros();
+    rollCall.callAfter(term);
     return true;
   }
 
@@ -111,16 +111,28 @@ final class Patience {
   }
 
   private boolean hasRunOut() {
-    boolean hasProposed = proposedTerm >= term || progressMicros > termStartMicros;
+    boolean hasProposed = proposedTerm >= term;
     return declinedTerm == term
-        || context.microsSince(progressMicros) > stretch(STALL_MICROS)
+        || context.microsSince(progressMicros) > stallMicros()
         || (!hasProposed && context.microsSince(termStartMicros) > stretch(SILENCE_MICROS))
-        || (!context.peers().isLinked(leader())
-            && (!hasProposed || context.microsSince(proposedMicros) > UNLINKED_MICROS));
+        || (isLeaderAway() && (!hasProposed || context.microsSince(proposedMicros) > AWAY_MICROS));
   }
 
-  private boolean hasLiveLeaderStalled() {
-    return context.microsSince(progressMicros) > STALL_MICROS && context.peers().isLinked(leader());
+  private long stallMicros() {
+    long stallMicros = stretch(STALL_MICROS);
+    long sinceMicros = context.nowMicros() - stallMicros;
+    boolean isHeard =
+        proposedMicros >= sinceMicros || context.peers().isHeardSince(leader(), sinceMicros);
+    return isHeard ? Math.max(stallMicros, context.forCommittee(STRUGGLE_MICROS)) : stallMicros;
+  }
+
+  private boolean hasFailed() {
+    return progressMicros == termStartMicros || context.microsSince(progressMicros) > STALL_MICROS;
+  }
+
+  private boolean isLeaderAway() {
+    return !context.peers().isLinked(leader())
+        || rollCall.isUnanswered(leader(), stretch(SILENCE_MICROS));
   }
 
   /** A validator that is itself behind cannot tell a slow leader from its own slowness. */
@@ -129,6 +141,6 @@ final class Patience {
   }
 
   private int leader() {
-    return context.terms().leaderOf(context.terms().firstViewOf(term));
+    return context.terms().leaderOfTerm(term);
   }
 }

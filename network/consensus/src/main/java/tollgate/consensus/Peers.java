@@ -90,12 +90,16 @@ final class Peers {
     heardMicros[peer] = host.loop().nowMicros();
   }
 
+  boolean isHeardSince(int peer, long momentMicros) {
+    return peer == self || heardMicros[peer] >= momentMicros;
+  }
+
   /** Ourselves, and those of our group who have been heard from since a moment. */
   BitSet nearbyHeardSince(long momentMicros) {
     BitSet heard = new BitSet();
     heard.set(self);
     for (int peer : nearby) {
-      heard.set(peer, heardMicros[peer] >= momentMicros);
+      heard.set(peer, isHeardSince(peer, momentMicros));
     }
     return heard;
   }

@@ -18,7 +18,7 @@ final class Stewards {
   /** Those of the term that holds a view. */
   static int[] of(Terms terms, int committeeSize, long view) {
     long term = terms.termOf(view);
-    int nextLeader = terms.leaderOf(terms.firstViewOf(term + 1));
+    int nextLeader = terms.leaderOfTerm(term + 1);
     IntStream drawn = new SplittableRandom(term).ints(0, committeeSize);
     return IntStream.concat(IntStream.of(nextLeader), drawn)
         .distinct()

@@ -31,7 +31,11 @@ public final class Terms {
   }
 
   public int leaderOf(long view) {
-    return leaders[(int) (termOf(view) % leaders.length)];
+    return leaderOfTerm(termOf(view));
+  }
+
+  int leaderOfTerm(long term) {
+    return leaders[(int) (term % leaders.length)];
   }
 
   long firstViewOf(long term) {

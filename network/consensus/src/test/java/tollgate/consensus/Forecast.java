@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
  * machines, with execution as a cost alone. Run it with {@code tools/forecast}.
  */
 final class Forecast {
+  private static final int FAULT_SECONDS = 10;
   private static final Map<String, Tuning> DESIGNS =
       Map.of(
           "standard", Tuning.STANDARD,
@@ -33,9 +34,7 @@ final class Forecast {
     cluster.awaitReady();
     cluster.load(rate, 2);
     if (!args[5].equals("none")) {
-      double resumedSeconds =
-          (double) loseAThird(cluster, rate, args[5].equals("silence")) / SECOND;
-      System.out.printf(Locale.ROOT, "finality resumed after %.2f s; then ", resumedSeconds);
+      strike(new Outage(cluster, rate), args[5].split(":", -1));
     }
     cluster.measureFromNow();
     long frames = cluster.links.framesSent();
@@ -54,21 +53,19 @@ final class Forecast {
         100 * busy[busy.length - 1] / (seconds * SECOND));
   }
 
-  /** Ends the leader's region and others up to the limit, and times the next new final cut. */
-  private static long loseAThird(Cluster cluster, int rate, boolean isSilent) {
-    int region = cluster.leader().index % 4;
-    int size = cluster.members.size();
-    cluster.members.stream()
-        .filter(each -> each.index % 4 == region)
-        .forEach(Cluster.Member::losePower);
-    while (cluster.live().size() > 2 * size / 3 + 1) {
-      cluster.live().get(cluster.world.random().nextInt(cluster.live().size())).losePower();
+  /** Takes kill or silence, for the leader's region, or either with a count of leaders. */
+  private static void strike(Outage outage, String[] fault) {
+    if (fault.length == 1) {
+      outage.takeRegion();
+    } else {
+      outage.takeLeaders(Integer.parseInt(fault[1]));
     }
-    cluster.seemAllLinked = isSilent;
-    long startMicros = cluster.world.nowMicros();
-    while (cluster.newestCutMicros() <= startMicros) {
-      cluster.load(rate, 0.01);
-    }
-    return cluster.world.nowMicros() - startMicros;
+    outage.cluster().seemAllLinked = fault[0].equals("silence");
+    Outage.Silences silences = outage.watch(FAULT_SECONDS);
+    System.out.printf(
+        Locale.ROOT,
+        "first receipt after %d ms, longest silence after it %d ms; then ",
+        silences.firstMicros() / 1000,
+        silences.laterMicros() / 1000);
   }
 }
