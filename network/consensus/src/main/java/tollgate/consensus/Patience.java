@@ -2,14 +2,14 @@ package tollgate.consensus;
 
 /** Judges the current leader. Its verdicts cost or save time, and never bear on safety. */
 final class Patience {
-  /** How long a term may go without a finalization. */
-  private static final long STALL_MICROS = 1_000_000;
-
   /**
-   * The same while its leader is heard from. When relays fall silent, each round of votes needs an
-   * appeal, and a skip would only throw that work away.
+   * How long a term may go without a finalization. When relays fall silent, each round of votes
+   * needs an appeal, and an earlier skip would only throw that work away.
    */
-  private static final long STRUGGLE_MICROS = 2_000_000;
+  private static final long STALL_MICROS = 2_000_000;
+
+  /** How long without a cut before we call the roll. An idle leader cuts every 400 ms. */
+  private static final long QUIET_MICROS = 600_000;
 
   /** How long a new leader may take to be heard: the widest round trip, and some. */
   private static final long SILENCE_MICROS = 450_000;
@@ -55,7 +55,7 @@ final class Patience {
 
   void onView(long view) {
     if (context.terms().termOf(view) != term) {
-      if (term >= 0 && hasFailed() && !isLeaderAway()) {
+      if (term >= 0 && mayHaveBeenHasty()) {
         quarters = Math.min(QUARTERS_MAX, quarters + (proposedTerm >= term ? 2 : 1));
       }
       term = context.terms().termOf(view);
@@ -65,11 +65,7 @@ final class Patience {
   }
 
   void onFinalization(long view) {
-    // One that comes late, from an earlier term, says nothing for this term's leader.
-    if (context.terms().termOf(view) == term) {
-      proposedTerm = Math.max(proposedTerm, term);
-      rollCall.end();
-    }
+    proposedTerm = Math.max(proposedTerm, context.terms().termOf(view));
     progressMicros = context.nowMicros();
     if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
       shrunkMicros = progressMicros;
@@ -81,6 +77,7 @@ final class Patience {
     if (context.terms().termOf(view) <= term + 1) {
       proposedTerm = Math.max(proposedTerm, context.terms().termOf(view));
       proposedMicros = context.nowMicros();
+      rollCall.end();
     }
   }
 
@@ -92,11 +89,13 @@ final class Patience {
 
   /** Whether to vote to skip now. A validator that is alone in this repeats it only so often. */
   boolean takeTurnToSkip() {
+    if (context.microsSince(proposedMicros) > stretch(QUIET_MICROS)) {
+      rollCall.callFrom(term);
+    }
     if (!hasRunOut() || context.microsSince(skippedMicros) < SKIP_GAP_MICROS) {
       return false;
     }
     skippedMicros = context.nowMicros();
-    rollCall.callAfter(term);
     return true;
   }
 
@@ -113,21 +112,17 @@ final class Patience {
   private boolean hasRunOut() {
     boolean hasProposed = proposedTerm >= term;
     return declinedTerm == term
-        || context.microsSince(progressMicros) > stallMicros()
+        || context.microsSince(progressMicros) > stretch(STALL_MICROS)
         || (!hasProposed && context.microsSince(termStartMicros) > stretch(SILENCE_MICROS))
         || (isLeaderAway() && (!hasProposed || context.microsSince(proposedMicros) > AWAY_MICROS));
   }
 
-  private long stallMicros() {
-    long stallMicros = stretch(STALL_MICROS);
-    long sinceMicros = context.nowMicros() - stallMicros;
-    boolean isHeard =
-        proposedMicros >= sinceMicros || context.peers().isHeardSince(leader(), sinceMicros);
-    return isHeard ? Math.max(stallMicros, context.forCommittee(STRUGGLE_MICROS)) : stallMicros;
-  }
-
-  private boolean hasFailed() {
-    return progressMicros == termStartMicros || context.microsSince(progressMicros) > STALL_MICROS;
+  /** Whether the term that is ending failed, under a leader who may be up. */
+  private boolean mayHaveBeenHasty() {
+    boolean hasFailed =
+        progressMicros == termStartMicros || context.microsSince(progressMicros) > STALL_MICROS / 2;
+    return hasFailed
+        && (proposedTerm >= term ? context.peers().isLinked(leader()) : !isLeaderAway());
   }
 
   private boolean isLeaderAway() {
