@@ -78,29 +78,29 @@ final class Books {
     report().addReductions(steps);
     reductions += steps;
     Stack.Halves halves = hand.split(steps);
-    for (Value value : halves.first().runs()) {
-      spent += release((Stack.Tokens) value, Fate.SPENT);
+    for (int i = 0; i < halves.first().runCount(); i++) {
+      spent += release(halves.first().run(i), Fate.SPENT);
     }
     return halves.rest();
   }
 
   void sendHome(Stack stack) {
-    for (Value value : stack.runs()) {
-      Stack.Tokens run = (Stack.Tokens) value;
+    for (int i = 0; i < stack.runCount(); i++) {
+      Stack.Tokens run = stack.run(i);
       report().credit(run.home(), release(run, Fate.RETURNED));
     }
   }
 
   void deposit(Stack stack, Hash purse) {
-    for (Value value : stack.runs()) {
-      Stack.Tokens run = (Stack.Tokens) value;
+    for (int i = 0; i < stack.runCount(); i++) {
+      Stack.Tokens run = stack.run(i);
       report().credit(purse, release(run, run.home().equals(purse) ? Fate.RETURNED : Fate.PAID));
     }
   }
 
   void rehome(Stack stack, Hash home) {
-    for (Value value : stack.runs()) {
-      changeHeld(home, release((Stack.Tokens) value, Fate.PAID));
+    for (int i = 0; i < stack.runCount(); i++) {
+      changeHeld(home, release(stack.run(i), Fate.PAID));
     }
   }
 

@@ -47,7 +47,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
       Term term = terms.next();
       long amount = 0;
       for (Stack stack : term.stacks()) {
-        runsSeen += stack.runs().size();
+        runsSeen += stack.runCount();
         for (var run : stack.runs()) {
           amount += ((Stack.Tokens) run).home().equals(purse) ? run.tokens() : 0;
         }

@@ -148,13 +148,13 @@ final class Interpreter {
     Value time =
         receive.deadline() == null ? null : evaluator.evaluate(receive.deadline().timeMs());
     activation.step(receive.at(), Steps.PARK);
-    List<Port> ports = new ArrayList<>(channels.length);
+    Port[] ports = new Port[channels.length];
     for (int i = 0; i < channels.length; i++) {
-      ports.add(Ports.forReceive(channels[i], binds.get(i).shape(), activation));
+      ports[i] = Ports.forReceive(channels[i], binds.get(i).shape(), activation);
     }
     Rope captures = activation.capture(receive.body().captures());
     long reserve = amount(receive.reserve(), capture -> captures.get(capture).size());
-    activation.add(new Effect.Park(receive, ports, captures, reserve, timeOf(time)));
+    activation.add(new Effect.Park(receive, List.of(ports), captures, reserve, timeOf(time)));
   }
 
   /** A time in the past becomes the present, so that no timer can jump the queue. */

@@ -120,7 +120,7 @@ final class Room {
 
   /** About what the hand weighs once it is shared out, which cuts a run at each border. */
   private static long fuelBytes(Activation activation, int terms) {
-    long runs = Math.min(activation.hand().runs().size() + terms - 1L, activation.promised());
+    long runs = Math.min(activation.hand().runCount() + terms - 1L, activation.promised());
     return terms * Stack.EMPTY.footprint() + runs * Footprint.RUN_OF_TOKENS;
   }
 

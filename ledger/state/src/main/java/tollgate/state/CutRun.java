@@ -88,12 +88,14 @@ final class CutRun {
 
   private List<List<Candidate>> takeInLanes() {
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
+    EntryLookahead lookahead = new EntryLookahead(cut);
     int lastIndex = -1;
     for (Cut.Lane lane : cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
       lastIndex = lane.index();
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
       for (Cut.Entry entry : lane.entries()) {
+        lookahead.next();
         Dropped.Reason reason = takeIn(lane.index(), entry, candidates);
         if (reason != null) {
           dropped.add(new Dropped(lane.index(), entry.authorized(), reason));

@@ -4,12 +4,13 @@ import java.util.function.Supplier;
 
 /** Whoever may do a cut's pure hashing on the side. No result depends on where or when. */
 public interface Helper {
-  /** Leaves each job to the ledger's own thread. */
+  /** Does each job at once on the ledger's own thread, while its input is still in the cache. */
   Helper NONE =
       new Helper() {
         @Override
         public <T> Supplier<T> offer(Supplier<T> job) {
-          return job;
+          T result = job.get();
+          return () -> result;
         }
       };
 

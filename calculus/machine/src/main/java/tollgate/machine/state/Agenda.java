@@ -13,9 +13,9 @@ import tollgate.codec.Hash;
  * The index of work to do: open runs, each author's queue of tasks, and the carry queue's turns.
  */
 public final class Agenda {
-  private final Map<Long, Run> runs = new HashMap<>();
+  private final SerialMap<Run> runs = new SerialMap<>();
   private final Map<Hash, Run> firstRuns = new HashMap<>();
-  private final Map<Long, TreeSet<Task>> queues = new HashMap<>();
+  private final SerialMap<TreeSet<Task>> queues = new SerialMap<>();
   private final TreeMap<Long, Term.Turn> turns = new TreeMap<>();
   private int tasks;
 
@@ -67,14 +67,17 @@ public final class Agenda {
   }
 
   void add(Task task) {
-    queues.computeIfAbsent(task.author(), _ -> new TreeSet<>()).add(task);
+    queues.getOrAdd(task.author(), TreeSet::new).add(task);
     runOf(task).tasks++;
     tasks++;
   }
 
   void remove(Task task) {
-    queues.computeIfPresent(
-        task.author(), (_, queue) -> queue.remove(task) && queue.isEmpty() ? null : queue);
+    TreeSet<Task> queue = Objects.requireNonNull(queues.get(task.author()), "a task is queued");
+    queue.remove(task);
+    if (queue.isEmpty()) {
+      queues.remove(task.author());
+    }
     runOf(task).tasks--;
     tasks--;
   }

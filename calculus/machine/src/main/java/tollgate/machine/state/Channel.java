@@ -25,9 +25,11 @@ public final class Channel {
   private static final int KEYED_BYTES_MAX = 256;
 
   private final Port port;
-  private final NavigableMap<Long, Message> messages = new TreeMap<>();
-  private final NavigableMap<Long, Continuation> unkeyedWaiting = new TreeMap<>();
-  private final NavigableMap<Place, Continuation> keyedWaiting = new TreeMap<>();
+  private final Line<Message> messages = new Line<>();
+  private final Line<Continuation> unkeyedWaiting = new Line<>();
+
+  /** Absent while no bind waits by key. */
+  private @Nullable NavigableMap<Place, Continuation> keyedWaiting;
 
   /** Built when a bind first asks by key, which on most channels none does. */
   private @Nullable NavigableMap<Place, Message> messagesByKey;
@@ -58,7 +60,7 @@ public final class Channel {
   /** The oldest message from a serial on that passes a test, of those that fit a bind's key. */
   public @Nullable Message firstMessage(long key, long fromSerial, Predicate<Message> test) {
     Iterator<Message> candidates =
-        key == NO_KEY ? from(fromSerial, messages) : filedUnder(key, fromSerial, messagesByKey());
+        key == NO_KEY ? messages.from(fromSerial) : filedUnder(key, fromSerial, messagesByKey());
     for (Message next = next(candidates); next != null; next = next(candidates)) {
       if (test.test(next)) {
         return next;
@@ -73,7 +75,7 @@ public final class Channel {
     if (!hasWaiting()) {
       return null;
     }
-    Iterator<Continuation> unkeyed = from(fromSerial, unkeyedWaiting);
+    Iterator<Continuation> unkeyed = unkeyedWaiting.from(fromSerial);
     Iterator<Continuation> keyed = filedUnder(key, fromSerial, keyedWaiting);
     Continuation any = next(unkeyed);
     Continuation same = next(keyed);
@@ -89,18 +91,18 @@ public final class Channel {
   }
 
   public boolean holds(Message message) {
-    return messages.containsKey(message.serial());
+    return messages.holds(message);
   }
 
   void add(Message message) {
-    messages.put(message.serial(), message);
+    messages.add(message);
     if (messagesByKey != null) {
       messagesByKey.put(new Place(message.key(), message.serial()), message);
     }
   }
 
   void remove(Message message) {
-    messages.remove(message.serial());
+    messages.remove(message);
     if (messagesByKey != null) {
       messagesByKey.remove(new Place(message.key(), message.serial()));
     }
@@ -109,8 +111,9 @@ public final class Channel {
   void add(Continuation continuation, int bind) {
     long key = continuation.key(bind);
     if (key == NO_KEY) {
-      unkeyedWaiting.put(continuation.serial(), continuation);
+      unkeyedWaiting.add(continuation);
     } else {
+      keyedWaiting = keyedWaiting == null ? new TreeMap<>() : keyedWaiting;
       keyedWaiting.put(new Place(key, continuation.serial()), continuation);
     }
   }
@@ -118,9 +121,10 @@ public final class Channel {
   void remove(Continuation continuation, int bind) {
     long key = continuation.key(bind);
     if (key == NO_KEY) {
-      unkeyedWaiting.remove(continuation.serial());
-    } else {
+      unkeyedWaiting.remove(continuation);
+    } else if (keyedWaiting != null) {
       keyedWaiting.remove(new Place(key, continuation.serial()));
+      keyedWaiting = keyedWaiting.isEmpty() ? null : keyedWaiting;
     }
   }
 
@@ -129,7 +133,7 @@ public final class Channel {
   }
 
   public boolean hasWaiting() {
-    return !unkeyedWaiting.isEmpty() || !keyedWaiting.isEmpty();
+    return !unkeyedWaiting.isEmpty() || keyedWaiting != null;
   }
 
   boolean isEmpty() {
@@ -137,28 +141,27 @@ public final class Channel {
   }
 
   void forEach(Consumer<Term> action) {
-    messages.values().forEach(action);
-    unkeyedWaiting.values().forEach(action);
-    keyedWaiting.values().forEach(action);
+    messages.from(0).forEachRemaining(action);
+    unkeyedWaiting.from(0).forEachRemaining(action);
+    if (keyedWaiting != null) {
+      keyedWaiting.values().forEach(action);
+    }
   }
 
   private NavigableMap<Place, Message> messagesByKey() {
     if (messagesByKey == null) {
       messagesByKey = new TreeMap<>();
-      for (Message message : messages.values()) {
+      for (Iterator<Message> all = messages.from(0); all.hasNext(); ) {
+        Message message = all.next();
         messagesByKey.put(new Place(message.key(), message.serial()), message);
       }
     }
     return messagesByKey;
   }
 
-  private static <T> Iterator<T> from(long fromSerial, NavigableMap<Long, T> bySerial) {
-    return (fromSerial == 0 ? bySerial : bySerial.tailMap(fromSerial)).values().iterator();
-  }
-
   private static <T> Iterator<T> filedUnder(
-      long key, long fromSerial, NavigableMap<Place, T> filed) {
-    if (filed.isEmpty()) {
+      long key, long fromSerial, @Nullable NavigableMap<Place, T> filed) {
+    if (filed == null || filed.isEmpty()) {
       return Collections.emptyIterator();
     }
     Place end = new Place(key, Long.MAX_VALUE);

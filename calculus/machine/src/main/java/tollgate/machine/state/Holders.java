@@ -36,7 +36,7 @@ final class Holders {
       return;
     }
     for (Stack stack : term.stacks()) {
-      if (stack.runs().size() > FILED_RUNS_MAX) {
+      if (stack.runCount() > FILED_RUNS_MAX) {
         action.accept(MANY_PURSES);
       } else {
         stack.runs().forEach(run -> action.accept(((Stack.Tokens) run).home()));

@@ -68,7 +68,7 @@ public final class Occupancy {
 
   private record Program(Code code, int residents) {}
 
-  private final Map<Long, Tenant> tenants = new HashMap<>();
+  private final SerialMap<Tenant> tenants = new SerialMap<>();
   private final Map<Hash, Signer> signers = new HashMap<>();
   private final Map<Hash, Program> programs = new HashMap<>();
 

@@ -20,9 +20,10 @@ import tollgate.machine.value.Shared;
  */
 final class Records {
   private static final int TERM_KEY_TAG = 0xFF;
+  private static final Hash[] NO_REFERENCES = {};
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record StoredTerm(Term term, Hash key, Hash[] references) {}
+  private record StoredTerm(Term term, Hash[] references) {}
 
   private static final class StoredShared {
     final Hash[] references;
@@ -45,7 +46,8 @@ final class Records {
     Pending(@Nullable Shared source, RecordWriter.Draft draft) {
       this.source = source;
       this.draft = draft;
-      this.references = new Hash[draft.references().size()];
+      this.references =
+          draft.references().isEmpty() ? NO_REFERENCES : new Hash[draft.references().size()];
     }
 
     byte[] bytes() {
@@ -53,7 +55,7 @@ final class Records {
     }
   }
 
-  private final Map<Long, StoredTerm> terms = new HashMap<>();
+  private final SerialMap<StoredTerm> terms = new SerialMap<>();
   private final Map<Hash, StoredShared> shared = new HashMap<>();
   private final RecordWriter writer = new RecordWriter();
   private final Occupancy occupancy;
@@ -74,17 +76,17 @@ final class Records {
   Map<Hash, byte @Nullable []> apply(Collection<Term> added, Collection<Long> removedSerials) {
     Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
     ArrayDeque<Hash[]> released = new ArrayDeque<>();
+    // Two loops, so that the cache misses of the first need not wait for the hashing.
     for (Long serial : removedSerials) {
       StoredTerm old = Objects.requireNonNull(terms.remove(serial), "a term was removed twice");
-      changes.put(old.key(), null);
       released.add(old.references());
     }
+    removedSerials.forEach(serial -> changes.put(keyOf(serial), null));
     for (Term term : added) {
       Pending record = new Pending(null, writer.write(term));
       storeReferences(record, changes);
-      Hash key = keyOf(term.serial());
-      terms.put(term.serial(), new StoredTerm(term, key, record.references));
-      changes.put(key, record.bytes());
+      terms.put(term.serial(), new StoredTerm(term, record.references));
+      changes.put(keyOf(term.serial()), record.bytes());
     }
     // Releasing comes last, so that what only changed hands is not removed and written again.
     while (!released.isEmpty()) {

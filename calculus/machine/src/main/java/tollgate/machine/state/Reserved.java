@@ -11,7 +11,7 @@ import tollgate.codec.Hash;
 
 /** The index of reservations: by deployment, by the addresses that they pin, and by age. */
 public final class Reserved {
-  private final Map<Long, Term.Reservation> byAuthor = new HashMap<>();
+  private final SerialMap<Term.Reservation> byAuthor = new SerialMap<>();
   private final Map<Hash, Integer> pins = new HashMap<>();
   private final TreeMap<Long, Term.Reservation> withDeposits = new TreeMap<>();
 

@@ -2,9 +2,7 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -17,7 +15,7 @@ public final class Timetable {
   /** How many of one author's timers fire in one cut. */
   public static final int AUTHOR_TIMERS_MAX = 100;
 
-  private final Map<Long, NavigableMap<Place, Term>> byAuthor = new HashMap<>();
+  private final SerialMap<NavigableMap<Place, Term>> byAuthor = new SerialMap<>();
 
   /** Each author's terms, under the place of the earliest. */
   private final NavigableMap<Place, NavigableMap<Place, Term>> byEarliest = new TreeMap<>();
@@ -73,8 +71,7 @@ public final class Timetable {
 
   /** The terms of the same author, no longer filed under their earliest, which may change. */
   private NavigableMap<Place, Term> takeOut(Term timed) {
-    NavigableMap<Place, Term> terms =
-        byAuthor.computeIfAbsent(authorOf(timed), _ -> new TreeMap<>());
+    NavigableMap<Place, Term> terms = byAuthor.getOrAdd(authorOf(timed), TreeMap::new);
     if (!terms.isEmpty()) {
       byEarliest.remove(terms.firstKey());
     }

@@ -219,13 +219,26 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       this.items = items;
       super.size = items.length;
       for (Value item : items) {
-        super.depth = Math.max(super.depth, item.depth());
-        super.bytes += item.bytes();
-        super.tokens += item.tokens();
-        super.newestRun = Math.max(super.newestRun, item.newestRun());
-        super.footprint += item.footprint();
+        // Naming the common classes lets the compiler inline five calls for each item.
+        switch (item) {
+          case Name name -> weigh(name);
+          case Value.Blob blob -> weigh(blob);
+          case Value.Text text -> weigh(text);
+          case Value.Int number -> weigh(number);
+          case Stack stack -> weigh(stack);
+          case Stack.Tokens run -> weigh(run);
+          default -> weigh(item);
+        }
       }
       super.footprint += Footprint.ofShared(super.bytes);
+    }
+
+    private void weigh(Value item) {
+      super.depth = Math.max(super.depth, item.depth());
+      super.bytes += item.bytes();
+      super.tokens += item.tokens();
+      super.newestRun = Math.max(super.newestRun, item.newestRun());
+      super.footprint += item.footprint();
     }
 
     private Leaf merge(Leaf after) {

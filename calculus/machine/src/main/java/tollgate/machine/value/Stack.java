@@ -2,11 +2,12 @@ package tollgate.machine.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 
 /** Tokens, as a run-length list of {@link Tokens}. Joining and splitting take logarithmic time. */
-public record Stack(Rope runs) implements Value {
+public final class Stack implements Value {
   public static final Stack EMPTY = new Stack(Rope.EMPTY);
 
   /**
@@ -47,8 +48,23 @@ public record Stack(Rope runs) implements Value {
   /** The two sides of a split. */
   public record Halves(Stack first, Stack rest) {}
 
+  /** Most stacks are one run, and their rope is made only when it is asked for. */
+  private final @Nullable Tokens only;
+
+  private final Rope several;
+
+  public Stack(Rope runs) {
+    this.only = runs.size() == 1 && runs.get(0) instanceof Tokens run ? run : null;
+    this.several = only == null ? runs : Rope.EMPTY;
+  }
+
+  private Stack(Tokens only) {
+    this.only = only;
+    this.several = Rope.EMPTY;
+  }
+
   public static Stack of(Hash source, Hash home, long count) {
-    return count == 0 ? EMPTY : new Stack(Rope.of(new Tokens(source, home, count)));
+    return count == 0 ? EMPTY : new Stack(new Tokens(source, home, count));
   }
 
   /** The stacks among some values. */
@@ -65,21 +81,29 @@ public record Stack(Rope runs) implements Value {
     return stacks;
   }
 
+  public Rope runs() {
+    return only != null ? Rope.of(only) : several;
+  }
+
+  public int runCount() {
+    return only != null ? 1 : several.size();
+  }
+
   public Tokens run(int index) {
-    return (Tokens) runs.get(index);
+    return only != null ? only : (Tokens) several.get(index);
   }
 
   public Stack join(Stack after) {
-    if (runs.isEmpty() || after.runs.isEmpty()) {
-      return runs.isEmpty() ? after : this;
+    if (runCount() == 0 || after.runCount() == 0) {
+      return runCount() == 0 ? after : this;
     }
-    Tokens last = run(runs.size() - 1);
+    Tokens last = run(runCount() - 1);
     Tokens next = after.run(0);
     if (!last.source.equals(next.source) || !last.home.equals(next.home)) {
-      return new Stack(runs.concat(after.runs));
+      return new Stack(runs().concat(after.runs()));
     }
-    Rope merged = after.runs.splice(0, 1, next.withCount(last.count + next.count));
-    return new Stack(runs.slice(0, runs.size() - 1).concat(merged));
+    Rope merged = after.runs().splice(0, 1, next.withCount(last.count + next.count));
+    return new Stack(runs().slice(0, runCount() - 1).concat(merged));
   }
 
   /** Splits off the first so many tokens, which it must hold. */
@@ -87,14 +111,13 @@ public record Stack(Rope runs) implements Value {
     if (count == 0 || count == tokens()) {
       return count == 0 ? new Halves(EMPTY, this) : new Halves(this, EMPTY);
     }
-    if (runs.size() == 1) {
-      Tokens all = run(0);
+    if (only != null) {
       return new Halves(
-          of(all.source, all.home, count), of(all.source, all.home, all.count - count));
+          new Stack(only.withCount(count)), new Stack(only.withCount(only.count - count)));
     }
-    int whole = runs.itemsWithin(count);
-    Rope first = runs.slice(0, whole);
-    Rope rest = runs.slice(whole, runs.size());
+    int whole = several.itemsWithin(count);
+    Rope first = several.slice(0, whole);
+    Rope rest = several.slice(whole, several.size());
     long missing = count - first.tokens();
     if (missing > 0) {
       Tokens cut = run(whole);
@@ -106,7 +129,7 @@ public record Stack(Rope runs) implements Value {
 
   @Override
   public long footprint() {
-    return runs.footprint();
+    return only != null ? only.footprint() + Footprint.ofShared(only.bytes()) : several.footprint();
   }
 
   @Override
@@ -116,11 +139,11 @@ public record Stack(Rope runs) implements Value {
 
   @Override
   public long bytes() {
-    return Limits.NODE_BYTES + runs.bytes();
+    return Limits.NODE_BYTES + (only != null ? only.bytes() : several.bytes());
   }
 
   @Override
   public long tokens() {
-    return runs.tokens();
+    return only != null ? only.count : several.tokens();
   }
 }

@@ -1,0 +1,58 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.merge.Prefetch;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Parties;
+
+/**
+ * Warms the cache for a cut's entries, a batch at a time, and decides nothing. Each was decoded on
+ * another thread, long ago, into a dozen objects.
+ */
+final class EntryLookahead {
+  private static final int BATCH = 128;
+
+  private final List<Cut.Entry> entries = new ArrayList<>();
+  private final Prefetch prefetch = new Prefetch();
+  private int taken;
+
+  EntryLookahead(Cut cut) {
+    cut.lanes().forEach(lane -> entries.addAll(lane.entries()));
+  }
+
+  /** Call it before taking in each entry. */
+  void next() {
+    if (taken % BATCH == 0) {
+      warm(entries.subList(taken, Math.min(taken + BATCH, entries.size())));
+    }
+    taken++;
+  }
+
+  /** The loops are short, so that many of their loads are in flight at once. */
+  private void warm(List<Cut.Entry> batch) {
+    long sum = 0;
+    for (Cut.Entry entry : batch) {
+      Authorized authorized = entry.authorized();
+      sum += authorized.id().w3() + authorized.deployment().intent().nonce();
+    }
+    for (Cut.Entry entry : batch) {
+      Intent intent = entry.authorized().deployment().intent();
+      sum += intent.window().fromMs() + intent.program().w3() + intent.arguments().length();
+    }
+    for (Cut.Entry entry : batch) {
+      Parties parties = entry.authorized().parties();
+      sum += parties.caller().w3() + parties.payer().w3() + parties.purses().getLast().w3();
+    }
+    for (Cut.Entry entry : batch) {
+      List<Import> imports = entry.authorized().deployment().intent().imports();
+      if (!imports.isEmpty()) {
+        Import first = imports.getFirst();
+        sum += first.pin().w3() + first.name().publisher().w3() + first.name().label().length();
+      }
+    }
+    prefetch.keep(sum);
+  }
+}
