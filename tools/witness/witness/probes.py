@@ -67,11 +67,12 @@ class Probes:
                 step()
                 wait_s = period_s
 
-        # Each validator has its own poller, so that one that hangs hides no other.
+        # Each validator has its own pollers, so that one that hangs hides no other.
         poll_s = self._api.size / _POLLS_A_SECOND
         steps: list[tuple[float, Callable[[], None]]]
         steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (1.0, self._cheat)]
-        steps += [(poll_s, partial(self._poll, each)) for each in range(self._api.size)]
+        for poll in (self._poll, self._poll_balances):
+            steps += [(poll_s, partial(poll, each)) for each in range(self._api.size)]
         with ThreadPoolExecutor(len(steps)) as pool:
             loops = [pool.submit(repeat, *step) for step in steps]
             try:
@@ -121,9 +122,12 @@ class Probes:
             view = self._api.metrics(validator).metric("view")
             self.view = max(self.view, view)
         self._api.latest(validator)
-        self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
         if self._signed:
             self._api.lookup(validator, self._random.choice(self._signed).id)
+
+    def _poll_balances(self, validator: int) -> None:
+        """Apart from the rest, since a balance waits for a certificate all through a stall."""
+        self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
 
     def _some(self, count: int) -> list[int]:
         return self._random.sample(range(self._api.size), min(count, self._api.size))
