@@ -149,8 +149,49 @@ Two things showed only on real validators. Long waits made honest bids late and 
 standing, so both count a quarter while the door is limited. And at 3,500 a second one busy validator of 300 fell 13 s behind while the
 network was well, so a door now closes as soon as a quorum is 0.75 s ahead of it.
 
+## Late bids
+
+After a five-fold burst on 300 validators, the worst region's p99 was 5.8 s and some deployments waited 14 s ([scale.md](scale.md)). We had
+blamed the connections' credit. It was the payers'.
+
+A throwaway model showed it: 300 real doors and lanes, one real ledger, the freight workload, an imitation of the client, and in place of consensus
+a queue that serves 3,400 a second. Every denial was of a payer in doubt on a connection in good standing. The auctions that a burst opens draw more
+bids than the lower rate has room for, so the generator sends them late, and for many seconds most are refused. A busy payer's 40 free refusals were then gone, however
+long its good record. All doors learn that from the same cuts, so failing over did not help, and each door's part of the ration for the doubted is one
+deployment in 4.5 s. Its bids then came later still. With four validators that part is 16 a second, which is why small networks hide the fault.
+
+| Option | Why not, or why |
+|---|---|
+| Forgive calls to a retired name | Not built. Anyone can retire a program once and call it for nothing ever after |
+| Forgive those that were admitted before the retirement | Not built. A sender can time its own retirements, and honest retries after a stall come later |
+| Read the doubted's ration off the blocks, as the dear budget is | Not built. It would let more in during a flood's first seconds, which are already the worst |
+| **Save what a good record earns** | Kept. Three deployments that run still buy one refusal, but it can be had later, up to 1,000 |
+
+So a hostile sender gets no refusal that it could not have had before. Savings do not pay for long runs or copies. An expired deployment used to earn
+credit, though it is free, and now earns none. `LateCallsTest` holds both: without savings, 91 of its 200 late bids are denied.
+
+| In the model, from 10 s before the burst | Worst region's p99, ms | Longest wait | Denials |
+|---|---|---|---|
+| A burst of 5 s, four seeds, before | 7,245 to 8,828 | 15 to 21 s | 2,592 to 4,473 |
+| The first three of them, after | 1,513 to 1,521 | 1.6 s | none |
+| A burst of 10 s, serving 4,000 a second, one seed, before | 8,687 | 23 s | 11,162 |
+| The same, after | 844 | 0.9 s | none |
+
+It has not been repeated on 300 real validators. Four real ones, on three shared cores, denied nothing before or after in a burst from 500 to 2,500 a
+second. They let in 47 and 22 on probation, and both audits were clean.
+
+## Stalls
+
+We expected the same after a stall, and were wrong. In that model, before the change, stalls of 4, 6, 12 and 15 s put no one's deployment on hold for doubt: refusals count a
+quarter while the door is limited. Receipts flowed from the first cut on. With 5,000 served a second, all that had waited was through within 4 s.
+
+The window shrinks on waits that a stall made long, though they say nothing of the network's limit. We left that. After 15 s, with 2,500 served a second, the network was
+still four-fifths full in its worst half second. What did prolong a stall was [the API](api-under-flood.md#turned-away-by-a-stall).
+
 ## What remains
 
+- A payer with no record whose calls are nearly all refused is doubted after 40, and on a large network then waits seconds for each.
+- A deployment whose window closes between the door and the cut is free, and costs no credit. Only its payer's share bounds those.
 - A sender with many keys and connections who sends only light, funded calls to programs in use is a customer, and can load the network
   as far as its fees go. Sixteen runs before a flood make a program count as in use.
 - A flood that keeps opening connections shares the newcomers' rate with honest newcomers, and mostly wins it.

@@ -143,7 +143,7 @@ final class Reputation {
       }
       Shipped origin = shipped.remove(receipt.id());
       if (origin != null) {
-        settle(origin, sourceOf.apply(receipt.id()), wasteOf(receipt, blame), nowMicros);
+        settle(origin, sourceOf.apply(receipt.id()), receipt, blame, nowMicros);
       }
     }
     for (Dropped dropped : cut.applied().dropped()) {
@@ -159,16 +159,26 @@ final class Reputation {
     }
   }
 
-  private void settle(Shipped shipped, OptionalLong source, long waste, long nowMicros) {
+  /** A refusal costs its sender nothing. Expiry is no one's fault: the network may have stalled. */
+  private void settle(
+      Shipped shipped, OptionalLong source, Receipt receipt, long blame, long nowMicros) {
+    if (receipt.refusal() instanceof Refusal.Expired) {
+      return;
+    }
     Hash payer = shipped.entry().authorized().payer();
-    if (waste == 0) {
+    long excess = Cost.ofSteps(Cost.stepsOf(receipt)) - Cost.LIGHT_MAX;
+    if (receipt.refusal() != null) {
+      conduct.charge(shipped.lane(), blame);
+      payers.chargeRefusal(payer, blame, nowMicros);
+      source.ifPresent(known -> sources.chargeRefusal(known, blame, nowMicros));
+    } else if (excess > 0) {
+      conduct.charge(shipped.lane(), Math.min(excess, Cost.MIDDLING_MAX));
+      payers.charge(payer, excess, nowMicros);
+      source.ifPresent(known -> sources.charge(known, excess, nowMicros));
+    } else {
       conduct.reward(shipped.lane(), nowMicros);
       payers.reward(payer, nowMicros);
       source.ifPresent(known -> sources.reward(known, nowMicros));
-    } else {
-      conduct.charge(shipped.lane(), Math.min(waste, Cost.MIDDLING_MAX));
-      payers.charge(payer, waste, nowMicros);
-      source.ifPresent(known -> sources.charge(known, waste, nowMicros));
     }
   }
 
@@ -178,14 +188,6 @@ final class Reputation {
 
   boolean isCalm() {
     return calm.holds(now());
-  }
-
-  /** A refusal costs its sender nothing. Expiry is no one's fault: the network may have stalled. */
-  private static long wasteOf(Receipt receipt, long ofRefusal) {
-    if (receipt.refusal() != null) {
-      return receipt.refusal() instanceof Refusal.Expired ? 0 : ofRefusal;
-    }
-    return Math.max(0, Cost.ofSteps(Cost.stepsOf(receipt)) - Cost.LIGHT_MAX);
   }
 
   private boolean isWaste(Dropped dropped) {

@@ -32,12 +32,38 @@ class SharesTest {
     Credits<Long> standings = new Credits<>();
     for (int i = 0; i < 100_000; i++) {
       if (i % 4 == 0) {
-        standings.charge(1L, Cost.TYPICAL, 0);
+        standings.chargeRefusal(1L, Cost.TYPICAL, 0);
       } else {
         standings.reward(1L, 0);
       }
     }
     assertThat(standings.isGood(1L, 0)).isTrue();
+  }
+
+  @Test
+  void savingsHaveACeilingAndPayOnlyForRefusals() {
+    Credits<Long> standings = new Credits<>();
+    for (int i = 0; i < 100_000; i++) {
+      standings.reward(1L, 0);
+      standings.reward(2L, 0);
+    }
+    standings.chargeRefusal(1L, Credits.SAVED_MAX + Credits.CREDIT - 1, 0);
+    assertThat(standings.isGood(1L, 0)).isTrue();
+    standings.chargeRefusal(1L, 1, 0);
+    assertThat(standings.isGood(1L, 0)).isFalse();
+
+    standings.charge(2L, Credits.CREDIT, 0);
+    assertThat(standings.isGood(2L, 0)).isFalse();
+  }
+
+  @Test
+  void aCrowdOfGoodSendersDoesNotPushOutADebt() {
+    Credits<Long> standings = new Credits<>();
+    standings.chargeRefusal(0L, Credits.CREDIT, 0);
+    for (long other = 1; other < 100_000; other++) {
+      standings.reward(other, 0);
+    }
+    assertThat(standings.isGood(0L, 0)).isFalse();
   }
 
   @Test
