@@ -27,15 +27,20 @@ class WideFloodTest {
   private static final Hash WAKER = Hash.ofText("waker");
   private static final long SMALL_COST = Cost.ofEntry(240, 1);
 
-  private enum Abuse {
-    JUNK,
-    BAD_SIGNATURE,
-    BAD_PROOF,
-    BLOATED,
-    UNFUNDED,
-    DUPLICATE,
-    LONG_RUN
+  private interface Abuse {
+    void send(int door, long source, int bytes);
   }
+
+  /** A throttle cannot tell apart the three kinds that fail their check, or the two that pass. */
+  private final List<Abuse> allKinds =
+      List.of(
+          this::junk,
+          this::failing,
+          this::failing,
+          this::bloated,
+          this::failing,
+          this::bloated,
+          this::longRun);
 
   private final long[] dearCost = new long[SECONDS];
   private final long[] lightCost = new long[SECONDS];
@@ -50,7 +55,7 @@ class WideFloodTest {
   @ValueSource(ints = {16, 300, 1000})
   void aFloodOfAllKindsCostsAFewHundredthsOfACoreWhateverTheCommitteesSize(int size) {
     open(size);
-    flood(4, publishing(2_000), Abuse.values());
+    flood(4, publishing(2_000), allKinds);
 
     assertBounds(250_000, 50_000);
     assertThat(publisherWaitsMicros).hasSize(2).allMatch(wait -> wait < 4_000_000);
@@ -60,7 +65,7 @@ class WideFloodTest {
   @ValueSource(ints = {4, RECONNECTING})
   void smallDeploymentsThatWakeLongRunsAreBoundedToo(int connections) {
     open(300);
-    flood(connections, _ -> {}, Abuse.LONG_RUN);
+    flood(connections, _ -> {}, List.of(this::longRun));
 
     assertBounds(600_000, 100_000);
   }
@@ -79,7 +84,7 @@ class WideFloodTest {
             doors.submit(0, newProgram(source, 60_000, 100), publisherWaitsMicros::add);
           }
         },
-        Abuse.values());
+        allKinds);
 
     assertBounds(300_000, 70_000);
     assertThat(publisherWaitsMicros).singleElement().matches(wait -> wait < 3_000_000);
@@ -125,11 +130,12 @@ class WideFloodTest {
   }
 
   /** {@code connections} is the number to each door. */
-  private void flood(int connections, IntConsumer eachMs, Abuse... abuses) {
+  private void flood(int connections, IntConsumer eachMs, List<Abuse> abuses) {
     for (int ms = 0; ms < 1_000 * SECONDS; ms++) {
       for (int i = 0; i < HOSTILE_PER_MS; i++) {
         long source = connections == RECONNECTING ? newSource() : random.nextInt(connections);
-        send(abuses[random.nextInt(abuses.length)], doors.any(), source);
+        Abuse abuse = abuses.get(random.nextInt(abuses.size()));
+        abuse.send(doors.any(), source, 2048 << random.nextInt(6));
       }
       doors.submit(doors.any(), transferFrom(newSource()), _ -> {}).ifPresent(_ -> honestDenied++);
       eachMs.accept(ms);
@@ -137,21 +143,25 @@ class WideFloodTest {
     }
   }
 
+  private void junk(int door, long source, int bytes) {
+    doors.junk(door, source);
+  }
+
+  private void failing(int door, long source, int bytes) {
+    doors.offend(door, newProgram(source, bytes, 0));
+  }
+
   /** A duplicate counts as a fresh one, though a real door often knows it. */
-  private void send(Abuse abuse, int door, long source) {
-    int bytes = 2048 << random.nextInt(6);
-    switch (abuse) {
-      case JUNK -> doors.junk(door, source);
-      case BAD_SIGNATURE, BAD_PROOF, UNFUNDED -> doors.offend(door, newProgram(source, bytes, 0));
-      case BLOATED, DUPLICATE -> submit(door, newProgram(source, bytes, 4L * bytes));
-      case LONG_RUN ->
-          submit(
-              door,
-              random.nextBoolean()
-                  ? new Claim(
-                      source, payer(), SLEEPER, SMALL_COST, 4L << random.nextInt(8, 19), true)
-                  : new Claim(source, payer(), WAKER, SMALL_COST, 3, true));
-    }
+  private void bloated(int door, long source, int bytes) {
+    submit(door, newProgram(source, bytes, 4L * bytes));
+  }
+
+  private void longRun(int door, long source, int bytes) {
+    submit(
+        door,
+        random.nextBoolean()
+            ? new Claim(source, payer(), SLEEPER, SMALL_COST, 4L << random.nextInt(8, 19), true)
+            : new Claim(source, payer(), WAKER, SMALL_COST, 3, true));
   }
 
   private void submit(int door, Claim hostile) {
