@@ -69,6 +69,28 @@ Honest deployments on open connections were all served in every run, with a p50 
 A TLS handshake with a P-256 certificate took the loop 2.2 ms cold and 1.1 ms after 1,400 of them, so under a thousand a
 second would have filled it. It is charged 2 ms.
 
+## Turned away by a stall
+
+In a stall every honest client is told `busy` or `stale`, and that was waste: 194 answers a second. The Java client hardly noticed, since a batch's
+answers go ahead of the hold. A client of `POST /v1/deployments` cannot try again until it has its answer, and 1,500 of those queue for 8 s, well past the stall's end.
+
+Releasing all who are held when a stall ends was rejected unbuilt: they come back together, are told `busy`, and are held again. Such a request is now paid for as a
+**read**. A flood could always have that budget, so it gains no more of the core. A full queue, which a sender can bring about, stays waste. So does a
+request of over 8 KiB. The first version went by each deployment's size, and a flood that reconnected could have had any number of large batches read.
+
+Four validators and their clients shared three cores with other work. Two were paused for 12 s. The other two were sent 150 transfers a second by the TypeScript
+client's failover code, over plain sockets. The table has the time from the pause's end to the receipt, for those sent during it. All were served, and the audits of a small load beside them were clean.
+
+| | p50, ms | p99 | Most connections seen held at one validator |
+|---|---|---|---|
+| Before, two runs | 3,487 and 4,156 | 7,182 and 8,469 | 1,547 and 1,788 |
+| After | 2,931 and 3,190 | 4,858 and 5,016 | none |
+
+Quicker answers bring more retries, and where the cores were full that lost. With 200 a second sent to all four, the p99 was 6.3 s before and 7.6 s after. Through Node's
+`fetch` it was 10.2 and 13.1 s. Those are single runs, and the machine's load average was higher in both runs after: 56 against 40, and 85 against 54.
+
+With 500 hostile deployments a second across a pause of 6 s, the flood got 12,179 sent and 970 admitted before, and 12,723 and 940 after.
+
 ## Mistakes
 
 - Waste was first charged when the response ended, so hanging up early was free. It is now charged regardless, and so is a

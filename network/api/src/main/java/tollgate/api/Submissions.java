@@ -18,6 +18,7 @@ import tollgate.validator.Validator;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.door.Door;
 
 /** Follows each request's deployments through the door, and on to their receipts. */
 final class Submissions {
@@ -87,7 +88,11 @@ final class Submissions {
     }
 
     void onAdmission(int index, int bytes, Admission admission) {
-      exchange.book(bytes, admission instanceof Admission.Admitted admitted && admitted.isNew());
+      if (admission instanceof Admission.NotAdmitted(Unavailable why) && Door.isShut(why)) {
+        exchange.bookShutOut(bytes);
+      } else {
+        exchange.book(bytes, admission instanceof Admission.Admitted admitted && admitted.isNew());
+      }
       switch (admission) {
         case Admission.Admitted admitted -> onAdmitted(index, admitted.id());
         case Admission.Rejected(Invalid invalid) -> reject(index, Problem.of(invalid));

@@ -50,6 +50,7 @@ public final class Exchange {
   private int bodyBytes;
   private long usefulMicros;
   private long wastedMicros;
+  private long shutOutMicros;
   private boolean keepAlive;
   private boolean streaming;
   private boolean finished;
@@ -75,6 +76,19 @@ public final class Exchange {
     wastedMicros += isUseful ? 0 : costMicros;
     if (finished && !isUseful) {
       connection.settle(0, costMicros, () -> {});
+    }
+  }
+
+  /**
+   * Books a submission that came while the door was shut to all. A small request has only asked
+   * whether it is open, so it is paid for as a read, of which a flood could have as many anyway. A
+   * large one stays waste, since only that budget keeps bodies from being read.
+   */
+  public void bookShutOut(int bytes) {
+    if (finished || bodyBytes > Account.TRUSTED_BYTES) {
+      book(bytes, false);
+    } else {
+      shutOutMicros += Account.costMicros(bytes);
     }
   }
 
@@ -201,7 +215,7 @@ public final class Exchange {
 
   /** Ends the response with its last piece, which may be its first, and is never held back. */
   public void end(String mediaType, byte[] piece) {
-    if (wastedMicros > 0) {
+    if (wastedMicros + shutOutMicros > 0) {
       send(mediaType, piece, () -> {});
       conclude(LastHttpContent.EMPTY_LAST_CONTENT, 0);
     } else if (streaming) {
@@ -259,7 +273,7 @@ public final class Exchange {
   void abandon() {
     if (!finished) {
       finish();
-      connection.settle(usefulMicros, wastedMicros, () -> {});
+      settle(() -> {});
     }
   }
 
@@ -280,7 +294,7 @@ public final class Exchange {
   }
 
   private boolean isRead() {
-    return usefulMicros + wastedMicros == 0;
+    return usefulMicros + wastedMicros + shutOutMicros == 0;
   }
 
   /** The end of the response is what waits for a budget, so a client knows when to go on. */
@@ -295,8 +309,13 @@ public final class Exchange {
     if (isRead()) {
       connection.payForRead(Account.costMicros((long) bodyBytes + bytes), proceed);
     } else {
-      connection.settle(usefulMicros, wastedMicros, proceed);
+      settle(proceed);
     }
+  }
+
+  private void settle(Runnable proceed) {
+    connection.settle(
+        usefulMicros, wastedMicros, () -> connection.payForRead(shutOutMicros, proceed));
   }
 
   private void write(Object message, int bytes, Runnable written) {

@@ -7,7 +7,8 @@
  *   <li>A request has a cost: an estimate of the microseconds spent on it.
  *   <li>Useful requests earn their connection credit, and wasted ones spend it. A connection with
  *       none left waits for its turn in one budget that all waste shares, so more connections buy
- *       no more of the core. Reads share a second budget.
+ *       no more of the core. Reads share a second budget, with small submissions that found the
+ *       door shut to all.
  *   <li>A new connection is given a little credit, unless too many have lately left with theirs
  *       spent. A flood that waits for no answer meets only the budget for accepting connections.
  *   <li>A connection carries one exchange at a time, and is not read until that has been paid for

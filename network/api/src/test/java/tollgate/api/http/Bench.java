@@ -15,11 +15,14 @@ import io.netty.util.concurrent.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import tollgate.schema.Json;
 import tollgate.schema.MediaType;
 
 /** A server with a few toy routes, on channels in memory, under a clock that the test moves. */
 final class Bench {
+  private static final int DEPLOYMENT_BYTES = 4 << 10;
+
   final List<Exchange> waiting = new ArrayList<>();
   final HttpServer server;
   int submissionsRead;
@@ -30,8 +33,9 @@ final class Bench {
   Bench(Limits limits) {
     Router router =
         new Router()
-            .post("/good", (_, exchange) -> submit(exchange, true))
-            .post("/junk", (_, exchange) -> submit(exchange, false))
+            .post("/good", (_, exchange) -> submit(exchange, n -> exchange.book(n, true)))
+            .post("/junk", (_, exchange) -> submit(exchange, n -> exchange.book(n, false)))
+            .post("/shut", (_, exchange) -> submit(exchange, n -> shutOut(exchange, n)))
             .get("/wait", (_, exchange) -> waiting.add(exchange))
             .get("/large", (_, exchange) -> exchange.reply(200, MediaType.BINARY, new byte[30_000]))
             .get("/bug", (_, _) -> List.of().getFirst())
@@ -54,11 +58,18 @@ final class Bench {
     return "POST " + path + " HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
   }
 
-  private void submit(Exchange exchange, boolean isUseful) {
+  private void submit(Exchange exchange, IntConsumer book) {
     submissionsRead++;
     int bytes = exchange.takeBody().length;
-    exchange.book(bytes, isUseful);
+    book.accept(bytes);
     exchange.replyJson(Json.object("bytes", bytes));
+  }
+
+  /** Books a body as a batch. */
+  private static void shutOut(Exchange exchange, int bytes) {
+    for (int left = bytes; left >= 0; left -= DEPLOYMENT_BYTES) {
+      exchange.bookShutOut(Math.min(left, DEPLOYMENT_BYTES));
+    }
   }
 
   static final class Socket {

@@ -91,12 +91,37 @@ class FloodTest {
   }
 
   @Test
-  void readsTakeAtMostTheirShare() {
+  void aThousandWhomAStallTurnedAwayHaveTheirAnswersInHalfASecond() {
+    List<Socket> clients =
+        Stream.generate(() -> bench.connect().post("/shut", 300)).limit(1_000).toList();
+    for (int ms = 0; ms < 500; ms++) {
+      bench.advanceMs(1);
+    }
+    assertThat(clients).allMatch(each -> each.received().contains("200 OK"));
+    assertThat(bench.server.crowd().waste().isOverdrawn()).isFalse();
+  }
+
+  @Test
+  void aShutDoorLetsNoMoreLargeBatchesBeRead() {
+    for (int ms = 0; ms < 2_000; ms++) {
+      bench.connect().post("/shut", LARGE).channel.finishAndReleaseAll();
+      bench.advanceMs(1);
+    }
+    assertThat(bench.submissionsRead).isBetween(10, 110);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsTakeAtMostTheirShareWithWhatAShutDoorTurnsAway(boolean isShut) {
     Socket reader = bench.connect().get("/echo/a");
     int answers = 0;
     for (int ms = 0; ms < 1_000; ms++) {
       for (; !reader.received().isEmpty(); answers++) {
-        reader.get("/echo/a");
+        if (isShut && answers % 2 == 0) {
+          reader.post("/shut", 0);
+        } else {
+          reader.get("/echo/a");
+        }
       }
       bench.advanceMs(1);
     }

@@ -36,6 +36,10 @@ public final class Door {
   private static final Unavailable REBUILDING =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is rebuilding its state");
 
+  /** Unlike the other answers of a validator that is behind, this takes a search of history. */
+  static final Unavailable UNDECIDED =
+      new Unavailable(Unavailable.Reason.BEHIND, "the window's last cuts are not certified yet");
+
   private record Inspected(List<Inspection> results, long tookMicros) {}
 
   private final Loop loop;
@@ -96,6 +100,17 @@ public final class Door {
         closed.ifPresentOrElse(why -> submission.turnAway(why), () -> screen(submission));
       }
     }
+  }
+
+  /**
+   * Whether any deployment would have had this answer, before any check. A stall gives it to every
+   * honest client, and no sender can bring it on itself, as it can a full queue.
+   */
+  public static boolean isShut(Unavailable why) {
+    return switch (why.reason()) {
+      case STALE, BEHIND -> !why.equals(UNDECIDED);
+      default -> why.equals(Denial.BACKLOG.answer);
+    };
   }
 
   /** A quorum has certified this height, which we may have yet to execute. */
@@ -227,9 +242,7 @@ public final class Door {
           : new Admission.Admitted(late.id(), false);
     }
     if (history.span().untilMs() <= late.window().untilMs()) {
-      return new Admission.NotAdmitted(
-          new Unavailable(
-              Unavailable.Reason.BEHIND, "the window's last cuts are not certified yet"));
+      return new Admission.NotAdmitted(UNDECIDED);
     }
     return history.span().covers(late.window())
         ? new Admission.Expired(late.id())
