@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class BlockStore {
   private final Application application;
   private final List<Lane> lanes;
   private final Map<Block.Id, Held> byId = new LinkedHashMap<>();
+  private final NavigableMap<Long, List<Block.Id>> promisedByView = new TreeMap<>();
   private long arrivals;
 
   BlockStore(Context context, Application application) {
@@ -95,6 +97,14 @@ final class BlockStore {
     }
   }
 
+  /**
+   * A vote for a cut is a promise to hold its blocks until they are archived, however long that
+   * takes. No one but its voters need have them.
+   */
+  void promise(Cut cut) {
+    promisedByView.put(cut.view(), cut.blocks());
+  }
+
   /** Lets go of a block that is final. */
   void release(Block block) {
     Held held = byId.remove(block.id());
@@ -106,11 +116,16 @@ final class BlockStore {
   }
 
   /** Drops the blocks that history has passed or no leader has taken, unless a cut names them. */
-  void sweep(Sequences delivered, Set<Block.Id> named) {
+  void sweep(Anchor delivered, Stream<Cut> naming) {
+    promisedByView.headMap(delivered.cut().view(), true).clear();
+    Set<Block.Id> named =
+        Stream.concat(promisedByView.values().stream(), naming.map(Cut::blocks))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
     for (Held held : List.copyOf(byId.values())) {
       Block.Id id = held.block.id();
       if (!named.contains(id)
-          && (id.sequence() <= delivered.of(id.lane())
+          && (id.sequence() <= delivered.sequences().of(id.lane())
               || context.microsSince(held.arrivedMicros) > LIFE_MICROS)) {
         release(held.block);
         application.onBlockDropped(held.block);

@@ -187,7 +187,7 @@ final class Chain {
         : decided.stream().limit(LOOKAHEAD_CUTS);
   }
 
-  /** The cuts whose blocks we keep: the next decided ones, and all that we may have voted for. */
+  /** The cuts whose blocks we keep: the next decided ones, and all that are open. */
   Stream<Cut> undelivered() {
     return Stream.concat(decided.stream().limit(4 * LOOKAHEAD_CUTS), open.values().stream());
   }

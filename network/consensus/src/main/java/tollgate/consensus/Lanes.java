@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import tollgate.consensus.Message.Blocks;
 
 /** The traffic in blocks: ours going out, everyone's coming in, and those that must be fetched. */
@@ -89,15 +88,7 @@ final class Lanes {
     fetcher.onTick(order.certificates().currentView());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();
-      order
-          .blocks()
-          .sweep(
-              order.chain().delivered().sequences(),
-              order
-                  .chain()
-                  .undelivered()
-                  .flatMap(cut -> cut.blocks().stream())
-                  .collect(Collectors.toSet()));
+      order.blocks().sweep(order.chain().delivered(), order.chain().undelivered());
     }
   }
 

@@ -163,6 +163,7 @@ final class Run implements Recovery.Progress {
           if (cut.view() > chain.tip().cut().view()) {
             chain.addProposal(cut);
             blocks.forEach(order.blocks()::add);
+            order.blocks().promise(cut);
           }
         }
       }

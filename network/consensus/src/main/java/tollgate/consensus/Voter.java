@@ -90,6 +90,7 @@ final class Voter {
         return;
       }
       voteLog.append(new VoteLog.Entry.Held(cut, blocks.get()));
+      order.blocks().promise(cut);
       cast(new Ballot(Kind.NOTARIZE, cut.view(), cut.hash()));
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -104,8 +105,8 @@ final class Cluster {
     assertThat(live()).allMatch(member -> member.consensus.isReady());
   }
 
-  long newestCutMicros() {
-    return history.get(height()).cut().timeMs() * 1000;
+  BitSet newestPresent() {
+    return history.get(height()).cut().content().present();
   }
 
   /** Forgets the waits of all that has been submitted, and the cores' work so far. */
@@ -177,6 +178,10 @@ final class Cluster {
     Consensus consensus;
     long executedHeight;
     long skewMicros;
+
+    /** Execution seems to go no further than this, as if it were slow. */
+    long executableHeight = Long.MAX_VALUE;
+
     Anchor snapshot = Anchor.genesis(committee);
 
     private final Deque<Long> queue = new ArrayDeque<>();
@@ -324,7 +329,7 @@ final class Cluster {
 
     @Override
     public long executedHeight() {
-      return executedHeight;
+      return Math.min(executedHeight, executableHeight);
     }
 
     @Override

@@ -32,6 +32,22 @@ final class RecoveryTest {
     assertThat(cluster.members).allMatch(member -> member.executedHeight > height);
   }
 
+  /** The last final cuts are in vote logs alone, and wait behind all that is replayed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 7})
+  void aSlowReplayAfterAPowerCutEverywhereKeepsTheLastBlocks(int size) {
+    Cluster cluster = busy(size);
+    cluster.load(100, 20.5);
+    long height = cluster.height();
+    cluster.members.forEach(Member::losePower);
+    cluster.members.forEach(member -> member.executableHeight = 0);
+    cluster.members.forEach(Member::start);
+    cluster.world.runFor(30 * SECOND);
+    cluster.members.forEach(member -> member.executableHeight = Long.MAX_VALUE);
+    cluster.awaitReady();
+    assertThat(cluster.members).allMatch(member -> member.executedHeight > height);
+  }
+
   @Test
   void aWipedValidatorStaysLostThroughASecondRestart() {
     Cluster cluster = busy(4);
