@@ -107,6 +107,7 @@ final class Agreement {
   }
 
   void onVotes(int sender, Votes votes) {
+    attendance.onVote(sender, votes);
     if (votes.count() >= context.committee().quorum()) {
       takeCertificates(sender, List.of(votes));
     } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
@@ -229,6 +230,7 @@ final class Agreement {
       voter.onFinalization(ballot.number());
       patience.onFinalization(ballot.number());
     } else if (ballot.kind() == Kind.NOTARIZE
+        && recovery.mayVote()
         && relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
       attendance.reportSoon();
     }

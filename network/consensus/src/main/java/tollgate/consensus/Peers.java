@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 import tollgate.host.Host;
 
@@ -92,16 +91,6 @@ final class Peers {
 
   boolean isHeardSince(int peer, long momentMicros) {
     return peer == self || heardMicros[peer] >= momentMicros;
-  }
-
-  /** Ourselves, and those of our group who have been heard from since a moment. */
-  BitSet nearbyHeardSince(long momentMicros) {
-    BitSet heard = new BitSet();
-    heard.set(self);
-    for (int peer : nearby) {
-      heard.set(peer, isHeardSince(peer, momentMicros));
-    }
-    return heard;
   }
 
   /** Ignores for a while a peer that has sent what no honest validator would. */

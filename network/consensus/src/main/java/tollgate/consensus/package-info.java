@@ -55,7 +55,8 @@
  *
  * Regions, relays ({@link tollgate.consensus.Relay}), bundles ({@link tollgate.consensus.Bundler})
  * and attendance decide how fast things arrive. When they fail, votes go to a term's {@link
- * tollgate.consensus.Stewards}, and at last votes and cuts go to everyone. When cores run short,
- * the {@link tollgate.consensus.Pace} slows.
+ * tollgate.consensus.Stewards}, and at last votes and cuts go to everyone. When cuts stop, a {@link
+ * tollgate.consensus.RollCall} finds which leaders are up. When cores run short, the {@link
+ * tollgate.consensus.Pace} slows.
  */
 package tollgate.consensus;

@@ -3,6 +3,8 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,6 +46,23 @@ final class SilenceTest {
     outage.watch(4);
     assertThat(outage.watch(15).laterMicros()).isLessThan(3 * SECOND / 2);
     assertThat(outage.cluster().waitMs(0.5)).isLessThan(700);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thoseWhoAreHeardButCatchingUpAreNotReliedOn(long seed) {
+    Outage outage = silence(seed, Tuning.STANDARD, 0);
+    outage.watch(5);
+    List<Cluster.Member> returning = new ArrayList<>(outage.cluster().members);
+    returning.removeAll(outage.cluster().live());
+    for (Cluster.Member member : returning) {
+      member.wipe();
+      member.executableHeight = 0;
+      member.start();
+    }
+    assertThat(outage.watch(8).laterMicros()).isLessThan(SECOND / 2);
+    assertThat(outage.cluster().newestPresent().stream().mapToObj(outage.cluster()::get))
+        .doesNotContainAnyElementsOf(returning);
   }
 
   private static Outage silence(long seed, Tuning tuning, int leaders) {
