@@ -19,6 +19,7 @@ from witness.record import Fault, fault_limit, isolated_by, now_ms
 _HOLD_S = 13
 _DOWN_S = 3
 _CALM_S = 3
+_SNAPSHOT_WHOLE_S = 9
 _LEADERS = 3
 # A term that has this many views left outlasts the time that a fault takes to begin.
 _VIEWS_LEFT_MIN = 100
@@ -40,6 +41,7 @@ ROUNDS = [
     "pause-too-many",
     "blackout",
     "blackout-and-wipe",
+    "blackout-late",
     "wipe-one",
 ]
 
@@ -73,6 +75,7 @@ class Nemesis:
             "kill-too-many": partial(self._crash, too_many, down_s=_HOLD_S),
             "pause-too-many": partial(self._pause, too_many),
             "blackout": partial(self._crash, self._everyone),
+            "blackout-late": self._black_out_late,
             "blackout-and-wipe": partial(
                 self._crash,
                 self._everyone,
@@ -126,6 +129,11 @@ class Nemesis:
         self._api.recorder.write(self._crash(victims, name + "-first", self._devnet.wipe))
         time.sleep(self._random.uniform(3, 8))
         return self._crash(victims, name)
+
+    def _black_out_late(self, name: str) -> Fault:
+        """Just before the minute's snapshot can be whole, when there is the most to replay."""
+        time.sleep((_SNAPSHOT_WHOLE_S - 1 - time.time()) % 60)
+        return self._crash(self._everyone, name)
 
     def _pause(self, victims: list[int], name: str) -> Fault:
         self._devnet.signal(victims, signal.SIGSTOP)
