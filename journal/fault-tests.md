@@ -209,11 +209,11 @@ The target for a third killed is that finality resumes in 5 s, and then the p99 
 |---|---|---|
 | How long until receipts resume? | 5 s | The target. A silence that ends within those 5 s is part of resuming, even after a burst |
 | And each later silence? | 2 s | In a fault of some seconds, a longer one puts more than 1% of waits over 2 s |
-| More for a pause or a cut, which breaks no link? | No | A user cannot tell them from a kill. Finding out takes one timeout of 1 s, and 5 s has room for it |
-| More for several silent leaders in a row? | 1 s for each after the third at the start, and after the first later on | Only a timeout finds each out. By [the stated ones](../docs/protocol.md#leaders), with 0.3 s for a round of skip votes, the first costs 1.3 s, the next two 0.9 and 1.0, and a receipt 0.6: 3.8 s. A later term's end meets one at 0.75 s |
+| More for a pause or a cut, which breaks no link? | No | A user cannot tell them from a kill. Finding out takes one timeout, and 5 s has room for it |
+| More for several silent leaders in a row? | 1 s for each after the third at the start, and after the first later on | Only a timeout finds each out. By those of 0.2.0, with 0.3 s for a round of skip votes, the first costs 1.3 s, the next two 0.9 and 1.0, and a receipt 0.6: 3.8 s. A later term's end meets one at 0.75 s |
 | More for killed leaders, or for live ones who are skipped? | No | A broken link needs no timeout, and skipping a live leader is the fault that is looked for |
 | At most? | Under 10 s | So that nothing passes which the old check failed |
-| Until when? | Until the victims are ready | They count as out until then, and their return must not stall the rest |
+| Until when? | Until 2 s before the next fault is wholly in force | The victims' return must not stall the rest. At first this ended when they were ready, and the p99 with the fault; a review planted a stall that passed, and both were widened |
 
 A trickle would pass any bound on silence. So `waits-recover` holds the load's p99 to the same 2 s, from the moment at which finality is due.
 That is fair to silent victims too, since the client passes over one after 0.7 s, or 1.2 s if it had admitted the deployment.

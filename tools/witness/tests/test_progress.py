@@ -10,11 +10,12 @@ from witness import promises_progress as progress
 from witness.evidence import Evidence
 from witness.leaders import TERM_VIEWS, Rota
 from witness.load import Load, Wait
-from witness.record import Fault, Header, Line, Payment
+from witness.record import Closing, Fault, Header, Line, Payment
 from witness.report import Report
 
 VALIDATORS = 4
 START_MS, END_MS, READY_MS = 0, 20_000, 25_000
+PROBED_MS = 35_000
 CHECKS = {"progress-resumes", "waits-recover", "serves-again"}
 
 
@@ -33,7 +34,7 @@ class Outage:
     lines: list[Line] = field(default_factory=list)
 
     def evidence(self) -> Evidence:
-        usual = {*range(1_000, READY_MS + 2_000, 1_000), *(ms for s in self.silences for ms in s)}
+        usual = {*range(1_000, PROBED_MS, 1_000), *(ms for s in self.silences for ms in s)}
         times_ms = sorted(ms for ms in usual if not any(a < ms < b for a, b in self.silences))
         story = Story(
             [[transfer(bytes([at]) * 32, 1)] for at in range(len(times_ms))], (0, *times_ms)
@@ -80,7 +81,13 @@ class SilenceTest(unittest.TestCase):
         self.assertEqual(row[:6], ["pause", "20000", "0/0", "4000", "16500", "16500"])
 
     def test_the_victims_return_must_not_stall_the_rest(self) -> None:
-        self.assert_edge(Outage(), 21_000, 23_000)
+        for from_ms in (21_000, READY_MS - 1_000, READY_MS + 3_000):
+            self.assert_edge(Outage(), from_ms, from_ms + 2_000)
+
+    def test_no_one_answers_for_the_time_in_which_the_history_is_read(self) -> None:
+        outage = Outage(silences=[(27_000, 33_000)])
+        self.assertEqual(outage.broken(), {"progress-resumes"})
+        self.assertEqual(replace(outage, lines=[Closing(27_500)]).broken(), set())
 
     def test_the_next_fault_answers_for_its_own_silence(self) -> None:
         blackout = Fault("blackout", 21_000, 23_000, list(range(VALIDATORS)))
@@ -127,9 +134,18 @@ class RecoveryTest(unittest.TestCase):
         slow = Outage(waits=waits(9_000, [400] * 98 + [2_001, math.inf]))
         self.assertEqual(slow.broken(), {"waits-recover"})
 
-    def test_waits_count_from_five_seconds_in_until_two_before_the_end(self) -> None:
-        for at_ms, counts in ((4_999, False), (5_000, True), (17_999, True), (18_000, False)):
+    def test_waits_count_from_five_seconds_in_until_just_before_the_probes_stop(self) -> None:
+        for at_ms, counts in ((4_999, False), (5_000, True), (31_599, True), (31_600, False)):
             self.assertEqual(bool(Outage(waits=waits(at_ms, [math.inf])).broken()), counts, at_ms)
+
+    def test_the_waits_during_a_fault_and_those_after_it_do_not_hide_each_other(self) -> None:
+        for slow_ms, quick_ms in ((17_999, 18_000), (18_000, 17_999)):
+            outage = Outage(waits=waits(slow_ms, [2_001]) + waits(quick_ms, [400] * 200))
+            self.assertEqual(outage.broken(), {"waits-recover"})
+
+    def test_waits_count_after_a_short_fault(self) -> None:
+        kill = Fault("kill", START_MS, 3_000, [3], [3])
+        self.assertEqual(Outage(kill, waits=waits(9_000, [2_001])).broken(), {"waits-recover"})
 
     def test_a_victim_has_a_minute_to_come_back(self) -> None:
         self.assertEqual(Outage(ready_ms=END_MS + 60_000).broken(), set())

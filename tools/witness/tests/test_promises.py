@@ -125,6 +125,10 @@ class PromisesTest(unittest.TestCase):
             self.story.lines = [told]
             self.assert_breaks("no-drift")
 
+    def test_metrics_that_do_not_count_drifts(self) -> None:
+        self.story.lines = [replace(metrics(900), body=b"tollgate_view 7\n")]
+        self.assert_breaks("no-drift")
+
     def test_a_cut_from_the_future(self) -> None:
         self.story.lines = [self.story.receipt(0, -1_500, 1)]
         self.assert_breaks()

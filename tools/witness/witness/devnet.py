@@ -65,15 +65,11 @@ class Devnet:
         shutil.rmtree(self._own(validator) / "data")
 
     def save_disk(self, validator: int) -> None:
-        """Copies a running validator's disk as of one moment, as a volume snapshot would."""
+        """Copies a paused validator's disk, as a volume snapshot would."""
         saved = self._own(validator) / "saved-data"
         shutil.rmtree(saved, ignore_errors=True)
-        self.signal([validator], signal.SIGSTOP)
-        try:
-            # A rename or deletion that was under way may still land, so a file can vanish.
-            shutil.copytree(self._own(validator) / "data", saved, copy_function=_copy_if_there)
-        finally:
-            self.signal([validator], signal.SIGCONT)
+        # A rename or deletion that was under way may still land, so a file can vanish.
+        shutil.copytree(self._own(validator) / "data", saved, copy_function=_copy_if_there)
 
     def roll_back(self, validator: int) -> None:
         self.wipe(validator)

@@ -104,7 +104,7 @@ class Evidence:
     @cached_property
     def views(self) -> list[tuple[int, int]]:
         """When a validator was in which view, by its own word."""
-        return [(each.got_ms, each.metric("view")) for each in self.metrics]
+        return [(each.got_ms, each.metric("view") or 0) for each in self.metrics]
 
     def is_within_limit(self, fault: Fault) -> bool:
         return len(fault.isolated) <= fault_limit(self.validators) and not fault.may_halt
@@ -114,8 +114,8 @@ class Evidence:
         times_ms = [payment.signed_ms for payment in self.payments.values()]
         return bool(times_ms) and min(times_ms) <= fault.from_ms < fault.until_ms <= max(times_ms)
 
-    def is_before_closing(self, exchange: Exchange) -> bool:
-        return self.closing_ms is None or exchange.got_ms <= self.closing_ms
+    def is_before_closing(self, at_ms: int) -> bool:
+        return self.closing_ms is None or at_ms <= self.closing_ms
 
     def is_from_genesis(self) -> bool:
         return bool(self.history) and self.history[0].below.receipt_count == 0

@@ -46,6 +46,10 @@ ROUNDS = [
 ]
 
 
+def _wait() -> None:
+    time.sleep(_HOLD_S)
+
+
 class Nemesis:
     def __init__(self, devnet: Devnet, api: Api, probes: Probes, seed: int) -> None:
         self._devnet = devnet
@@ -121,7 +125,8 @@ class Nemesis:
 
     def _roll_back(self, victims: list[int], name: str, down_s: int = _DOWN_S) -> Fault:
         for victim in victims:
-            self._devnet.save_disk(victim)
+            copy = partial(self._devnet.save_disk, victim)
+            self._api.recorder.write(self._pause([victim], "pause-to-copy", copy))
         time.sleep(_HOLD_S)
         return self._crash(victims, name, self._devnet.roll_back, down_s)
 
@@ -135,25 +140,27 @@ class Nemesis:
         time.sleep((_SNAPSHOT_WHOLE_S - 1 - time.time()) % 60)
         return self._crash(self._everyone, name)
 
-    def _pause(self, victims: list[int], name: str) -> Fault:
+    def _pause(self, victims: list[int], name: str, meanwhile: Callable[[], None] = _wait) -> Fault:
         self._devnet.signal(victims, signal.SIGSTOP)
-        fault = self._hold(name, victims)
+        fault = self._hold(name, victims, meanwhile)
         self._devnet.signal(victims, signal.SIGCONT)
         return fault
 
     def _partition(self, side: list[int], name: str) -> Fault:
         self._devnet.partition(side)
-        fault = self._hold(name, side)
+        fault = self._hold(name, side, _wait)
         self._devnet.heal()
         return fault
 
-    def _hold(self, name: str, victims: list[int]) -> Fault:
+    def _hold(self, name: str, victims: list[int], meanwhile: Callable[[], None]) -> Fault:
         from_ms = now_ms()
-        time.sleep(_HOLD_S)
+        meanwhile()
         return Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size))
 
     def _leaders(self) -> list[int]:
         """As many as may be out: the leader, the next two, and others."""
+        if not self._probes.view:
+            raise ValueError("no validator's metrics have told its view")
         while self._probes.view % TERM_VIEWS > TERM_VIEWS - _VIEWS_LEFT_MIN:
             await_receipt(self._probes.confirmed, now_ms())
         leaders = self._api.rota.coming(self._probes.view, min(_LEADERS, self._limit))

@@ -37,8 +37,8 @@ class Probes:
         self._payer, self._racer = (
             Cashier(network.domain, program, network.quiet_user(rank)) for rank in (0, 1)
         )
+        self._thief = replace(self._payer, forger=self._racer.key)
         self._cheats = [
-            replace(self._payer, forger=self._racer.key),
             replace(self._payer, other_domain=bytes(32) + network.domain[32:]),
             replace(self._payer, other_domain=network.domain[:32] + nat(_OTHER_EPOCH)),
             *(replace(self._payer, opens_ms=soon_ms) for soon_ms in (300, 1_000, 3_000)),
@@ -70,7 +70,11 @@ class Probes:
         # Each validator has its own pollers, so that one that hangs hides no other.
         poll_s = self._api.size / _POLLS_A_SECOND
         steps: list[tuple[float, Callable[[], None]]]
-        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (1.0, self._cheat)]
+        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late)]
+        steps += [
+            (2.0, partial(self._cheat, [self._thief])),
+            (1.0, partial(self._cheat, self._cheats)),
+        ]
         for poll in (self._poll, self._poll_balances):
             steps += [(poll_s, partial(poll, each)) for each in range(self._api.size)]
         with ThreadPoolExecutor(len(steps)) as pool:
@@ -98,9 +102,9 @@ class Probes:
         for validator, signed in spends:
             self._send(validator, signed)
 
-    def _cheat(self) -> None:
+    def _cheat(self, cheats: list[Cashier]) -> None:
         """Pays with another's signature, with another network's deployment, or too early."""
-        cheat = self._random.choice(self._cheats)
+        cheat = self._random.choice(cheats)
         self._send(self._some(1)[0], self._sign(cheat, "", self._payee, 1))
 
     def _send_late(self) -> None:
@@ -120,7 +124,7 @@ class Probes:
             self.height = max(self.height, json.loads(status.body)["height"])
         if self._random.random() < _METRICS_A_SECOND / _POLLS_A_SECOND:
             view = self._api.metrics(validator).metric("view")
-            self.view = max(self.view, view)
+            self.view = max(self.view, view or 0)
         self._api.latest(validator)
         if self._signed:
             self._api.lookup(validator, self._random.choice(self._signed).id)

@@ -40,7 +40,7 @@ def saved(evidence: Evidence) -> Iterator[Finding]:
     confirmed = set()
     for shown in evidence.shown:
         receipt = shown.receipt
-        if receipt and evidence.is_before_closing(shown.exchange):
+        if receipt and evidence.is_before_closing(shown.exchange.got_ms):
             confirmed.add(receipt.id)
             is_kept = receipt in evidence.receipts.get(receipt.id, [])
             yield expect(is_kept, f"{shown} gave a receipt that is lost or changed")
@@ -50,7 +50,7 @@ def saved(evidence: Evidence) -> Iterator[Finding]:
             is_kept = (answer.height, answer.digest) in kept
             yield expect(is_kept, f"the load's receipt of {answer.id.hex()} is lost or changed")
     for asked in evidence.denied:
-        is_closing = not evidence.is_before_closing(asked)
+        is_closing = not evidence.is_before_closing(asked.got_ms)
         if asked.kind == "lookup" and asked.code in (404, 410) and is_closing:
             id_ = bytes.fromhex(asked.subject)
             if id_ in confirmed and asked.got_ms - evidence.payments[id_].signed_ms < _KEPT_MS:
@@ -124,6 +124,9 @@ def no_drift(evidence: Evidence) -> Iterator[Finding]:
     for asked in evidence.metrics + [each for each in statuses if each.kind == "status"]:
         problem = f"validator {asked.validator} had drifted by {asked.got_ms}"
         yield expect(not asked.says_drifted(), problem)
+    if evidence.metrics:
+        is_told = any(each.metric("drifts_total") is not None for each in evidence.metrics)
+        yield expect(is_told, "no validator's metrics count its drifts")
 
 
 def time_goes_forward(evidence: Evidence) -> Iterator[Finding]:

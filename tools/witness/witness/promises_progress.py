@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import groupby, pairwise, takewhile
+from itertools import groupby, pairwise, starmap, takewhile
 
 from witness.evidence import Evidence, Finding, expect
 from witness.record import Fault
@@ -17,6 +17,8 @@ _LEADER_MS = 1_000
 _SILENCE_MS_MAX = 10_000
 _RESUME_MS_MAX = 120_000
 _RETURN_MS_MAX = 60_000
+_ONSET_MS = 2_000
+"""A fault is noted once it is wholly in force, and does harm before."""
 _VIEW_LAG_MS = 1_000
 """Views are only sampled, so a new one is seen late."""
 
@@ -52,11 +54,11 @@ def progress_resumes(evidence: Evidence) -> Iterator[Finding]:
 def waits_recover(evidence: Evidence) -> Iterator[Finding]:
     """Once finality is due to have resumed, the load's p99 wait is short again."""
     for fault in evidence.faults:
-        if (p99_ms := load_p99_ms(evidence, fault)) is not None:
-            bound_ms = _later_bound_ms(
-                evidence, fault, _resumed_ms(evidence, fault), fault.until_ms
+        for span, p99_ms in load_p99s_ms(evidence, fault).items():
+            problem = (
+                f"from {span.start - fault.from_ms} ms into {fault.name}, the p99 was {p99_ms}"
             )
-            yield expect(p99_ms <= bound_ms, f"the p99 in {fault.name} was {p99_ms} ms")
+            yield expect(p99_ms <= _later_bound_ms(evidence, fault, span.start, span.stop), problem)
 
 
 def serves_again(evidence: Evidence) -> Iterator[Finding]:
@@ -73,30 +75,32 @@ def serves_again(evidence: Evidence) -> Iterator[Finding]:
 
 
 def silences(evidence: Evidence, fault: Fault) -> list[Silence]:
-    """Of a fault within the limit: from its start until its victims are ready, or the next one.
+    """Of a fault within the limit, and of the time after it.
 
     A receipt breaks a silence if it was signed for since the start, and is the highest yet.
     """
     if not evidence.is_within_limit(fault):
         return []
-    later_ms = [each.from_ms for each in evidence.faults if each.from_ms >= fault.until_ms]
-    probed_ms = max((payment.signed_ms for payment in evidence.payments.values()), default=0)
-    end_ms = min(fault.until_ms + (ready_ms(evidence, fault) or 0), probed_ms, *later_ms)
+    end_ms = _end_ms(evidence, fault)
     times_ms, highest = [fault.from_ms], 0
     for got_ms, height in _receipts_since(evidence, fault.from_ms):
         if got_ms < end_ms and height > highest:
             times_ms.append(got_ms)
             highest = height
-    return [Silence(*ends) for ends in pairwise([*times_ms, max(end_ms, fault.until_ms)])]
+    return [Silence(*ends) for ends in pairwise([*times_ms, end_ms])]
 
 
-def load_p99_ms(evidence: Evidence, fault: Fault) -> float | None:
-    """Of what was sent after finality was due, and had its allowed time before the fault ended."""
+def load_p99s_ms(evidence: Evidence, fault: Fault) -> dict[range, float]:
+    """Once finality was due: during the fault and after it, so that neither hides the other."""
     if not evidence.is_within_limit(fault):
-        return None
-    span = range(_resumed_ms(evidence, fault), fault.until_ms - _LATER_MS)
-    waits_ms = sorted(wait.wait_ms for wait in evidence.load.waits if wait.scheduled_ms in span)
-    return waits_ms[math.ceil(0.99 * len(waits_ms)) - 1] if waits_ms else None
+        return {}
+    due_ms = _resumed_ms(evidence, fault)
+    edges_ms = due_ms, max(due_ms, fault.until_ms - _LATER_MS), _end_ms(evidence, fault) - _LATER_MS
+    p99s_ms = {}
+    for span in starmap(range, pairwise(edges_ms)):
+        if waits_ms := sorted(w.wait_ms for w in evidence.load.waits if w.scheduled_ms in span):
+            p99s_ms[span] = waits_ms[math.ceil(0.99 * len(waits_ms)) - 1]
+    return p99s_ms
 
 
 def first_receipt_ms(evidence: Evidence, since_ms: int) -> int | None:
@@ -130,6 +134,19 @@ def _receipts_since(evidence: Evidence, since_ms: int) -> list[tuple[int, int]]:
         and shown.receipt.id in evidence.payments
         and evidence.payments[shown.receipt.id].signed_ms >= since_ms
     )
+
+
+def _end_ms(evidence: Evidence, fault: Fault) -> int:
+    """A fault answers for the time until the next one starts to take hold, or the probes stop."""
+    next_ms = [
+        each.from_ms - _ONSET_MS for each in evidence.faults if each.from_ms >= fault.until_ms
+    ]
+    is_early = evidence.is_before_closing(fault.from_ms)
+    signed_ms = (payment.signed_ms for payment in evidence.payments.values())
+    probed_ms = max(
+        (ms for ms in signed_ms if evidence.is_before_closing(ms) == is_early), default=0
+    )
+    return max(fault.until_ms, min([probed_ms, *next_ms]))
 
 
 def _due_ms(evidence: Evidence, fault: Fault, silence: Silence) -> int:

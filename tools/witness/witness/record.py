@@ -64,12 +64,12 @@ class Exchange:
     def says_drifted(self) -> bool:
         if self.kind == "status":
             return bool(json.loads(self.body).get("phase") == "drifted")
-        return self.metric("drifts_total") > 0
+        return bool(self.metric("drifts_total"))
 
-    def metric(self, name: str) -> int:
+    def metric(self, name: str) -> int | None:
         """One that is starting lacks some."""
         found = re.search(rb"^tollgate_%b (\d+)$" % name.encode(), self.body, re.MULTILINE)
-        return int(found[1]) if found else 0
+        return int(found[1]) if found else None
 
     def error(self) -> str:
         is_error = self.code >= 400 and self.kind not in ("status", "metrics")

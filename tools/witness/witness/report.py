@@ -86,8 +86,8 @@ class Report:
         lengths = [silence.length_ms for silence in progress.silences(evidence, fault)]
         passed = progress.leaders_passed(evidence, fault.from_ms, fault.until_ms)
         out = sum(leader in fault.isolated for leader in passed)
-        p99 = progress.load_p99_ms(evidence, fault)
-        during = max(lengths, default="-"), max(lengths[1:], default="-"), p99 or "-"
+        p99 = max(progress.load_p99s_ms(evidence, fault).values(), default="-")
+        during = max(lengths, default="-"), max(lengths[1:], default="-"), p99
         lasted = fault.until_ms - fault.from_ms
         row = _row(fault.name, lasted, f"{out}/{len(passed)}", start, *during, end, ready)
         return row + ("" if evidence.watched(fault) else "  not watched from start to end")
