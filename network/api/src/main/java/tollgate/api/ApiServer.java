@@ -9,7 +9,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -50,7 +49,9 @@ public final class ApiServer implements AutoCloseable {
       Validator validator)
       throws IOException {
     Optional<SslContext> tls =
-        options.tls().isEmpty() ? Optional.empty() : Optional.of(load(options.tls().get()));
+        options.tls().isEmpty()
+            ? Optional.empty()
+            : Optional.of(TlsFiles.load(options.tls().get()));
     EventLoop loop = group.next();
     HttpServer http =
         loop.submit(() -> serve(loop, options.limits(), network, validator))
@@ -109,14 +110,5 @@ public final class ApiServer implements AutoCloseable {
         http.accept(channel);
       }
     };
-  }
-
-  private static SslContext load(Tls tls) throws IOException {
-    try {
-      return SslContextBuilder.forServer(tls.certificateChain().toFile(), tls.privateKey().toFile())
-          .build();
-    } catch (IllegalArgumentException e) {
-      throw new IOException("the API's TLS files cannot be used: " + e.getMessage(), e);
-    }
   }
 }

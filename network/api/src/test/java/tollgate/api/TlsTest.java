@@ -52,6 +52,19 @@ class TlsTest {
         .hasMessageContaining("junk.pem");
   }
 
+  @Test
+  void aKeyThatIsNotTheCertificatesIsRefusedAtTheStart() throws Exception {
+    CertificateBuilder builder =
+        new CertificateBuilder().subject("CN=v").setIsCertificateAuthority(true);
+    ApiServer.Tls tls =
+        new ApiServer.Tls(
+            write("chain.pem", builder.buildSelfSigned().getCertificatePEM()),
+            write("old-key.pem", builder.buildSelfSigned().getPrivateKeyPEM()));
+    assertThatThrownBy(() -> new LoneValidator(Optional.of(tls)).close())
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("old-key.pem");
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }
