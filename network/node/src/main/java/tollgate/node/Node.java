@@ -97,10 +97,14 @@ final class Node {
   }
 
   static Node start(NodeConfig config, Consumer<Throwable> halt) throws IOException {
-    NodeFiles files = NodeFiles.read(config);
-    // Reading the key has loaded the BLS library.
-    UnpackedLibraries.delete();
-    return new Node(files, halt);
+    try {
+      NodeFiles files = NodeFiles.read(config);
+      // Reading the key has loaded the BLS library.
+      UnpackedLibraries.delete();
+      return new Node(files, halt);
+    } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
+      throw UnpackedLibraries.explain(e);
+    }
   }
 
   /** Returns once the validator has first been open to clients. */

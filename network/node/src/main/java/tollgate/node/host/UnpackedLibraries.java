@@ -7,6 +7,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The BLS library unpacks its native code into the temporary folder, and deletes it only at an
@@ -25,6 +26,16 @@ public final class UnpackedLibraries {
       System.getLogger("tollgate.node")
           .log(Level.WARNING, "cannot tidy the temporary folder: " + e);
     }
+  }
+
+  /** The BLS, TLS and socket libraries all load from the temporary folder. */
+  public static SetupException explain(LinkageError failure) {
+    return new SetupException(
+        "native-code",
+        "cannot load native code from %s, which needs room and must allow execution (to use another folder, set -Djava.io.tmpdir): %s"
+            .formatted(
+                System.getProperty("java.io.tmpdir"),
+                Objects.requireNonNullElse(failure.getCause(), failure)));
   }
 
   private static void deleteLoaded() throws IOException {
