@@ -45,10 +45,6 @@ public record Settings(
     return new Settings(tuning, retention, other, busyPerSecond, rules2FromMs, rules3FromMs);
   }
 
-  public Settings withBusyPerSecond(int other) {
-    return new Settings(tuning, retention, snapshotIntervalMs, other, rules2FromMs, rules3FromMs);
-  }
-
   public Settings withRulesFromMs(long second, long third) {
     return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, second, third);
   }
