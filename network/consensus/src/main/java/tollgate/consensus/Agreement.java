@@ -15,7 +15,6 @@ import tollgate.crypto.Votes;
 /** Agreement on cuts: takes in proposals, votes and certificates, and has us vote and lead. */
 final class Agreement {
   private static final long REMIND_MICROS = 600_000;
-  private static final long DECLINE_MICROS = 200_000;
 
   private final Context context;
   private final Order order;
@@ -28,12 +27,12 @@ final class Agreement {
   private final OwnVotes ownVotes;
   private final Voter voter;
   private final Patience patience;
+  private final Resignation resignation;
   private final Attendance attendance;
   private final Proposer proposer;
   private List<Ballot> votesToResend = List.of();
   private boolean wasVoting;
   private long newsMicros;
-  private long declinedMicros = Peers.LONG_AGO;
 
   Agreement(
       Context context,
@@ -53,6 +52,7 @@ final class Agreement {
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
     voter = new Voter(context, order, voteLog, ownVotes);
     patience = new Patience(context, order);
+    resignation = new Resignation(context, certificates, patience);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
     patience.onView(certificates.currentView());
@@ -108,6 +108,9 @@ final class Agreement {
 
   void onVotes(int sender, Votes votes) {
     attendance.onVote(sender, votes);
+    if (votes.ballot().kind() == Kind.SKIP && votes.count() == 1) {
+      resignation.onSkip(sender, votes.ballot().number());
+    }
     if (votes.count() >= context.committee().quorum()) {
       takeCertificates(sender, List.of(votes));
     } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
@@ -179,8 +182,13 @@ final class Agreement {
   /** Does whatever the rules now allow. */
   void act() {
     if (!wasVoting || !recovery.mayVote()) {
-      declineIfLeader();
+      if (recovery.standing() != Standing.READY && recovery.hasUnlostQuorum()) {
+        resignation.announce();
+      }
       return;
+    }
+    if (resignation.isTermLost()) {
+      resignation.announce();
     }
     voter.voteToFinalize(recovery.firstVotableView());
     if (patience.takeTurnToSkip()) {
@@ -229,23 +237,15 @@ final class Agreement {
     if (ballot.kind() == Kind.FINALIZE) {
       voter.onFinalization(ballot.number());
       patience.onFinalization(ballot.number());
-    } else if (ballot.kind() == Kind.NOTARIZE
-        && recovery.mayVote()
-        && relay.placeFor(new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest())) >= 0) {
-      attendance.reportSoon();
+    } else if (ballot.kind() == Kind.NOTARIZE) {
+      patience.onNotarization(ballot.number());
+      Ballot next = new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest());
+      if (recovery.mayVote() && relay.placeFor(next) >= 0) {
+        attendance.reportSoon();
+      }
     }
     onCertified.accept(certificate);
     act();
-  }
-
-  private void declineIfLeader() {
-    if (leader() == context.self()
-        && recovery.standing() != Standing.READY
-        && recovery.hasUnlostQuorum()
-        && context.microsSince(declinedMicros) > context.forCommittee(DECLINE_MICROS)) {
-      declinedMicros = context.nowMicros();
-      context.peers().sendToAll(new Decline(context.terms().termOf(certificates.currentView())));
-    }
   }
 
   private boolean isNear(Ballot ballot) {

@@ -60,7 +60,7 @@ public sealed interface Message {
   /** A relay tells the leader whom it has heard from in its group. */
   record Presence(BitSet heard) implements Message {}
 
-  /** A leader that may not vote yet gives up its term. */
+  /** A leader gives up its term, since it may not vote yet or too few others will. */
   record Decline(long term) implements Message {}
 
   /** Asks for an {@link Answer}. A validator that is joining also asks the leader to hurry. */

@@ -58,6 +58,7 @@ final class OwnVotes {
     Roster roster = relay.rosterOf(ballot);
     if (ballot.kind() == Ballot.Kind.SKIP) {
       appeal();
+      context.peers().send(context.terms().leaderOf(ballot.number()), new Vote(vote));
     } else if (roster != null) {
       Duty duty = Duty.toRelay(ballot.kind());
       context.peers().send(roster.onDuty(context.ownGroup(), duty), new Vote(vote));

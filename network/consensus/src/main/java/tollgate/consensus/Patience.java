@@ -2,11 +2,14 @@ package tollgate.consensus;
 
 /** Judges the current leader. Its verdicts cost or save time, and never bear on safety. */
 final class Patience {
+  /** How long a term may go without a finalization. */
+  private static final long STALL_MICROS = 1_000_000;
+
   /**
-   * How long a term may go without a finalization. When relays fall silent, each round of votes
-   * needs an appeal, and an earlier skip would only throw that work away.
+   * The same, once a quorum has voted for one of its cuts. When relays fall silent, each round of
+   * votes needs an appeal, and an earlier skip would only throw that work away.
    */
-  private static final long STALL_MICROS = 2_000_000;
+  private static final long GRACE_MICROS = 2_000_000;
 
   /** How long without a cut before we call the roll. An idle leader cuts every 400 ms. */
   private static final long QUIET_MICROS = 600_000;
@@ -33,6 +36,7 @@ final class Patience {
   private long progressMicros;
   private long declinedTerm = -1;
   private long proposedTerm = -1;
+  private long notarizedTerm = -1;
   private long proposedMicros;
   private long skippedMicros = Peers.LONG_AGO;
 
@@ -64,8 +68,13 @@ final class Patience {
     }
   }
 
+  void onNotarization(long view) {
+    notarizedTerm = Math.max(notarizedTerm, context.terms().termOf(view));
+    proposedTerm = Math.max(proposedTerm, notarizedTerm);
+  }
+
   void onFinalization(long view) {
-    proposedTerm = Math.max(proposedTerm, context.terms().termOf(view));
+    onNotarization(view);
     progressMicros = context.nowMicros();
     if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
       shrunkMicros = progressMicros;
@@ -101,18 +110,25 @@ final class Patience {
 
   /**
    * Whether to withhold our votes from a leader that keeps cuts coming but leaves our blocks out,
-   * or holds time back. Once more than a third do, its term stalls and is skipped.
+   * or holds time back. Once more than a third do, its term stalls and is skipped. A term that has
+   * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
    */
   boolean isNeglected(long ownBlockWaitedMicros) {
-    return context.microsSince(termStartMicros) > NEGLECT_MICROS
+    return progressMicros > termStartMicros
+        && context.microsSince(termStartMicros) > NEGLECT_MICROS
         && (ownBlockWaitedMicros > NEGLECT_MICROS
             || order.clocks().bothHavePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+  }
+
+  boolean isOverdue() {
+    return context.microsSince(progressMicros) > stretch(STALL_MICROS);
   }
 
   private boolean hasRunOut() {
     boolean hasProposed = proposedTerm >= term;
     return declinedTerm == term
-        || context.microsSince(progressMicros) > stretch(STALL_MICROS)
+        || context.microsSince(progressMicros) > stretch(GRACE_MICROS)
+        || (notarizedTerm < term && isOverdue())
         || (!hasProposed && context.microsSince(termStartMicros) > stretch(SILENCE_MICROS))
         || (isLeaderAway() && (!hasProposed || context.microsSince(proposedMicros) > AWAY_MICROS));
   }
@@ -120,7 +136,7 @@ final class Patience {
   /** Whether the term that is ending failed, under a leader who may be up. */
   private boolean mayHaveBeenHasty() {
     boolean hasFailed =
-        progressMicros == termStartMicros || context.microsSince(progressMicros) > STALL_MICROS / 2;
+        progressMicros == termStartMicros || context.microsSince(progressMicros) > STALL_MICROS;
     return hasFailed
         && (proposedTerm >= term ? context.peers().isLinked(leader()) : !isLeaderAway());
   }

@@ -107,6 +107,14 @@ final class AgreementTest {
   }
 
   @Test
+  void timeoutsStretchUntilANetworkWithRoundTripsOfSixSecondsMakesProgress() {
+    Cluster cluster = ready(7);
+    cluster.extraDelayMicros = 3 * SECOND;
+    cluster.load(2, 180);
+    assertThat(cluster.waitsMicros).hasSizeGreaterThan(100);
+  }
+
+  @Test
   void neitherHalfOfAnEvenSplitFinalizes() {
     Cluster cluster = ready(16);
     cluster.isCut = (from, to) -> from % 2 != to % 2;

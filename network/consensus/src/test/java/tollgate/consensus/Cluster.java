@@ -47,6 +47,7 @@ final class Cluster {
   final List<Member> members;
   final List<Long> waitsMicros = new ArrayList<>();
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
+  long extraDelayMicros;
   long bytesSent;
   boolean seemAllLinked;
 
@@ -153,6 +154,7 @@ final class Cluster {
     return isCut.test(from, to)
         ? FakeLinks.Weather.LOST
         : get(from).core.taskMicros()
+            + extraDelayMicros
             + ROUND_TRIP_MS[from % 4][to % 4] * 500L
             + world.random().nextLong(2_000);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A third of the committee stops with its links up, as when it is paused or cut off, and every
@@ -63,6 +64,20 @@ final class SilenceTest {
     assertThat(outage.watch(8).laterMicros()).isLessThan(SECOND / 2);
     assertThat(outage.cluster().newestPresent().stream().mapToObj(outage.cluster()::get))
         .doesNotContainAnyElementsOf(returning);
+  }
+
+  /** Some give up on it before it wakes, and the rest must not wait for their own timeouts. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_050, 1_100, 1_150, 1_200, 1_250, 1_300})
+  void aLeaderThatWakesTooLateResigns(int pauseMs) {
+    Cluster cluster = new Cluster(pauseMs, 13, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(RATE, 3);
+    Cluster.Member leader = cluster.leader();
+    leader.loop.pause();
+    cluster.load(RATE, pauseMs / 1e3);
+    leader.loop.resume();
+    assertThat(new Outage(cluster, RATE).watch(3).firstMicros()).isLessThan(3 * SECOND / 2);
   }
 
   private static Outage silence(long seed, Tuning tuning, int leaders) {
