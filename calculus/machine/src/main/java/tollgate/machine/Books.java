@@ -38,15 +38,17 @@ final class Books {
 
   private final State state;
   private final Meter meter;
-  private final Map<Hash, Report> reports = new LinkedHashMap<>();
-  private final Map<Hash, long[]> heldChanges = new HashMap<>();
+  private final Map<Hash, Report> reports;
+  private final Map<Hash, long[]> heldChanges;
   private final Encoder pairings = new Encoder();
   private final long heldAtStart;
   private @Nullable Report current;
   private long spent;
   private long reductions;
 
-  Books(State state, Meter meter) {
+  Books(State state, Meter meter, int deployments) {
+    this.reports = LinkedHashMap.newLinkedHashMap(deployments);
+    this.heldChanges = HashMap.newHashMap(2 * deployments);
     this.state = state;
     this.meter = meter;
     this.heldAtStart = state.heldTokens();

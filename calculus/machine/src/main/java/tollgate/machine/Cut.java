@@ -15,11 +15,11 @@ final class Cut {
   private final Queues queues;
   private final Reservations reservations;
 
-  Cut(State state, long height, long timeMs) {
+  Cut(State state, long height, long timeMs, int deployments) {
     this.state = state;
     this.height = height;
     this.timeMs = timeMs;
-    this.books = new Books(state, meter);
+    this.books = new Books(state, meter, deployments);
     this.queues = new Queues(state);
     this.reservations = new Reservations(state, books);
   }

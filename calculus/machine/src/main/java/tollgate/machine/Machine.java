@@ -71,7 +71,7 @@ public final class Machine {
 
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Bookings bookings) {
-    Cut cut = new Cut(state, height, timeMs);
+    Cut cut = new Cut(state, height, timeMs, accepted.size());
     Scheduler scheduler = scheduler(cut, bookings);
     scheduler.begin(accepted.size());
     for (Accepted deployment : accepted) {
@@ -88,7 +88,7 @@ public final class Machine {
    */
   public Progress dryRun(long height, long timeMs, Accepted deployment, Bookings bookings) {
     try {
-      Cut cut = new Cut(state, height, timeMs);
+      Cut cut = new Cut(state, height, timeMs, 1);
       Scheduler scheduler = scheduler(cut, bookings);
       launcher.launch(deployment, cut);
       scheduler.serveAlone();

@@ -74,7 +74,8 @@ final class Records {
   }
 
   Map<Hash, byte @Nullable []> apply(Collection<Term> added, Collection<Long> removedSerials) {
-    Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
+    Map<Hash, byte @Nullable []> changes =
+        LinkedHashMap.newLinkedHashMap(2 * (added.size() + removedSerials.size()));
     ArrayDeque<Hash[]> released = new ArrayDeque<>();
     // Two loops, so that the cache misses of the first need not wait for the hashing.
     for (Long serial : removedSerials) {

@@ -16,6 +16,7 @@ final class Arena {
 
   private static final int PAGE_SHIFT = 13;
   private static final int PAGE_WORDS = 1 << PAGE_SHIFT;
+  static final int PAGE_BYTES = PAGE_WORDS * Long.BYTES;
   private static final int PAGES_MAX = Integer.MAX_VALUE >>> PAGE_SHIFT;
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -55,7 +56,7 @@ final class Arena {
   }
 
   long sizeBytes() {
-    return (long) pageCount * PAGE_WORDS * Long.BYTES;
+    return (long) pageCount * PAGE_BYTES;
   }
 
   byte[] page(int address) {
@@ -99,7 +100,7 @@ final class Arena {
   private void addPage() {
     Invariant.check(pageCount < PAGES_MAX, "the state fits in 16 GiB");
     byte[][] directory = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
-    directory[pageCount] = new byte[PAGE_WORDS * Long.BYTES];
+    directory[pageCount] = new byte[PAGE_BYTES];
     pages = directory;
     wordsUsedInPage = pageCount++ == 0 ? 1 : 0;
   }

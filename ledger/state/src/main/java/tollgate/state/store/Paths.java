@@ -68,13 +68,14 @@ final class Paths {
     fetch(count, LEAF_LINES);
   }
 
+  /** Its addresses do not depend on a page's length, which would be one more miss to wait for. */
   private void fetch(int count, int lines) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       int address = Math.abs(leaves[i]);
       byte[] page = nodes.arena.page(address);
       for (int line = 0; line < lines; line++) {
-        sum += page[(Arena.offset(address) + LINE_BYTES * line) & (page.length - 1)];
+        sum += page[(Arena.offset(address) + LINE_BYTES * line) & (Arena.PAGE_BYTES - 1)];
       }
     }
     loaded = sum;
