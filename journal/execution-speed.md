@@ -47,6 +47,42 @@ Inside a validator, huge pages changed nothing (44.3 µs against 44.6), and full
 work. So the validator's options stay. A larger heap does help at high rates, since each young collection copies all that is in
 flight: collecting takes 11 µs a deployment with the usual heap, and 5 with 3 GiB.
 
+## Allocating less
+
+Release 0.2.0 reached 30,000 in some runs and not in others. **The guess was that the collector copies the state's replaced pages. It does not:** the
+tree reuses its blocks, and about 6 MB is promoted in a collection. Each of the 17 or so in the timed part takes 80 to 170 ms to copy 35 to 40 MB of small
+objects: the terms of auctions that last a few seconds, their indexes, and the generator's own. The ledger made about 47% of the garbage, so about that
+share of the pauses lands in a cut, which comes to a tenth of the time. The rest is cache misses, with no line above 7%.
+
+Whole runs differ by a quarter, which hides any one change. So small ones were switched on for every other cut of one run, and neighbouring cuts
+were compared. A switch that did nothing read as 0.2 and 0.7%.
+
+| Change | Time of a cut | Kept |
+|---|---|---|
+| Fetch a cut's entries in batches before taking them in | -2.7% | Yes |
+| Fetch the tree's paths without reading each page's length first | -1.5% | Yes |
+| On one thread, hash records and receipts as soon as they are made | -1.3% | Yes |
+| Size a cut's maps at once | -1.2% | Yes |
+| Fetch each callee's contract and state in batches | -1.2% | No: it took 90 lines |
+| Fetch less of a leaf for reading, and more for writing | +0.7% | No |
+| No rope for a stack of one run, no tree for a channel with one term, no boxes in maps from serials, and no stored key for a term | Not timed alone. The ledger allocates a quarter less, by one sampled profile of each | Yes |
+| Keep records' bytes in the tree's pages | Not built. Blocks are reused only at their own size, so a hog could fill each size in turn | No |
+
+`bench ledger` on an idle 32-core AMD EPYC, the two commits in turn. All 30 runs ended on the same state hash.
+
+| JVM options | Before (`0d26d6a`) | After |
+|---|---|---|
+| **The command's own** | 26,306; 30,549; 22,768; 32,512; 31,368 | **33,232; 33,523; 29,882; 33,567; 31,430** |
+| With compact headers | 30,494; 29,741; 28,348; 29,793; 25,021 | 33,060; 33,400; 32,230; 36,964; 27,680 |
+| All of a validator's | 25,613; 26,765; 23,935; 27,551; 28,110 | 28,541; 30,637; 32,240; 25,807; 30,005 |
+
+The median went from 30,549 to 33,232, and the median cut of all runs from 12.4 to 11.4 ms. **The target is met in four runs of five, with little to spare.**
+Some of that is luck: in three of the five, so few pauses landed in a cut that its p99 was about 21 ms, and in the others it was 98 and 115. With a validator's
+collector, which pauses more often, the median is 30,005. The command's options were left as they were.
+
+An earlier comparison, without the second and fourth changes, ran four benchmarks at once on eight cores each. It gave 22,123 to 28,391 before, and 26,153 to 28,733 after.
+There, promoting after one collection gave 22,490 to 33,274, and with compact headers too 26,990 to 34,215.
+
 ## One thread against two
 
 Running deployments in parallel was not built. Serial numbers, the shared budget of work and the hash of pairings all pass from

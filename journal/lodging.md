@@ -46,6 +46,12 @@ whose serial matches its height modulo 256, which needs no stored cursor.
 
 A lodging keeps back its part of the deposit. With none, the priced room could be filled for nothing. With all, one bad claim would lock a lane's deposit.
 
+## Checked
+
+`RandomHistoriesTest` passed 30 seeds of its three cases, with an escrow for an unbooked address among the programs. Four validators of 0.2.0 ran under load,
+opened in this build, passed the audit of their old record, took `rules3FromMs`, changed rules under load, restarted and passed the audit again.
+That network was not crowded, so no real network has lodged a purse.
+
 ## What is left
 
 - A program that pays more unbooked new addresses than it booked for faults as under the second rules, if the room is crowded as well or its
