@@ -47,7 +47,7 @@ client's handshake without a line in the log. It now tries one handshake in memo
 
 **Files outside the data folder were not durable.** `strace` of `validator-key` showed no `fsync`. A key's bytes were synced and its name was not. Purse,
 network and deployment files were not synced at all, and a deployment that gained a signature was renamed over the old one unsynced. On a full disk,
-`key new` left an empty file, which it then refused to replace.
+`key new` left an empty file, which it then refused to replace. This is not yet mended.
 
 ## Known, and left
 
@@ -66,7 +66,7 @@ network and deployment files were not synced at all, and a deployment that gaine
 |---|---|
 | A full disk | A real file system was filled 16 times under 300 deployments a second, leaving a random amount of room. Writes failed in the vote log, the cuts, history and snapshots. The validator halted each time, and came back with no peer to repair it. The audit of 50,927 receipts was clean |
 | The order of syncs | Read again for both logs, the intact mark, snapshots, history and the stamps. A file is synced before its rename, and the folder before anything that depends on the name is deleted or said |
-| Link buffers | Each is released on every path. Sockets are level-triggered, so one read a turn loses nothing. 20,000 refused TLS handshakes added 14 MiB of resident memory |
+| Link buffers | Each is released on every path. Sockets are level-triggered, so one read a turn loses nothing. 20,000 refused TLS handshakes added 14 MiB of resident memory, though a run of 5,000 ended 65 MiB higher than that one |
 | The event loop | Netty runs queued tasks for up to a second before it reads again, so `after(0)` does not yield to the network. No caller uses it so |
 | blst's rules | `core_verify` checks that key and signature are in their groups, and refuses a key at infinity. Decoding checks the curve and the length, and `add` no more, which is enough because every sum is verified |
 | The provider's rules | It throws an unchecked exception for a message over 1 MiB. A program's value has at most 64 KiB, and that size and the empty message verify |
