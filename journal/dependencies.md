@@ -47,7 +47,7 @@ client's handshake without a line in the log. It now tries one handshake in memo
 
 **Files outside the data folder were not durable.** `strace` of `validator-key` showed no `fsync`. A key's bytes were synced and its name was not. Purse,
 network and deployment files were not synced at all, and a deployment that gained a signature was renamed over the old one unsynced. On a full disk,
-`key new` left an empty file, which it then refused to replace. This is not yet mended.
+`key new` left an empty file, which it then refused to replace. `TextFile` now writes them all, syncs their folder, and removes what it could not finish.
 
 ## Known, and left
 

@@ -3,20 +3,26 @@ package tollgate.schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
 import tollgate.codec.MalformedException;
 
-/** Reads a file that a person wrote, and writes one that holds a secret. */
+/** Reads a file that a person wrote, and writes one that must not be lost. */
 public final class TextFile {
   public static final int BYTES_MAX = 16 << 20;
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   private TextFile() {}
 
@@ -43,10 +49,43 @@ public final class TextFile {
     }
   }
 
-  /** Writes and syncs a file that only its owner can read. It never replaces one. */
+  /** Writes a new file that outlasts a power cut. It never replaces one. */
+  public static void create(Path file, String text) throws IOException {
+    fill(Files.createFile(file), text);
+    syncFolderOf(file);
+  }
+
+  /** The same, for a file that only its owner can read. */
   public static void createPrivate(Path file, String text) throws IOException {
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    fill(Files.createFile(file, OWNER_ONLY), text);
+    syncFolderOf(file);
+  }
+
+  /** Writes a file in one step, so that neither a reader nor a power cut finds half of it. */
+  public static void replace(Path file, String text) throws IOException {
+    Path draft = Files.createFile(file.resolveSibling("." + UUID.randomUUID()));
+    if (Files.exists(file)) {
+      Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
+    }
+    fill(draft, text);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    syncFolderOf(file);
+  }
+
+  /** A file left half written would stand in the way of the next attempt. */
+  private static void fill(Path empty, String text) throws IOException {
+    try {
+      Files.writeString(empty, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    } catch (IOException e) {
+      Files.deleteIfExists(empty);
+      throw e;
+    }
+  }
+
+  /** Syncing a file does not make its name durable. */
+  private static void syncFolderOf(Path file) throws IOException {
+    try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent())) {
+      folder.force(/* metaData= */ true);
+    }
   }
 }

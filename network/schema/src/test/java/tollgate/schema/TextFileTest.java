@@ -36,6 +36,28 @@ class TextFileTest {
   }
 
   @Test
+  void aWriteThatFailsLeavesNothingInTheWay() throws IOException {
+    String unwritable = "\uD800";
+    Path file = folder.resolve("key");
+    assertThatThrownBy(() -> TextFile.createPrivate(file, unwritable))
+        .isInstanceOf(IOException.class);
+    TextFile.createPrivate(file, "first");
+    assertThatThrownBy(() -> TextFile.replace(file, unwritable)).isInstanceOf(IOException.class);
+    assertThat(file).hasContent("first");
+    assertThat(folder.toFile().list()).containsExactly("key");
+  }
+
+  @Test
+  void aReplacedFileKeepsItsPermissions() throws IOException {
+    Path file = folder.resolve("key");
+    TextFile.createPrivate(file, "first");
+    TextFile.replace(file, "second");
+    assertThat(file).hasContent("second");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
   void aSecretIsPrivateAndNeverReplaced() throws IOException {
     Path file = folder.resolve("key");
     TextFile.createPrivate(file, "first");

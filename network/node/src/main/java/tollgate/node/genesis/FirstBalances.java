@@ -1,5 +1,9 @@
 package tollgate.node.genesis;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +48,8 @@ public final class FirstBalances {
       return new Funding(count, Optional.empty());
     }
     byte[] bytes = Genesis.of(genesis.balances()).encode(new Encoder()).toArray();
-    Files.write(folder.resolve(NAME), bytes);
+    // The network file is written next, which syncs the folder.
+    Files.write(folder.resolve(NAME), bytes, CREATE, TRUNCATE_EXISTING, SYNC);
     return new Funding(count, Optional.of(Hash.of(bytes)));
   }
 }

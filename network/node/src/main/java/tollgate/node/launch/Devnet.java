@@ -27,6 +27,7 @@ import tollgate.node.link.PartitionedNetwork;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.TextFile;
 
 /** A whole network on this machine's loopback, in one folder, and the faults one can do to it. */
 public final class Devnet {
@@ -189,7 +190,8 @@ public final class Devnet {
     List<NodeConfig> configs = new ArrayList<>();
     for (int index = 0; index < shape.validators(); index++) {
       Path own = Files.createDirectory(folder.resolve(ValidatorProcess.nameOf(index)));
-      Path configFile = Files.writeString(own.resolve(NodeConfig.NAME), configFor(shape).toText());
+      Path configFile = own.resolve(NodeConfig.NAME);
+      TextFile.create(configFile, configFor(shape).toText());
       NodeConfig config = NodeConfig.read(configFile);
       List<String> regions = shape.fourRegions() ? ReferenceRegions.NAMES : List.of("local");
       String region = regions.get(index % regions.size());
@@ -205,7 +207,7 @@ public final class Devnet {
     for (NodeConfig config : configs) {
       NodeFiles.read(config, network).format();
     }
-    Folders.replace(folder.resolve(NetworkFile.NAME), network.toText());
+    TextFile.replace(folder.resolve(NetworkFile.NAME), network.toText());
   }
 
   private static NodeConfig configFor(Shape shape) {
@@ -233,7 +235,7 @@ public final class Devnet {
     network = found.withValidators(seats);
     fleet = fleetOf(folder, network);
     if (!network.equals(found)) {
-      Folders.replace(folder.resolve(NetworkFile.NAME), network.toText());
+      TextFile.replace(folder.resolve(NetworkFile.NAME), network.toText());
     }
   }
 

@@ -21,6 +21,7 @@ import tollgate.node.host.SetupException;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.TextFile;
 
 /** The machines of a network that one operator runs. */
 public record Inventory(List<Machine> machines) {
@@ -83,7 +84,7 @@ public record Inventory(List<Machine> machines) {
       }
     }
     NetworkFile network = Founding.found(folder, seats, remoteRegions, genesis);
-    Files.writeString(folder.resolve(NetworkFile.NAME), network.toText());
+    TextFile.create(folder.resolve(NetworkFile.NAME), network.toText());
     // Hard links cost no room here, and become plain files wherever a folder is copied.
     for (String name : List.of(NetworkFile.NAME, FirstBalances.NAME)) {
       if (Files.exists(folder.resolve(name))) {

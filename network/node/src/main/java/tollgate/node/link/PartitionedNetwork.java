@@ -6,7 +6,6 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.TreeSet;
 import tollgate.codec.MalformedException;
@@ -14,6 +13,7 @@ import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.TextFile;
 
 /**
  * For development: loses the frames that would cross a partition. While the partition file exists,
@@ -43,10 +43,8 @@ public final class PartitionedNetwork implements Network {
 
   /** Cuts these validators off from the others, in place of any earlier partition. */
   public static void write(Path file, Set<Integer> side) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
     Object json = Json.object("format", FORMAT, "version", VERSION, "side", new TreeSet<>(side));
-    Files.writeString(draft, Json.toText(json) + "\n");
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    TextFile.replace(file, Json.toText(json) + "\n");
   }
 
   @Override

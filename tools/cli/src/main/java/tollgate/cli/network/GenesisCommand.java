@@ -17,6 +17,7 @@ import tollgate.node.genesis.Founding;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.TextFile;
 
 @Command(name = "genesis", description = "Makes a new network from its validators' public cards.")
 final class GenesisCommand implements Action {
@@ -41,7 +42,7 @@ final class GenesisCommand implements Action {
     }
     Genesis genesis = funding.genesis();
     NetworkFile network = Founding.found(out, seats, remote.regions, genesis);
-    Files.writeString(file, network.toText());
+    TextFile.create(file, network.toText());
     FundingOptions.report(console, out, network, genesis);
     return OK;
   }

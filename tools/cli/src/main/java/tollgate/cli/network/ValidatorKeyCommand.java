@@ -18,6 +18,7 @@ import tollgate.node.genesis.Card;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.TextFile;
 
 @Command(
     name = "validator-key",
@@ -58,8 +59,8 @@ final class ValidatorKeyCommand implements Action {
     URI apiUrl = Addresses.parseUrl(api);
     Files.createDirectories(dir);
     Member member = ValidatorKeyFile.create(keyFile).toMember(region);
-    Files.writeString(cardFile, Card.toText(new Seat(member, peerAddress, apiUrl)));
-    Files.writeString(configFile, config.toText());
+    TextFile.create(cardFile, Card.toText(new Seat(member, peerAddress, apiUrl)));
+    TextFile.create(configFile, config.toText());
     console.result(
         Json.object(
             "identity", member.identity(), "key", keyFile, "card", cardFile, "config", configFile),

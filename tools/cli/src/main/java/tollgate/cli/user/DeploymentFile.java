@@ -4,10 +4,7 @@ import static tollgate.cli.ReceiptText.count;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +22,7 @@ import tollgate.protocol.Purse;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
+import tollgate.schema.TextFile;
 
 /**
  * A deployment on its way round its signers. The file is also a body that the API takes. It holds
@@ -45,15 +43,12 @@ final class DeploymentFile {
   }
 
   static void create(Path file, Deployment deployment) throws IOException {
-    Files.writeString(file, textOf(deployment), StandardOpenOption.CREATE_NEW);
+    TextFile.create(file, textOf(deployment));
   }
 
   /** Replaces the file in one step, so that no signature can be lost. */
   static void replace(Path file, Deployment deployment) throws IOException {
-    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".signing", "");
-    Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
-    Files.writeString(draft, textOf(deployment));
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    TextFile.replace(file, textOf(deployment));
   }
 
   /** Checks the proof, which is what makes the demand that is shown a true limit. */

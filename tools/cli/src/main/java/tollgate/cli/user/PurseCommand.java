@@ -3,9 +3,7 @@ package tollgate.cli.user;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +18,7 @@ import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 import tollgate.prover.Options;
 import tollgate.schema.Json;
+import tollgate.schema.TextFile;
 
 @Command(
     name = "purse",
@@ -70,8 +69,7 @@ final class PurseCommand {
         policy = policy.onlyFor(BuiltProgram.load(program, Options.DEFAULT).program().hash());
       }
       Purse purse = new Purse(policy, label);
-      Files.writeString(
-          file, Json.toIndentedText(PurseFile.toJson(purse)), StandardOpenOption.CREATE_NEW);
+      TextFile.create(file, Json.toIndentedText(PurseFile.toJson(purse)));
       return show(console, "Wrote " + file + ". Whoever spends from it needs a copy.", purse);
     }
   }
