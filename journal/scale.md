@@ -94,8 +94,7 @@ unserved. Their senders came to be doubted too, so that some 3% of transfers and
 in the other three regions stayed at 500 to 590 ms.
 
 A five-fold burst that followed on that network was served whole at a p99 of 1,534 ms. But it made many bids late: 1,930 of Asia's 4,418 were refused.
-That cost their connections their standing, and further bids and closes from them waited up to 14 s after the burst had passed. The door takes an honest user's
-bad luck for waste here, and that is not mended.
+That cost the busiest payers their standing, and their deployments waited up to 14 s after the burst had passed: see [late bids](door.md#late-bids).
 
 ## A thousand
 
