@@ -101,6 +101,22 @@ final class ArchitectureTest {
         .check(CODE);
   }
 
+  /**
+   * These salt their hashing against chosen collisions, and never show the order of their slots.
+   */
+  @Test
+  void onlyTwoHashTablesInPureCodeDrawASecret() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PURE)
+        .and()
+        .haveNameNotMatching(".*\\.(HashIndex|SerialMap)")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("java.security.SecureRandom")
+        .check(CODE);
+  }
+
   @Test
   void pureCodeHasNoClockOrChanceOfItsOwn() {
     Set<String> forbidden =

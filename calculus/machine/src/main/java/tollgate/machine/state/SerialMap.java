@@ -1,9 +1,10 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
+import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SerialMap<V> {
   // Secret, so that no one can choose which serials to keep and make them collide. It reaches no
   // result.
-  private static final long SALT = ThreadLocalRandom.current().nextLong();
+  private static final long SALT = new SecureRandom().nextLong();
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int SLOTS_MIN = 4;
 
@@ -54,16 +55,14 @@ final class SerialMap<V> {
     return removed;
   }
 
-  /** A copy, in an order that differs between validators. */
+  /** A copy in order of serial, since the order of the slots differs between validators. */
   List<V> values() {
-    List<V> all = new ArrayList<>(size);
-    for (int slot = 0; slot < values.length; slot++) {
-      V value = at(slot);
-      if (value != null) {
-        all.add(value);
-      }
-    }
-    return all;
+    return IntStream.range(0, values.length)
+        .filter(slot -> values[slot] != null)
+        .mapToLong(slot -> serials[slot])
+        .sorted()
+        .mapToObj(serial -> Objects.requireNonNull(get(serial)))
+        .toList();
   }
 
   @SuppressWarnings("unchecked") // Only put stores a value.

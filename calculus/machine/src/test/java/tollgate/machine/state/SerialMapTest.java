@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,6 @@ class SerialMapTest {
         assertThat(map.remove(serial)).isEqualTo(expected.remove(serial));
       }
     }
-    assertThat(map.values()).containsExactlyInAnyOrderElementsOf(expected.values());
+    assertThat(map.values()).containsExactlyElementsOf(new TreeMap<>(expected).values());
   }
 }
