@@ -182,7 +182,7 @@ The same six faults were repeated twice on real machines. All 22 checks held at 
 | Deployments in the history | 276,690 | 277,113 |
 | Unserved, of the load's 266,560 | 10,829 | 9,261 |
 
-### An open fault: 99 paused all but stop the network
+### 99 paused all but stopped the network
 
 The reports were clean, and the load's receipts for each second were not. At `7fc8098`, about 16 heights were certified in the first 14 s of the pause, with two
 silences of 4 s. At `c4ec2db` one burst of receipts came after 4 s, and then none for 12 s, until the paused woke. At `2b442b0` the same fault had cost one second.
@@ -220,3 +220,56 @@ That is fair to silent victims too, since the client passes over one after 0.7 s
 
 A receipt breaks a silence only if its deployment was signed after the fault began, and its height is the highest yet. Otherwise a look-up of an
 old receipt would count. The silent leaders are counted from the views that validators report, not from what the fault aimed at.
+
+## Thirteen validators, and faults aimed at the leaders
+
+Eight validators use no relays, and random victims often miss the leader. Thirteen is the smallest committee with relays and no spare vote.
+The leader comes from the `view` metric and the documented order, and the report shows whose terms really ended. All runs here are at
+833 a second on 10 cores of a shared machine, with 4 of 13 out. The table has each round's longest silence, in seconds.
+
+| Victims | 0.2.0, seeds 31 and 32 | `137d2c7`, seed 33 |
+|---|---|---|
+| Paused, with three or four leaders in a row | 5.0, 5.8, 6.1, 6.7, 11.9 | 2.3, 2.5, 2.7 |
+| Cut off, the same | 6.2, 6.4, 7.0 | 2.1, 2.3 |
+| Paused, at random | 10.5 after a burst, 10.9 | 1.1, 2.0 |
+| Cut off, at random | 6.3, 10.0 | 0.8, 2.1 |
+| Killed, with three leaders | 1.3, 3.5 | 1.2 |
+
+The old check would have passed every one. The new ones found three faults, which [were mended](pauses.md).
+
+**Silent validators had live leaders skipped,** as on 300. With two of one region's four paused, four live leaders in a row each got six or
+seven views notarized, and lost the term before the votes to finalize had gathered. One cut-off cost 10 s with no leader among its victims.
+
+**Returning validators stalled the rest.** From 10 to 20 s after four were started again, while they were linked and still replaying, there were
+silences of 3.3 to 7.9 s in three rounds of one run. Only the watch after a fault's end shows this.
+
+**A blackout could halt the network for good.** In a rehearsal for real machines, 16 validators were killed at once and 5 wiped. Six minutes later all
+were still asking each other for one cut's blocks. The last final cuts were only in the vote logs. Their blocks were loaded at the start, and dropped
+after 10 s by each validator that still had over 256 cuts to replay before them. The wipes had no part in it. The same disks recovered in 30 s on six cores, and
+halted again on three. Earlier blackouts had passed, on 300 too, so `blackout-late` now picks the moment with the most to replay.
+
+### Promises that had no check
+
+| Promise | What could have passed | Now |
+|---|---|---|
+| One history gives one state | A validator that differs hides it and rebuilds, so a drift in a minority left no wrong answer | `no-drift` |
+| A cut's time is held to clocks | Only old times were looked for | `nothing-from-the-future` |
+| A window has a start, and an id names its network | No probe was early, or for another network or epoch | `time-goes-forward`, `only-owners-spend` |
+| A cursor works on any validator | Only first pages were read | `pages-leave-nothing-out` |
+| An empty disk is back in 60 s | Two minutes were allowed, and only by the driver | `serves-again` |
+
+Two mistakes of the checker's own came out. A poll of balances waits all through a stall, and held up that validator's other polls, so stalls were
+the least watched times. And a starting validator's metrics have no view, which ended the first run before it had read the history.
+
+### After the fixes, at `27a76f6`
+
+| Run | Longest silence within the limit | Worst p99 | Deployments | |
+|---|---|---|---|---|
+| The usual, seed 34 | 2.3 s, and no later one over 0.9 s | 1,967 ms | 620,174 | clean |
+| 8 validators, six rounds, seed 35 | 2.2 s | 981 ms | 154,844 | clean |
+
+The 16 halted disks recovered in 50 s on three cores.
+
+The p99 has little to spare just after a cut-off heals: 1,889 and 1,967 ms here. Judged again with the wider watch, the run at `137d2c7` fails `waits-recover` twice,
+with 2,007 ms after a healing and 2,356 while damaged validators came back. The slow ones after a healing were sent in its first 4 s, and answered on a second
+attempt. The cause was not found.
