@@ -24,8 +24,10 @@ shows: its p99 is over a second.
 
 ## The collector
 
-About 130 MB are live, most of it the ledger's pages. Each cut copies the pages that it touches, and the old copies live
-long enough to be promoted: about 2 MB a second. Runs of 150 s with a 32 MB young generation:
+About 130 MB are live, most of it the ledger's pages, and about 2 MB a second are promoted. I put that down to the pages
+that each cut replaces, but the tree reuses its blocks. A [later profile](execution-speed.md#allocating-less), of `bench ledger`, found
+that collections spend their time copying small objects: the terms of auctions that last a few seconds, and their indexes.
+Runs of 150 s with a 32 MB young generation:
 
 | | Peak resident, MiB | Pause, median and longest, ms | Collector's CPU, s | p99, ms |
 |---|---|---|---|---|
@@ -36,7 +38,7 @@ long enough to be promoted: about 2 MB a second. Runs of 150 s with a 32 MB youn
 The serial collector was the first choice, and is cheapest (57c6405, "Halve the compiler's work in validators, and let a
 devnet be deleted", still has it). But it grew the old generation toward the heap's limit without collecting it, and a full
 collection, when forced, took 120 to 150 ms. A tight limit would bring that pause every minute or so, on all validators at nearly the
-same moment, since they promote the same pages. Shenandoah's pauses are tiny, but on one core its concurrent work is a
+same moment, since they run the same cuts. Shenandoah's pauses are tiny, but on one core its concurrent work is a
 pause by another name. Its generational mode, with no soft limit, reached 961 MiB.
 
 G1 in that run was marking almost without a break, because its heap had shrunk to 200 MB. The options kept start it at
