@@ -134,3 +134,72 @@ In deployments a second, with the default options. `4fa50bc` and `ab06833` have 
 build ranged from 24,537 to 36,939 on one machine within 15 minutes, and was faster when that machine was busier. Noise of that
 size hides any difference from 0.1.0, so these runs neither show nor rule out a cost of the second rules. The slowest cuts do
 differ: over 100 ms in all nine runs, against one of three. [Execution speed](execution-speed.md) has more on those pauses.
+
+## 0.2.0 against 0.3.0
+
+Consensus, the door, the API and the ledger changed after 0.2.0 (`9ad557a`). So it ran in turn with the commit named in each table,
+after `tollgate train` and with no warm-up run. Each comparison had a fresh machine, and no run is left out.
+
+### Trouble, at 16 validators
+
+`tools/measure trouble`. All 36 loads had no unserved deployment and a clean audit.
+
+| Load | Commit | p50 | p99 | Worst region's p99 | Cores a validator | Peak MiB so far |
+|---|---|---|---|---|---|---|
+| Cold, 30 s | 0.2.0 | 406, 399, 407 | 583, 563, 607 | 657, 613, 654 | 0.80, 0.78, 0.83 | 459, 335, 327 |
+| | `27a76f6` | 408, 403, 411 | 598, 593, 601 | 657, 650, 666 | 0.84, 0.79, 0.83 | 333, 333, 324 |
+| Quiet, 25 s | 0.2.0 | 408, 404, 404 | 533, 536, 534 | 548, 550, 547 | 0.61, 0.62, 0.62 | 459, 366, 365 |
+| | `27a76f6` | 397, 402, 410 | 526, 530, 537 | 540, 541, 549 | 0.57, 0.59, 0.60 | 366, 368, 363 |
+| Flood from 1,000 keys at all, 25 s | 0.2.0 | 419, 420, 423 | 710, 670, 618 | 776, 710, 679 | 0.84, 0.84, 0.80 | 459, 413, 415 |
+| | `27a76f6` | 422, 412, 421 | 702, 679, 685 | 744, 753, 725 | 0.86, 0.79, 0.85 | 412, 412, 407 |
+| Flood from one key at one, 12 s | 0.2.0 | 407, 407, 405 | 532, 536, 525 | 558, 648, 670 | 0.60, 0.62, 0.57 | 459, 448, 465 |
+| | `27a76f6` | 405, 408, 400 | 528, 531, 525 | 551, 547, 542 | 0.55, 0.55, 0.55 | 464, 455, 466 |
+| Burst of 4,165 a second, 8 s | 0.2.0 | 457, 460, 449 | 577, 583, 567 | 593, 604, 589 | 1.11, 1.16, 1.11 | 478, 461, 473 |
+| | `27a76f6` | 478, 459, 477 | 623, 575, 597 | 643, 596, 618 | 1.21, 1.17, 1.22 | 483, 473, 489 |
+| 18 s, with 5 of 16 killed at 5 s | 0.2.0 | 488, 494, 484 | 706, 727, 732 | 745, 757, 774 | 0.54, 0.57, 0.54 | 437, 440, 444 |
+| | `27a76f6` | 485, 483, 483 | 741, 765, 773 | 819, 836, 817 | 0.54, 0.54, 0.54 | 457, 465, 466 |
+
+| | 0.2.0 | `27a76f6` |
+|---|---|---|
+| Hostile really sent, of 250,000 offered at all validators | 36,628, 36,076, 36,789 | 36,097, 36,679, 36,248 |
+| Hostile really sent, of 120,000 offered at one | 9,058, 8,810, 8,986 | 9,019, 9,118, 8,968 |
+| The wide flood's p99 over the quiet one | 1.33, 1.25, 1.16 | 1.33, 1.28, 1.28 |
+| Its worst one-second p99 | 850, 780, 742 | 804, 851, 797 |
+| The same, after its first 4 s | 551, 572, 555 | 578, 544, 554 |
+| The narrow flood's p99 over the quiet one | 1.00, 1.00, 0.98 | 1.00, 1.00, 0.98 |
+| Longest time with no receipt, in the load with the kill | 376, 438, 396 | 394, 394, 435 |
+| Worst one-second p99 around the kill | 801, 1245, 850 | 1301, 1291, 1344 |
+| p99 from the kill on | 688, 698, 680 | 714, 752, 738 |
+| Seconds that the cores waited for their host | 7, 17, 11 | 24, 6, 23 |
+
+- **The kill costs a little more.** Its p99 is 5% higher at the median, and all three runs lie above the range of 0.2.0. The harm is
+  in the second before the kill and the second after it. The survivors' peak memory is 20 MiB higher. We did not look for either cause.
+- **The burst takes more CPU** in all three runs, by 9% at the median. Its waits are longer in the two runs whose host was busiest.
+- **The cold, quiet and flooded p99 have not moved.** The wide flood misses its target of 1.2 times in all three runs, and 0.2.0 in two.
+- The quiet load and the narrow flood take a little less CPU, and the narrow flood no longer shows in its worst region.
+- The killed validators' links close at once. No load here has validators that go silent with their links up.
+
+### Merge, checker, ledger and prover
+
+One after another, with the default options. Every merge agreed with the oracle, and every ledger run ended on the same state hash.
+
+| | 0.2.0 | `810e932` |
+|---|---|---|
+| `bench merge --blocks 300 --per-block 2000` | 395, 260, 333 | 280, 260, 379 |
+| Its slowest round | 400, 271, 425 | 318, 303, 402 |
+| Times what a tenth takes | 7.9, 8.3, 6.8 | 9.1, 7.9, 12.0 |
+| `bench check --bytes 1024`, worst ns a byte | 30.0, 30.6, 43.7 | 29.9, 31.7, 43.9 |
+| `bench check --bytes 65536` | 47.2, 34.6, 47.5 | 32.8, 33.3, 49.6 |
+| `bench ledger`, deployments a second | 31,340; 31,863; 20,719 | 34,395; 31,420; 23,038 |
+| Its median cut | 11.2, 11.6, 17.7 | 11.5, 11.1, 18.8 |
+| A cut's p99 | 118, 113, 160 | 18, 98, 24 |
+| `prove` on five copies of the auction, 207 lines, median of 7 | 351, 343, 444 | 396, 390, 432 |
+| `prove` on forty loops, 201 lines, median of 7 | 382, 360, 469 | 385, 464, 462 |
+| The slowest of those 14 | 464, 375, 516 | 448, 498, 512 |
+| Seconds that the cores waited for their host | 11, 1, 90 | 1, 12, 36 |
+
+- **The host was busy in the third pair**, and the checker and the ledger of both commits took about half as long again. That
+  takes the ledger below its target of 30,000, and the checker to the edge of its 50 ns.
+- **No difference here is larger than the noise.** The ledger's medians are 31,340 and 31,420. Its median cut has not moved, so these runs
+  do not repeat the gain in [execution speed](execution-speed.md#allocating-less). Its best run is one in which few pauses landed in a cut.
+- The two programs were written anew, in the shape of those in [the prover's journal](prover.md#start-to-finish).
