@@ -203,3 +203,33 @@ One after another, with the default options. Every merge agreed with the oracle,
 - **No difference here is larger than the noise.** The ledger's medians are 31,340 and 31,420. Its median cut has not moved, so these runs
   do not repeat the gain in [execution speed](execution-speed.md#allocating-less). Its best run is one in which few pauses landed in a cut.
 - The two programs were written anew, in the shape of those in [the prover's journal](prover.md#start-to-finish).
+
+### An empty disk, and rate
+
+`tools/measure wipe` on 16 validators, then `rate` on eight with two cores each. All 36 loads had no unserved deployment and a clean audit.
+
+| Load | Commit | p50 | p99 | Worst region's p99 | Cores a validator | Peak MiB so far |
+|---|---|---|---|---|---|---|
+| Cold, 10 s | 0.2.0 | 423, 423, 428 | 670, 658, 651 | 736, 718, 704 | 1.15, 1.17, 1.11 | 435, 325, 315 |
+| | `a9bc552` | 416, 425, 429 | 661, 644, 714 | 707, 687, 766 | 1.09, 1.11, 1.17 | 325, 310, 324 |
+| 22 s, one wiped at 5 s | 0.2.0 | 411, 412, 408 | 568, 547, 574 | 940, 559, 1154 | 0.72, 0.72, 0.68 | 435, 486, 391 |
+| | `a9bc552` | 405, 407, 411 | 537, 541, 544 | 550, 554, 556 | 0.68, 0.70, 0.71 | 386, 400, 396 |
+| Ramp from cold, 16 s | 0.2.0 | 384, 384, 380 | 504, 495, 493 | 533, 532, 514 | 1.29, 1.34, 1.21 | 346, 372, 348 |
+| | `a9bc552` | 386, 379, 380 | 578, 487, 503 | 620, 509, 528 | 1.28, 1.27, 1.37 | 356, 348, 348 |
+| 2,500 a second, 12 s | 0.2.0 | 381, 380, 381 | 486, 486, 491 | 498, 499, 510 | 0.89, 0.94, 0.90 | 391, 387, 386 |
+| | `a9bc552` | 379, 380, 382 | 564, 485, 488 | 629, 498, 502 | 0.88, 0.88, 0.89 | 387, 383, 388 |
+| 5,000 a second, 12 s | 0.2.0 | 419, 408, 400 | 541, 525, 509 | 564, 542, 523 | 1.17, 1.14, 1.10 | 435, 416, 423 |
+| | `a9bc552` | 406, 399, 394 | 525, 516, 507 | 545, 536, 520 | 1.15, 1.05, 1.03 | 434, 407, 407 |
+| 8,333 a second, 12 s | 0.2.0 | 508, 504, 507 | 700, 645, 680 | 743, 670, 711 | 1.33, 1.31, 1.34 | 543, 531, 560 |
+| | `a9bc552` | 495, 491, 448 | 640, 637, 565 | 669, 667, 579 | 1.33, 1.32, 1.28 | 519, 588, 542 |
+
+| | 0.2.0 | `a9bc552` |
+|---|---|---|
+| Seconds from the kill until the wiped one votes | 5.8, 5.5, 4.4 | 4.5, 4.9, 4.7 |
+| Until it is ready | 6.7, 6.5, 5.3 | 5.6, 6.1, 5.5 |
+| Seconds that the cores waited for their host | 8, 3, 4 | 1, 2, 20 |
+
+- **An empty disk returns as soon as before.** The worst region's p99 stayed near the quiet one, where 0.2.0 had 940 and 1,154. The network
+  had only about 15 s of load in its history.
+- **At 8,333 a second, the highest step tried, all three runs lie below the range of 0.2.0**, two of them narrowly.
+- One run's p99 was about 80 ms longer in the ramp and at 2,500 a second, on a quiet host. We did not find out why.
