@@ -54,10 +54,12 @@ final class Freshness {
     presentHeight = Long.MAX_VALUE;
   }
 
+  boolean isNearPresent() {
+    return latest != null && latest.checkpoint().height() >= networkHeight - LAG_HEIGHTS_MAX;
+  }
+
   Phase phase() {
-    if (latest == null
-        || latest.checkpoint().height()
-            < Math.max(presentHeight, networkHeight - LAG_HEIGHTS_MAX)) {
+    if (latest == null || !isNearPresent() || latest.checkpoint().height() < presentHeight) {
       return Phase.CATCHING_UP;
     }
     return loop.nowMicros() - latestMicros > SILENCE_MICROS_MAX ? Phase.STALE : Phase.READY;

@@ -189,7 +189,8 @@ public final class Validator implements Network.Receiver {
     recovery.tick();
     reads.tick();
     keeper.snapshots.tick();
-    if (freshness.latest().isPresent()) {
+    // Old receipts can wait while the core is needed to reach the present.
+    if (freshness.isNearPresent()) {
       keeper.backfill.tick();
     }
     if (isConsensusStarted && keeper.snapshots.prunableHeight() > prunedHeight) {

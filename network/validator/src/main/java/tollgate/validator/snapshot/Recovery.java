@@ -45,6 +45,8 @@ public final class Recovery {
   }
 
   private enum State {
+    /** Our own snapshot is being read, which takes long enough to hear of a much newer one. */
+    OPENING,
     LOADING,
     /** The disk was empty. Building a large genesis would only delay a snapshot. */
     UNDECIDED,
@@ -64,6 +66,10 @@ public final class Recovery {
   private int asks;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
+  private long ownHeight;
+
+  /** The snapshot for which our own was abandoned, until we have a ledger; or 0. */
+  private volatile long preferredHeight;
 
   public Recovery(
       Host host,
@@ -81,20 +87,12 @@ public final class Recovery {
   }
 
   public void start() {
-    Anchor first = Anchor.genesis(peers.committee());
     if (host.disk().names().isEmpty()) {
       state = State.UNDECIDED;
-      patient.restartAt(first);
-      return;
+      patient.restartAt(Anchor.genesis(peers.committee()));
+    } else {
+      restoreOwn(State.OPENING);
     }
-    snapshots.restoreNewest(
-        restored ->
-            restored.ifPresentOrElse(
-                this::adopt,
-                () -> {
-                  patient.restartAt(first);
-                  buildGenesis();
-                }));
   }
 
   public boolean isFetching() {
@@ -120,10 +118,40 @@ public final class Recovery {
   public void tick() {
     if (transfer != null) {
       transfer.tick();
+    } else if (state == State.OPENING) {
+      lookForNewerThanOwn();
     } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
       lookForSnapshot();
     } else {
       asks = 0;
+    }
+  }
+
+  private void restoreOwn(State meanwhile) {
+    state = meanwhile;
+    preferredHeight = 0;
+    ownHeight = snapshots.restoreNewest(() -> preferredHeight > 0, this::onOwnRestored);
+  }
+
+  private void onOwnRestored(Optional<Restored> restored) {
+    if (restored.isPresent()) {
+      adopt(restored.get());
+    } else if (preferredHeight > 0) {
+      fetch(preferredHeight);
+    } else {
+      patient.restartAt(Anchor.genesis(peers.committee()));
+      buildGenesis();
+    }
+  }
+
+  /** Each peer is asked only once, since after a power cut everyone is asking. */
+  private void lookForNewerThanOwn() {
+    if (peers.linked().size() >= peers.committee().quorum() - 1) {
+      snapshots.askNewPeers();
+    }
+    long offered = snapshots.newestOfferedLive();
+    if (offered > ownHeight + WORTH_FETCHING_HEIGHTS) {
+      preferredHeight = offered;
     }
   }
 
@@ -174,6 +202,8 @@ public final class Recovery {
     if (fetched.isPresent()) {
       metrics.count(Count.SNAPSHOTS_FETCHED);
       adopt(fetched.get());
+    } else if (preferredHeight > 0) {
+      restoreOwn(State.LOADING);
     }
   }
 
@@ -185,6 +215,7 @@ public final class Recovery {
 
   private void adopt(Restored restored) {
     LOG.log(INFO, "going on from the snapshot at height " + restored.anchor().height());
+    preferredHeight = 0;
     patient.restartAt(restored.anchor());
     install(restored.ledger());
   }

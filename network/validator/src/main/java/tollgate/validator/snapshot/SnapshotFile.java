@@ -2,6 +2,8 @@ package tollgate.validator.snapshot;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -51,16 +53,19 @@ record SnapshotFile(Disk disk, long height) {
     }
   }
 
-  /** Throws {@link MalformedException} if any part is damaged. */
-  Restored restore(Committee committee) {
+  /** Empty if it is abandoned on the way. Throws {@link MalformedException} if it is damaged. */
+  Optional<Restored> restore(Committee committee, BooleanSupplier isAbandoned) {
     try (FramedFile file = new FramedFile(disk, NAMES.of(height))) {
       List<Long> offsets = offsets(file);
       Head head = Decoder.whole(file.read(offsets.getFirst()), Head::decode);
       Restorer restorer = head.beginRestoring(committee);
       for (int chunk = 0; chunk < restorer.chunkCount(); chunk++) {
+        if (isAbandoned.getAsBoolean()) {
+          return Optional.empty();
+        }
         restorer.add(chunk, file.read(offsets.get(1 + chunk)));
       }
-      return new Restored(restorer.finish(), head.anchor());
+      return Optional.of(new Restored(restorer.finish(), head.anchor()));
     }
   }
 

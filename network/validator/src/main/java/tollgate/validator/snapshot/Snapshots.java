@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -74,21 +75,29 @@ public final class Snapshots {
     announcer.tick();
   }
 
-  /** Restores the newest snapshot on disk that is whole, and deletes any above it. */
-  public void restoreNewest(Consumer<Optional<Restored>> done) {
+  /**
+   * Restores the newest snapshot on disk that is whole, and deletes any above it.
+   *
+   * @param isAbandoned is asked on a worker, and ends the restoring with nothing
+   * @return the height that is tried first, or 0
+   */
+  long restoreNewest(BooleanSupplier isAbandoned, Consumer<Optional<Restored>> done) {
     for (long height : SnapshotFile.NAMES.unsealed(host.disk())) {
       host.disk().delete(SnapshotFile.NAMES.of(height) + FramedFile.UNSEALED);
     }
     List<Long> heights = new ArrayList<>(SnapshotFile.NAMES.sealed(host.disk()));
+    long newest = heights.isEmpty() ? 0 : heights.getLast();
+    inUseUntilMicros.clear();
     host.loop()
         .work(
             Loop.Worker.EXECUTE,
-            () -> restoreLastWhole(heights),
+            () -> restoreLastWhole(heights, isAbandoned),
             restored -> {
               heights.forEach(height -> inUseUntilMicros.put(height, Long.MIN_VALUE));
               prune();
               done.accept(restored);
             });
+    return newest;
   }
 
   /** The height of our newest snapshot, or 0. */
@@ -125,6 +134,10 @@ public final class Snapshots {
   /** Asks peers what they keep, in a round of a search that counts from 0. */
   void ask(int round) {
     announcer.ask(round);
+  }
+
+  void askNewPeers() {
+    announcer.askNewPeers();
   }
 
   public void onOffers(int peer, Message.Offers theirs) {
@@ -209,11 +222,11 @@ public final class Snapshots {
     }
   }
 
-  private Optional<Restored> restoreLastWhole(List<Long> heights) {
+  private Optional<Restored> restoreLastWhole(List<Long> heights, BooleanSupplier isAbandoned) {
     while (!heights.isEmpty()) {
       SnapshotFile file = new SnapshotFile(host.disk(), heights.getLast());
       try {
-        return Optional.of(file.restore(peers.committee()));
+        return file.restore(peers.committee(), isAbandoned);
       } catch (MalformedException damage) {
         LOG.log(
             WARNING,

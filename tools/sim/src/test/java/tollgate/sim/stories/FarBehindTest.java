@@ -1,0 +1,71 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.host.Loop.Worker;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
+
+/** A validator whose own snapshot is slow to read, and may not be worth reading. */
+class FarBehindTest {
+  private final Rig rig = new Rig(1);
+  private long ownHeight;
+
+  @Test
+  void aRecentSnapshotIsReadToItsEnd() {
+    stayAway(2);
+    assertThat(restartSlowly()).isEqualTo(ownHeight);
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void anOldSnapshotIsAbandonedForThePresent() {
+    stayAway(60);
+    long height = rig.at(1).status().height();
+    assertThat(restartSlowly()).isGreaterThan(height);
+    rig.assertHasAllSaved(0);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.kill(2);
+    rig.deploy(0, rig.payment());
+  }
+
+  @Test
+  void anAbandonedSnapshotIsReadAfterAllIfPeersDoNotServeTheirs() {
+    stayAway(60);
+    AtomicBoolean isServing = new AtomicBoolean();
+    for (int member = 1; member < 4; member++) {
+      rig.lie(
+          member,
+          said ->
+              said instanceof Message.Piece it && !isServing.get()
+                  ? new Message.Piece(it.height(), it.piece(), Bytes.EMPTY)
+                  : said);
+    }
+    assertThat(restartSlowly()).isEqualTo(ownHeight);
+    isServing.set(true);
+    rig.assertHasAllSaved(0);
+  }
+
+  private void stayAway(int seconds) {
+    rig.payFor(6);
+    ownHeight = rig.at(0).status().snapshotHeight();
+    assertThat(ownHeight).isPositive();
+    rig.kill(0);
+    rig.payFor(seconds);
+  }
+
+  /** Returns the height of the first ledger that it has. */
+  private long restartSlowly() {
+    rig.start(0);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    rig.member(0)
+        .loop()
+        .setJobMicros(by -> by == Worker.EXECUTE && isFirst.getAndSet(false) ? 4 * SECOND : 1_000);
+    rig.world.runUntil(() -> rig.at(0).status().executedHeight() > 0, 20 * SECOND);
+    return rig.at(0).status().executedHeight();
+  }
+}
