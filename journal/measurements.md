@@ -204,6 +204,19 @@ One after another, with the default options. Every merge agreed with the oracle,
   do not repeat the gain in [execution speed](execution-speed.md#allocating-less). Its best run is one in which few pauses landed in a cut.
 - The two programs were written anew, in the shape of those in [the prover's journal](prover.md#start-to-finish).
 
+Because of that noise, the ledger and the prover ran five more times each on another machine, whose cores waited under a second in every run.
+
+| | 0.2.0 | `a9bc552` |
+|---|---|---|
+| `bench ledger`, deployments a second | 26,300; 29,901; 30,310; 27,492; 29,468 | **33,616; 39,710; 31,949; 33,388; 32,626** |
+| Its median cut | 12.6, 12.3, 11.4, 12.3, 12.4 | 11.8, 9.9, 10.5, 10.8, 10.5 |
+| A cut's p99 | 124, 107, 120, 120, 122 | 19, 17, 105, 104, 113 |
+| `prove` on the five auctions, median of 7 | 362, 349, 358, 354, 375 | 376, 341, 389, 418, 397 |
+
+- **Here the ledger's gain does show**: 13% at the median, with every run above the range of 0.2.0. Over both machines it met its target
+  in seven runs of eight, and 0.2.0 in three.
+- **Proving may be 30 to 40 ms slower.** The auctions took longer in six pairs of eight. Every median is within the goal of 0.5 s.
+
 ### An empty disk, and rate
 
 `tools/measure wipe` on 16 validators, then `rate` on eight with two cores each. All 36 loads had no unserved deployment and a clean audit.
