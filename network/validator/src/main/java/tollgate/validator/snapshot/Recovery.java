@@ -64,6 +64,7 @@ public final class Recovery {
   private @Nullable Transfer transfer;
   private long nextAskMicros = Long.MIN_VALUE;
   private int asks;
+  private boolean hasFailed;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
   private long ownHeight;
@@ -169,14 +170,19 @@ public final class Recovery {
     }
     boolean hasWaited = asks > ASKS_FOR_LIVE;
     long offered =
-        hasWaited && snapshots.newestOffered() >= leastUsefulHeight()
-            ? snapshots.newestOffered()
+        hasWaited && secondBest() >= leastUsefulHeight()
+            ? secondBest()
             : snapshots.newestOfferedLive();
     if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
       fetch(offered);
     } else if (hasWaited && state == State.UNDECIDED && patient.finalHeight() > 0) {
       buildGenesis();
     }
+  }
+
+  /** A false offer of a live snapshot costs one failed fetch, so it is worth one try. */
+  private long secondBest() {
+    return Math.max(snapshots.newestOffered(), hasFailed ? 0 : snapshots.mostOfferedLive());
   }
 
   private long leastUsefulHeight() {
@@ -198,7 +204,8 @@ public final class Recovery {
     transfer = null;
     snapshots.forgetLiveOffers();
     // After a failure, what is on disks goes first: it stays for as long as it is being read.
-    asks = fetched.isPresent() ? 0 : ASKS_FOR_LIVE + 1;
+    hasFailed = fetched.isEmpty();
+    asks = hasFailed ? ASKS_FOR_LIVE + 1 : 0;
     if (fetched.isPresent()) {
       metrics.count(Count.SNAPSHOTS_FETCHED);
       adopt(fetched.get());

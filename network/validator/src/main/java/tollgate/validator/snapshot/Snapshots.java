@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -120,6 +121,20 @@ public final class Snapshots {
     return newestOfMany(Arrays.stream(liveOffers).boxed());
   }
 
+  /**
+   * Peers who were asked in different seconds hold different ones. This is the one that most offer,
+   * which may be a lie; or 0.
+   */
+  long mostOfferedLive() {
+    return serversByHeight(Arrays.stream(liveOffers).filter(height -> height > 0).boxed())
+        .descendingMap()
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(0L);
+  }
+
   /** What peers hold in memory is soon gone. */
   void forgetLiveOffers() {
     Arrays.fill(liveOffers, 0);
@@ -199,10 +214,15 @@ public final class Snapshots {
   }
 
   private long newestOfMany(Stream<Long> offered) {
-    NavigableMap<Long, Integer> servers = new TreeMap<>();
-    offered.forEach(height -> servers.merge(height, 1, Integer::sum));
+    NavigableMap<Long, Integer> servers = serversByHeight(offered);
     servers.values().removeIf(count -> count <= peers.committee().faultsMax());
     return servers.isEmpty() ? 0 : servers.lastKey();
+  }
+
+  private static NavigableMap<Long, Integer> serversByHeight(Stream<Long> offered) {
+    NavigableMap<Long, Integer> servers = new TreeMap<>();
+    offered.forEach(height -> servers.merge(height, 1, Integer::sum));
+    return servers;
   }
 
   private Optional<Supplier<Bytes>> diskReader(long height, int piece) {

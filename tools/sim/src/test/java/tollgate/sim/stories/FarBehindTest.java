@@ -4,15 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongBinaryOperator;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
+import tollgate.validator.Settings;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
 
-/** A validator whose own snapshot is slow to read, and may not be worth reading. */
+/** Which snapshot a returning validator spends its time on. */
 class FarBehindTest {
-  private final Rig rig = new Rig(1);
+  private Rig rig = new Rig(1);
   private long ownHeight;
 
   @Test
@@ -48,6 +50,44 @@ class FarBehindTest {
     assertThat(restartSlowly()).isEqualTo(ownHeight);
     isServing.set(true);
     rig.assertHasAllSaved(0);
+  }
+
+  /** Each peer pinned its own, as happens when several validators ask in different seconds. */
+  @Test
+  void peersThatDisagreeOnThePresentAreStillBetterThanTheirDisks() {
+    long diskHeight = wipeAmidOffers((member, height) -> member == 1 ? height : member);
+    assertThat(rig.at(0).status().executedHeight()).isGreaterThan(diskHeight);
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void offersOfAPresentThatNoOneServesAreTriedOnlyOnce() {
+    wipeAmidOffers((member, height) -> height + 1_000 * member);
+    rig.assertHasAllSaved(0);
+  }
+
+  /** Waits for the wiped one's first snapshot, and returns the newest that was on a disk. */
+  private long wipeAmidOffers(LongBinaryOperator liveHeightOf) {
+    rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(30_000));
+    rig.payFor(40);
+    rig.members()
+        .skip(1)
+        .forEach(
+            member ->
+                rig.lie(
+                    member,
+                    said ->
+                        said instanceof Message.Offers it && it.liveHeight() > 0
+                            ? new Message.Offers(
+                                it.heights(),
+                                liveHeightOf.applyAsLong(member, it.liveHeight()),
+                                false)
+                            : said));
+    long diskHeight = rig.at(1).status().snapshotHeight();
+    assertThat(diskHeight).isPositive();
+    rig.wipe(0);
+    rig.await("a snapshot is fetched", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+    return diskHeight;
   }
 
   private void stayAway(int seconds) {
