@@ -198,6 +198,8 @@ that did not show on consensus's simulated cores: with 99 of 300 silent and thre
 relays from those who voted to skip gave 4 to 8 s on the same seeds, so it was not kept. The next step is the real fault again, with the validators' metrics and logs kept.
 A second suspect is [the pace](strain.md): the late certificates of that one burst slow it, which also puts off the appeals and resent cuts that get round dead relays.
 
+It was later [explained and mended](pauses.md).
+
 ## How long a silence may be
 
 `progress-resumes` asked for one receipt during a fault, and so passed a burst followed by 12 s of silence. These bounds replace that.
@@ -273,3 +275,41 @@ The 16 halted disks recovered in 50 s on three cores.
 The p99 has little to spare just after a cut-off heals: 1,889 and 1,967 ms here. Judged again with the wider watch, the run at `137d2c7` fails `waits-recover` twice,
 with 2,007 ms after a healing and 2,356 while damaged validators came back. The slow ones after a healing were sent in its first 4 s, and answered on a second
 attempt. The cause was not found.
+
+### At `0d32e5f`, by another checker
+
+Seeds 41, 42 and 43 ran once each, with 13, 8 and 31 validators, and were clean over 401,626, 142,328 and 40,224 deployments. The longest silences within the limit were 2.4, 2.1 and 2.7 s.
+None of their blackouts replayed slowly enough to meet the old halt. Single deployments sent as a partition began waited up to 8.9 s, which no check bounds.
+
+## Release 0.3.0 on real machines
+
+Only 100 validators could be afforded: 12 machines of 8 cores in four regions, so 8 or 9 to a machine, with 2 million purses and 833 a second. One more machine, with no delay to any region,
+ran the load and the witness. Both runs had the same seed. Times are in seconds.
+
+| First new receipt | `a9bc552` | `5fafd56` |
+|---|---|---|
+| After 33 were paused, three or four leaders in a row among them | 3.7, 2.8 | 2.5, 2.3 |
+| After 33 were cut off | 0.8 | 1.5 |
+| After 33 were killed | 1.2 | 1.4 |
+| After an even split ended | 4.7 | 4.3 |
+| After 34 paused ones woke | 3.7 | 3.8 |
+| After the restart from a power cut | 42 | 33 |
+| Deployments in the history | 300,834 | 324,363 |
+| Unserved by the load | 28,175 | 18,980 |
+| Killed validators that did not serve again in 60 s | **13** | **4** |
+
+The audits were clean, and 25 checks of 26 held in both. **`serves-again` failed in both.** The killed were a whole region and eight more, with old or empty disks. The eight, each among running
+neighbours, served again in 7 to 26 s. The region's 25 all started at once on 24 cores, with cold compilers. The present costs such a validator half a core, so little is left for replay, and each second wasted
+at the start costs two or three.
+
+**The first plan was wrong, and that was not the whole story.** Its split began 45 s into the minute, and no one may claim the present during a split. We took that for the cause, since all were voting by 49 s.
+A reviewer pointed out that they had caught up only because the split had stopped the chain, and projected up to 76 s without it. So the plan now leaves the whole minute, with nothing else changed, and the system was mended before it ran.
+
+| Waste | Mended by | Shown |
+|---|---|---|
+| An old disk's own snapshot was read for 9 s, and then dropped for a peer's | Asking peers meanwhile, and abandoning it (`5fafd56`) | Replay began 17 to 23 s after the restart on the two slow machines, where old disks had taken 20 to 27 s. With two validators on one core, after 24 s in place of 50 |
+| Old receipts were fetched during the replay | Waiting for the present (`5fafd56`) | Not measured apart |
+| Peers had pinned different seconds, so none had enough servers. Seven validators fell back to a stale snapshot on disk, and then fetched a second | Trying the one that most offer first (`10e045f`) | **In the simulator only** |
+
+The four that were late in the second run were all among those seven. They were voting at 60 to 62 s, just as the split began. Their neighbours who fetched once served at 43 to 55 s, which leaves
+little to spare. Asking earlier, as `5fafd56` does, may itself have made peers disagree more often. On half a core each, neither `0d32e5f` nor `5fafd56` caught up within 100 s.

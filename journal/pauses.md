@@ -74,6 +74,8 @@ Thirteen validators on one shared machine, 833 a second, four out for 13 s. The 
 | Paused at random | 10.5, 10.9 | 2.1, 1.5 |
 | The same three leaders killed | 1.3 | 1.2 |
 
+On real machines, with 33 of 100 paused, receipts came again in [2.3 to 3.7 s](fault-tests.md#release-030-on-real-machines). It has not been run on 300 real validators.
+
 ## Two more faults, found by the stricter check
 
 **Those who came back stalled the rest,** for 3 to 8 s. Attendance counted any message, and a validator that is catching up sends many. It was drawn as a relay while it was seconds behind.
