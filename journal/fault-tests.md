@@ -307,7 +307,7 @@ A reviewer pointed out that they had caught up only because the split had stoppe
 
 | Waste | Mended by | Shown |
 |---|---|---|
-| An old disk's own snapshot was read for 9 s, and then dropped for a peer's | Asking peers meanwhile, and abandoning it (`5fafd56`) | Replay began 17 to 23 s after the restart on the two slow machines, where old disks had taken 20 to 27 s. With two validators on one core, after 24 s in place of 50 |
+| An old disk's own snapshot was read for 9 s, and then dropped for a peer's | Asking peers meanwhile, and abandoning it (`5fafd56`) | On the two slowest machines, eight old disks of nine began to replay 17 to 18 s after the restart, where they had taken 20 to 29 s. The machines were not the same ones. With two validators on one core, after 24 s in place of 50 |
 | Old receipts were fetched during the replay | Waiting for the present (`5fafd56`) | Not measured apart |
 | Peers had pinned different seconds, so none had enough servers. Seven validators fell back to a stale snapshot on disk, and then fetched a second | Trying the one that most offer first (`10e045f`) | **In the simulator only** |
 

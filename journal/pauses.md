@@ -9,7 +9,7 @@ and a third of every random choice of relay, bundler or source is a validator th
 It was first seen on real machines, and we blamed their size. Two wrong beliefs kept it unexplained:
 
 - **That the simulated cores did not show it.** They did, once we timed *receipts* and kept watching after the first. We had timed the first final cut, which comes in the one
-  burst before the silence. At the usual costs all four seeds recover; with cores 2.5 times slower none does.
+  burst before the silence. At the usual costs all four seeds recover; with cores 2.5 times slower all four fall silent again for 5 s or more.
 - **That it needed hundreds of validators.** Thirteen real processes on one machine show it. The usual fault run had eight, which use no relays.
 
 So one of the right fixes, attendance from the votes to skip, had been tried and thrown away for showing no gain.
@@ -87,6 +87,6 @@ takes no time, and three power cuts on real machines. A vote now pins its cut's 
 
 ## Still weak
 
-- Leaders who are out in a row cost about 200 ms each, and an inventory puts a host's validators in a row. Three hosts of eight, one in each leading region, can be 24.
+- Leaders who are out in a row cost about 200 ms each, and an inventory puts a host's validators in a row. Three hosts with eight validators each, one in each leading region, can make 24.
 - Anyone's report of who is present is believed. Twelve liars of 40 held the median wait at 1.2 to 3.1 s that way.
 - A leader that is 1 s late in everything is not replaced, and the median is about 2 s for its term.
