@@ -19,7 +19,10 @@ public final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
 
   /** A snapshot this far ahead, half a minute at the peak, is quicker than replaying up to it. */
-  static final long WORTH_FETCHING_HEIGHTS = 600;
+  private static final long WORTH_FETCHING_HEIGHTS = 600;
+
+  /** That holds while a fetch takes no longer than this. */
+  private static final long USUAL_FETCH_MICROS = 10_000_000;
 
   private static final long ASK_MICROS = 1_000_000;
 
@@ -65,6 +68,7 @@ public final class Recovery {
   private long nextAskMicros = Long.MIN_VALUE;
   private int asks;
   private boolean hasFailed;
+  private long lastFetchMicros;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
   private long ownHeight;
@@ -158,7 +162,14 @@ public final class Recovery {
 
   private boolean isFarBehind() {
     return goneAboveHeight == patient.finalHeight()
-        || patient.networkHeight() > patient.finalHeight() + WORTH_FETCHING_HEIGHTS;
+        || patient.networkHeight() > patient.finalHeight() + worthFetchingHeights();
+  }
+
+  /** The network moves on during a fetch, so a slow one would otherwise always call for another. */
+  private long worthFetchingHeights() {
+    return WORTH_FETCHING_HEIGHTS
+        * Math.max(lastFetchMicros, USUAL_FETCH_MICROS)
+        / USUAL_FETCH_MICROS;
   }
 
   private void lookForSnapshot() {
@@ -170,7 +181,7 @@ public final class Recovery {
     }
     boolean hasWaited = asks > ASKS_FOR_LIVE;
     long offered =
-        hasWaited && secondBest() >= leastUsefulHeight()
+        hasWaited && snapshots.newestOffered() >= leastUsefulHeight()
             ? secondBest()
             : snapshots.newestOfferedLive();
     if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
@@ -180,7 +191,10 @@ public final class Recovery {
     }
   }
 
-  /** A false offer of a live snapshot costs one failed fetch, so it is worth one try. */
+  /**
+   * What to fetch when the one on peers' disks would do. A live one that few offer may be a lie,
+   * but with the other to fall back on it is worth one try.
+   */
   private long secondBest() {
     return Math.max(snapshots.newestOffered(), hasFailed ? 0 : snapshots.mostOfferedLive());
   }
@@ -190,17 +204,20 @@ public final class Recovery {
       return Math.max(1, wantedHeightMin);
     }
     boolean isGone = goneAboveHeight == patient.finalHeight();
-    return patient.finalHeight() + (isGone ? 1 : WORTH_FETCHING_HEIGHTS);
+    return patient.finalHeight() + (isGone ? 1 : worthFetchingHeights());
   }
 
   private void fetch(long height) {
     LOG.log(INFO, "fetching the snapshot at height " + height);
     want();
-    transfer = new Transfer(host, peers, snapshots, metrics, height, this::onFetched);
+    long begunMicros = host.loop().nowMicros();
+    transfer =
+        new Transfer(
+            host, peers, snapshots, metrics, height, fetched -> onFetched(fetched, begunMicros));
     transfer.tick();
   }
 
-  private void onFetched(Optional<Restored> fetched) {
+  private void onFetched(Optional<Restored> fetched, long begunMicros) {
     transfer = null;
     snapshots.forgetLiveOffers();
     // After a failure, what is on disks goes first: it stays for as long as it is being read.
@@ -208,6 +225,7 @@ public final class Recovery {
     asks = hasFailed ? ASKS_FOR_LIVE + 1 : 0;
     if (fetched.isPresent()) {
       metrics.count(Count.SNAPSHOTS_FETCHED);
+      lastFetchMicros = host.loop().nowMicros() - begunMicros;
       adopt(fetched.get());
     } else if (preferredHeight > 0) {
       restoreOwn(State.LOADING);

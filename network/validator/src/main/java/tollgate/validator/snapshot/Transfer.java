@@ -3,6 +3,7 @@ package tollgate.validator.snapshot;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -26,15 +27,23 @@ import tollgate.validator.peers.Peers;
 /**
  * Fetches one snapshot from several peers at once, into a ledger and onto the disk. A server gets
  * its next piece when it has delivered the last, so the fast ones do most. One that lies or falls
- * silent is dropped.
+ * silent is dropped. Servers so few that all could be liars must also keep up a pace.
  */
 public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
 
   private static final int PIECES_IN_FLIGHT_MAX = 16;
   private static final int PIECES_PER_SERVER_MAX = 4;
+  private static final int NEAR_SERVERS_MAX = 6;
+
+  /** The nearest may all be liars who serve slowly, if they share a region. */
+  private static final int FAR_SERVERS_MAX = 2;
+
   private static final long HEAD_TIMEOUT_MICROS = 1_000_000;
   private static final long CHUNK_TIMEOUT_MICROS = 4_000_000;
+
+  /** The pace: about 7 MB a second, counting only the time in which we have nothing to check. */
+  private static final long IDLE_MICROS_PER_PIECE = 40_000;
 
   private record Request(int server, long deadlineMicros) {}
 
@@ -50,11 +59,14 @@ public final class Transfer {
   private final Deque<Integer> wanted = new ArrayDeque<>(List.of(0));
   private final Map<Integer, Request> requests = new TreeMap<>();
   private final BitSet dropped = new BitSet();
+  private final boolean mustKeepPace;
+  private long patienceMicros = CHUNK_TIMEOUT_MICROS;
+  private long tickedMicros;
   private @Nullable Target target;
   private int piecesInHand;
   private boolean isOver;
 
-  /** {@code done} gets nothing if every server was dropped. */
+  /** {@code done} gets nothing if every server was dropped, or if they fell short of the pace. */
   public Transfer(
       Host host,
       Peers peers,
@@ -68,12 +80,20 @@ public final class Transfer {
     this.metrics = metrics;
     this.height = height;
     this.done = done;
+    this.mustKeepPace = snapshots.serversOf(height).size() <= peers.committee().faultsMax();
+    this.tickedMicros = host.loop().nowMicros();
   }
 
-  /** Starts the transfer, and later notices silent servers. */
+  /** Starts the transfer, and later notices silent and slow servers. */
   public void tick() {
+    long now = host.loop().nowMicros();
+    patienceMicros -= piecesInHand == 0 ? now - tickedMicros : 0;
+    tickedMicros = now;
+    if (mustKeepPace && patienceMicros < 0) {
+      dropped.set(0, peers.committee().size());
+    }
     for (Request request : requests.values()) {
-      if (request.deadlineMicros() <= host.loop().nowMicros()) {
+      if (request.deadlineMicros() <= now) {
         dropped.set(request.server());
       }
     }
@@ -93,6 +113,7 @@ public final class Transfer {
     }
     requests.remove(piece.piece());
     piecesInHand++;
+    patienceMicros += IDLE_MICROS_PER_PIECE;
     if (piece.piece() == 0) {
       takeHead(peer, bytes);
     } else {
@@ -189,10 +210,9 @@ public final class Transfer {
         wanted.addFirst(piece);
       }
     }
-    List<Integer> servers =
-        snapshots.serversOf(height).stream().filter(server -> !dropped.get(server)).toList();
+    List<Integer> servers = servers();
     for (int load = 1; load <= PIECES_PER_SERVER_MAX; load++) {
-      for (int server : servers.subList(0, Math.min(servers.size(), PIECES_IN_FLIGHT_MAX / 2))) {
+      for (int server : servers) {
         askUpTo(load, server);
       }
     }
@@ -200,6 +220,15 @@ public final class Transfer {
       isOver = true;
       end();
     }
+  }
+
+  private List<Integer> servers() {
+    List<Integer> nearestFirst = new ArrayList<>(snapshots.serversOf(height));
+    nearestFirst.removeIf(dropped::get);
+    if (nearestFirst.size() > NEAR_SERVERS_MAX + FAR_SERVERS_MAX) {
+      nearestFirst.subList(NEAR_SERVERS_MAX, nearestFirst.size() - FAR_SERVERS_MAX).clear();
+    }
+    return nearestFirst;
   }
 
   private void askUpTo(int load, int server) {

@@ -66,23 +66,25 @@ class FarBehindTest {
     rig.assertHasAllSaved(0);
   }
 
+  @Test
+  void oneFalseOfferDoesNotKeepAnEmptyDiskFromTheGenesis() {
+    rig = new Rig(1, 7, Settings.STANDARD);
+    rig.payFor(2);
+    rig.members()
+        .skip(1)
+        .forEach(member -> rig.offerLive(member, live -> member == 1 ? live + 1_000 : 0));
+    rig.wipe(0);
+    rig.assertHasAllSaved(0);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
   /** Waits for the wiped one's first snapshot, and returns the newest that was on a disk. */
   private long wipeAmidOffers(LongBinaryOperator liveHeightOf) {
     rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(30_000));
     rig.payFor(40);
     rig.members()
         .skip(1)
-        .forEach(
-            member ->
-                rig.lie(
-                    member,
-                    said ->
-                        said instanceof Message.Offers it && it.liveHeight() > 0
-                            ? new Message.Offers(
-                                it.heights(),
-                                liveHeightOf.applyAsLong(member, it.liveHeight()),
-                                false)
-                            : said));
+        .forEach(member -> rig.offerLive(member, live -> liveHeightOf.applyAsLong(member, live)));
     long diskHeight = rig.at(1).status().snapshotHeight();
     assertThat(diskHeight).isPositive();
     rig.wipe(0);

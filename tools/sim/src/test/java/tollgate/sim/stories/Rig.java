@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ import tollgate.validator.peers.Message;
 final class Rig {
   static final int USERS = 1000;
   static final Settings SETTINGS = Settings.STANDARD.withSnapshotIntervalMs(4_000);
-  private static final Genesis GENESIS = Genesis.of(new DevelopmentPurses(2 * USERS).balances());
+  private static final Genesis GENESIS = genesisOf(2 * USERS);
 
   final Cluster cluster;
   final World world;
@@ -48,10 +49,18 @@ final class Rig {
   }
 
   Rig(long seed, int size, Settings settings) {
-    cluster = new Cluster(seed, size, false, GENESIS, settings);
+    this(seed, size, settings, GENESIS);
+  }
+
+  Rig(long seed, int size, Settings settings, Genesis genesis) {
+    cluster = new Cluster(seed, size, false, genesis, settings);
     world = cluster.world();
     committee = cluster.committee();
     members().forEach(this::awaitReady);
+  }
+
+  static Genesis genesisOf(int purses) {
+    return Genesis.of(new DevelopmentPurses(purses).balances());
   }
 
   IntStream members() {
@@ -93,6 +102,16 @@ final class Rig {
                     : Stream.ofNullable(change.apply(Decoder.whole(frame, Message::decode)))
                         .map(Message::toFrame)
                         .toList());
+  }
+
+  /** Changes the height of the live snapshot that a member offers, whenever it has one. */
+  void offerLive(int member, LongUnaryOperator change) {
+    lie(
+        member,
+        said ->
+            said instanceof Message.Offers it && it.liveHeight() > 0
+                ? new Message.Offers(it.heights(), change.applyAsLong(it.liveHeight()), false)
+                : said);
   }
 
   void await(String what, BooleanSupplier condition) {

@@ -1,0 +1,89 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Decoder;
+import tollgate.host.Loop.Worker;
+import tollgate.host.Network;
+import tollgate.protocol.Genesis;
+import tollgate.validator.Phase;
+import tollgate.validator.Settings;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
+
+/** Snapshots that are true, and come slowly. */
+class SlowFetchTest {
+  /** Enough for 64 chunks. */
+  private static final Genesis LARGE = Rig.genesisOf(250_000);
+
+  /** Just short of the silence for which a server is dropped. */
+  private static final long DRIP_MICROS = 3_800_000;
+
+  @Test
+  void aLoneServerThatDripsIsGivenUpForThePeersDisks() {
+    Rig rig = new Rig(1, 7, Settings.STANDARD.withSnapshotIntervalMs(10_000), LARGE);
+    rig.payFor(15);
+    rig.members().skip(2).forEach(member -> rig.offerLive(member, _ -> 0));
+    drip(rig, 1);
+    rig.wipe(0);
+    rig.payFor(12);
+
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void aWholeRegionThatDripsIsOvertakenByOtherRegions() {
+    Rig rig = new Rig(1, 33, Settings.STANDARD, LARGE);
+    rig.payFor(1);
+    rig.members()
+        .filter(member -> member > 0 && regionOf(rig, member).equals(regionOf(rig, 0)))
+        .forEach(member -> drip(rig, member));
+    rig.wipe(0);
+
+    rig.world.runUntil(() -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0, 8 * SECOND);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void aFetchThatLeavesItFarBehindIsNotRepeatedForEver() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    rig.payFor(1);
+    rig.wipe(0);
+    rig.member(0)
+        .loop()
+        .setJobMicros(
+            by ->
+                by != Worker.EXECUTE
+                    ? 1_000
+                    : rig.at(0).phase() == Phase.RESTORING ? 800_000 : 20_000);
+    rig.payFor(120);
+
+    assertThat(rig.at(0).isReady()).isTrue();
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertHasAllSaved(0);
+  }
+
+  private static String regionOf(Rig rig, int member) {
+    return rig.committee.members().get(member).region();
+  }
+
+  private static void drip(Rig rig, int member) {
+    Network wire = rig.cluster.links().networkOf(member);
+    rig.member(member)
+        .corrupt(
+            (peer, frame) -> {
+              if (frame[0] >= Message.FIRST_KIND
+                  && Decoder.whole(frame, Message::decode) instanceof Message.Piece it
+                  && it.piece() > 0) {
+                rig.world.after(DRIP_MICROS, () -> wire.send(peer, frame));
+                return List.of();
+              }
+              return List.of(frame);
+            });
+  }
+}
