@@ -32,7 +32,7 @@ final class ArgumentOptions {
     return text;
   }
 
-  void addTo(Draft draft, Header header) throws IOException {
+  void addTo(Draft draft, Header header, Recipients recipients) throws IOException {
     Map<String, String> given = given();
     List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
     for (String name : given.keySet()) {
@@ -48,7 +48,7 @@ final class ArgumentOptions {
     if (!missing.isEmpty()) {
       throw Failure.usage("give " + String.join(" ", missing) + ". " + list(header));
     }
-    List<Data> values = Arguments.parse(header, given, References::address);
+    List<Data> values = Arguments.parse(header, given, recipients::address);
     for (int i = 0; i < values.size(); i++) {
       draft.argument(declared.get(i), values.get(i));
     }

@@ -36,7 +36,7 @@ final class DeployCommand implements Action {
       Signing.Party party = signing.gather(purses);
       BuiltProgram built = linking.load(file, target, party.caller());
       Draft draft = signing.draft(built.program(), party);
-      linking.addTo(draft, built, target, party.caller());
+      linking.addTo(draft, built, target, party.caller(), signing.recipients);
       return signing.finish(draft, console);
     }
   }

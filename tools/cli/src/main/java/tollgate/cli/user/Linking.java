@@ -52,13 +52,14 @@ final class Linking {
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
   }
 
-  void addTo(Draft draft, BuiltProgram built, Target target, Hash caller) throws IOException {
+  void addTo(Draft draft, BuiltProgram built, Target target, Hash caller, Recipients recipients)
+      throws IOException {
     for (String name : publishers.keySet()) {
       if (built.imports().stream().noneMatch(each -> each.name().equals(name))) {
         throw Failure.of("bad-arguments", "the program has no import " + name);
       }
     }
-    arguments.addTo(draft, built.header());
+    arguments.addTo(draft, built.header(), recipients);
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
       String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);

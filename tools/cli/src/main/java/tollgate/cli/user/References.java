@@ -30,13 +30,17 @@ final class References {
 
   private References() {}
 
+  static boolean isDigits(String reference) {
+    return HEX.matcher(reference).matches();
+  }
+
   static SigningKey key(String reference) throws IOException {
     Optional<SigningKey> development = developmentKey(reference);
     return development.isPresent() ? development.get() : KeyFile.read(file(reference, KEY_HELP));
   }
 
   static PublicKey publicKey(String reference) throws IOException {
-    if (!HEX.matcher(reference).matches()) {
+    if (!isDigits(reference)) {
       return key(reference).publicKey();
     }
     PublicKey key = PublicKey.fromHex(reference);
@@ -49,7 +53,7 @@ final class References {
   }
 
   static Purse purse(String reference) throws IOException {
-    if (HEX.matcher(reference).matches()) {
+    if (isDigits(reference)) {
       throw Failure.usage("an address does not say who may spend it. Expected: " + PURSE_HELP);
     }
     Optional<SigningKey> owner = ownerOf(reference);
@@ -68,7 +72,7 @@ final class References {
   }
 
   static Hash address(String reference) throws IOException {
-    return HEX.matcher(reference).matches() ? Hash.fromHex(reference) : purse(reference).address();
+    return isDigits(reference) ? Hash.fromHex(reference) : purse(reference).address();
   }
 
   static Hash id(String text) {

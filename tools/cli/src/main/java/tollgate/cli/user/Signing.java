@@ -28,6 +28,8 @@ import tollgate.protocol.Window;
 final class Signing {
   @Mixin Sending sending;
 
+  @Mixin Recipients recipients;
+
   @Option(
       names = "--key",
       paramLabel = "KEY",
@@ -113,8 +115,10 @@ final class Signing {
       }
     }
     if (out == null) {
+      recipients.check(sending.target.session());
       return sending.send(deployment, console);
     }
+    recipients.warn(console);
     DeploymentFile.create(out, deployment);
     DeploymentFile.show(console, out, deployment);
     return Action.OK;

@@ -43,7 +43,7 @@ final class TransferCommand implements Action {
       signing.payer = from;
     }
     try (var _ = signing.sending.target) {
-      Hash recipient = References.address(to);
+      Hash recipient = signing.recipients.address(to);
       Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
       Draft draft =
           signing

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.cli.Call;
 import tollgate.node.launch.Devnet;
 import tollgate.node.launch.Lease;
@@ -100,6 +102,28 @@ class UserCommandsTest {
     assertThat(second.out()).contains(ids.getLast()).doesNotContain(ids.getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"transfer 5 --to ", "deploy examples/transfer.rho --arg amount=5 --arg to="})
+  void aMistypedAddressIsNotPaid(String command) {
+    String address = addressOf("dev:70");
+    String mistyped = (address.startsWith("0") ? "1" : "0") + address.substring(1);
+    Call call = desk.run(command + mistyped + " --key dev:71 --json");
+    assertThat(call.exitCode()).isEqualTo(1);
+    assertThat(call.errorCode()).isEqualTo("new-address");
+    assertThat(desk.run(command + address + " --key dev:71").exitCode()).isZero();
+  }
+
+  @Test
+  void aNewAddressIsPaidOnceThatIsAskedFor() {
+    desk.run("key new fresh.key");
+    String command = "transfer 5 --from dev:72 --validator 0 --to " + addressOf("fresh.key");
+    assertThat(desk.run(command).err()).contains("--new-address");
+    assertThat(desk.run(command + " --out unchecked.json").err()).contains("was not checked");
+    assertThat(desk.run(command + " --new-address").exitCode()).isZero();
+    assertThat(desk.run(command).exitCode()).isZero();
+  }
+
   @Test
   void aPurseForOneProgramIsClosedToOthers() {
     desk.run("purse new bids.purse --owner dev:32 --label bids --only-program examples/bid.rho");
@@ -185,6 +209,10 @@ class UserCommandsTest {
     assertThat(demo.json().get("ok").bool()).as(demo.err()).isTrue();
     assertThat(demo.json().get("receipts").list(each -> each.get("status").text()))
         .containsOnlyOnce("refused");
+  }
+
+  private static String addressOf(String key) {
+    return desk.run("key show " + key + " --json").json().get("address").text();
   }
 
   private static JsonValue deploy(String source, String options) throws IOException {
