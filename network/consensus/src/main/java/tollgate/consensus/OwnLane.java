@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /** Makes our blocks, and proposes each payload until a cut that holds it is final. */
@@ -115,16 +114,24 @@ final class OwnLane {
     pending.values().forEach(ours -> ours.sentMicros = sentMicros);
   }
 
-  /** We fill only half our lane's room, since peers learn of finality later than we may. */
+  /**
+   * A new payload goes beside one that was passed over, and not behind them all. After a cut-off
+   * those are a laneful, which takes seconds at our pace.
+   */
   private void make() {
     isDue = false;
-    long roomBytes = Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
-    if (roomBytes < Block.PAYLOAD_BYTES_MAX || pending.size() >= BlockStore.LANE_BLOCKS_MAX / 2) {
-      return;
+    if (hasRoom() && !passedOver.isEmpty()) {
+      propose(passedOver.remove());
     }
-    Optional.ofNullable(passedOver.poll())
-        .or(() -> application.nextPayload(Block.PAYLOAD_BYTES_MAX))
-        .ifPresent(this::propose);
+    if (hasRoom()) {
+      application.nextPayload(Block.PAYLOAD_BYTES_MAX).ifPresent(this::propose);
+    }
+  }
+
+  /** We fill only half our lane's room, since peers learn of finality later than we may. */
+  private boolean hasRoom() {
+    long roomBytes = Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
+    return roomBytes >= Block.PAYLOAD_BYTES_MAX && pending.size() < BlockStore.LANE_BLOCKS_MAX / 2;
   }
 
   private void propose(byte[] payload) {
