@@ -98,6 +98,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return bufferedBytes;
   }
 
+  /** The part of those that is a heavy head, or has yet to be parsed. */
+  long readerBytes() {
+    return readerBytes;
+  }
+
   void buffer(long changeBytes) {
     if (!closed) {
       bufferedBytes += changeBytes;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** What all connections share: the ceilings, the budgets, and the choice of whom to drop. */
 public final class Crowd {
@@ -115,13 +116,9 @@ public final class Crowd {
     if (changeBytes <= 0 || bufferedBytes <= limits.bufferedBytesMax()) {
       return;
     }
-    // Dropping an eighth at once spares a walk over all connections for each packet.
-    int goal = limits.bufferedBytesMax() - limits.bufferedBytesMax() / 8;
-    for (Connection connection : all()) {
-      if (bufferedBytes > goal && connection.bufferedBytes() > 0) {
-        drop(connection);
-      }
-    }
+    // Or a few heavy heads that wait for a receipt would outrank every upload and download.
+    dropToFreeMemory(connection -> connection.readerBytes() > 0);
+    dropToFreeMemory(connection -> connection.bufferedBytes() > 0);
   }
 
   void dropTheSlow() {
@@ -146,6 +143,16 @@ public final class Crowd {
         .orElseThrow()
         .firstEntry()
         .getKey();
+  }
+
+  /** Dropping an eighth at once spares a walk over all connections for each packet. */
+  private void dropToFreeMemory(Predicate<Connection> isCandidate) {
+    int goal = limits.bufferedBytesMax() - limits.bufferedBytesMax() / 8;
+    for (Connection connection : all()) {
+      if (bufferedBytes > goal && isCandidate.test(connection)) {
+        drop(connection);
+      }
+    }
   }
 
   private void dropOlderThan(Phase phase, long ageMs) {

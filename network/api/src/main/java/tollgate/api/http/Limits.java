@@ -3,7 +3,8 @@ package tollgate.api.http;
 /**
  * The server's ceilings.
  *
- * @param bufferedBytesMax for request bodies and unsent responses, over all connections
+ * @param bufferedBytesMax for bodies, unsent responses, unparsed bytes and heavy heads, over all
+ *     connections
  * @param transferMsMax the time allowed for sending one request, or for reading one response
  * @param wastePercent the share of the core for requests that come to nothing
  * @param readPercent the share of the core for reads

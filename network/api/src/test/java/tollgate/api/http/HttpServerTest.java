@@ -94,6 +94,21 @@ class HttpServerTest {
   }
 
   @Test
+  void heavyHeadsAndPipelinesAreDroppedBeforeAnUpload() {
+    List<String> hoards =
+        List.of(
+            "GET /wait?" + "&".repeat(600) + " HTTP/1.1\r\n\r\n",
+            "GET /wait HTTP/1.1\r\n" + "a:\r\n".repeat(600),
+            "GET /wait HTTP/1.1\r\n\r\n" + "x".repeat(90_000));
+    for (String hoard : hoards) {
+      Socket upload = bench.connect().send(Bench.head("/good", 20_001) + "x".repeat(20_000));
+      Socket hoarder = bench.connect().send(hoard);
+      assertThat(upload.send("x").received()).contains("\"bytes\":20001");
+      assertThat(hoarder.channel.isOpen()).isFalse();
+    }
+  }
+
+  @Test
   void aRequestMayArriveAByteAtATime() {
     Socket socket = bench.connect();
     String chunked =
