@@ -190,9 +190,7 @@ public final class Validator implements Network.Receiver {
     reads.tick();
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
-    if (freshness.isNearPresent()) {
-      keeper.backfill.tick();
-    }
+    keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent());
     if (isConsensusStarted && keeper.snapshots.prunableHeight() > prunedHeight) {
       prunedHeight = keeper.snapshots.prunableHeight();
       consensus.pruneBelow(prunedHeight);

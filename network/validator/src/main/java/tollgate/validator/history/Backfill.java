@@ -3,7 +3,9 @@ package tollgate.validator.history;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +32,27 @@ public final class Backfill {
   private static final long TIMEOUT_MICROS = 2_000_000;
   private static final int SERVERS_IN_TURN = 8;
 
+  /** A server that sends this fast wastes no time: about a batch in the longest round trip. */
+  private static final int PROMPT_BYTES_PER_MICRO = 2;
+
+  private static final long LIAR_REST_MICROS = 600_000_000;
+
   /** A batch on its way, whose top record must have the hash {@code wanted}. */
-  private record Fetch(int server, long top, Hash wanted, Encoder received, long deadlineMicros) {}
+  private record Fetch(int server, long top, Hash wanted, Encoder received, long startMicros) {}
 
   private final Loop loop;
   private final History history;
   private final Peers peers;
   private final Metrics metrics;
   private final BitSet lacking = new BitSet();
-  private final BitSet failed = new BitSet();
+
+  /** When each peer is to be asked again. */
+  private final long[] restedMicros;
+
   private long lackedHeight = -1;
   private @Nullable Fetch fetch;
+  private long deadlineMicros;
+  private boolean mayAsk;
   private boolean isStoring;
   private int turn;
 
@@ -49,6 +61,8 @@ public final class Backfill {
     this.history = history;
     this.peers = peers;
     this.metrics = metrics;
+    this.restedMicros = new long[peers.committee().size()];
+    Arrays.fill(restedMicros, Long.MIN_VALUE);
   }
 
   /** Whether history is as long as the retention asks for, or as peers can make it. */
@@ -59,14 +73,15 @@ public final class Backfill {
             && lacking.cardinality() >= peers.committee().quorum() - 1);
   }
 
-  public void tick() {
-    if (fetch != null && loop.nowMicros() >= fetch.deadlineMicros()) {
-      failed.set(fetch.server());
+  /** Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. */
+  public void tick(boolean mayAsk) {
+    this.mayAsk = mayAsk;
+    Fetch asked = fetch;
+    if (asked != null && loop.nowMicros() >= deadlineMicros) {
       fetch = null;
+      rest(asked, 0);
     }
-    if (fetch == null && !isStoring && !history.span().isEmpty() && !isDone()) {
-      askNextServer(history.span());
-    }
+    askIfIdle();
   }
 
   public void onSlice(int peer, Message.HistorySlice slice) {
@@ -81,41 +96,60 @@ public final class Backfill {
     int size = asked.received().raw(slice.bytes().array()).size();
     if (slice.length() == 0) {
       lacking.set(peer);
-      tick();
+      rest(asked, 0);
+      askIfIdle();
     } else if (size >= slice.length()) {
+      rest(asked, size);
       store(asked);
     } else if (slice.length() <= BATCH_BYTES_MAX
         && slice.bytes().length() == HistoryServer.SLICE_BYTES_MAX) {
-      ask(peer, asked.top(), asked.wanted(), asked.received());
+      askForSlice(asked);
     } else {
-      drop(peer);
+      drop(asked);
     }
   }
 
-  private void askNextServer(Span span) {
+  private void askIfIdle() {
+    Span span = history.span();
+    if (!mayAsk || fetch != null || isStoring || span.isEmpty() || isDone()) {
+      return;
+    }
     if (lackedHeight != span.low() - 1) {
       lackedHeight = span.low() - 1;
       lacking.clear();
     }
-    List<Integer> servers =
-        peers.linked().stream()
-            .filter(peer -> !lacking.get(peer) && !failed.get(peer))
-            .limit(SERVERS_IN_TURN)
-            .toList();
-    if (servers.isEmpty()) {
-      failed.clear();
-    } else {
-      ask(
-          servers.get(Math.floorMod(turn++, servers.size())),
-          lackedHeight,
-          span.below(),
-          new Encoder());
-    }
+    nextServer()
+        .map(peer -> new Fetch(peer, lackedHeight, span.below(), new Encoder(), loop.nowMicros()))
+        .ifPresent(this::askForSlice);
   }
 
-  private void ask(int server, long top, Hash wanted, Encoder received) {
-    fetch = new Fetch(server, top, wanted, received, loop.nowMicros() + TIMEOUT_MICROS);
-    peers.send(server, new Message.HistoryRequest(top, received.size()));
+  /** The nearest that are rested take turns. If none is, it is the one that will be first. */
+  private Optional<Integer> nextServer() {
+    List<Integer> servers = peers.linked().stream().filter(peer -> !lacking.get(peer)).toList();
+    List<Integer> rested =
+        servers.stream()
+            .filter(peer -> restedMicros[peer] <= loop.nowMicros())
+            .limit(SERVERS_IN_TURN)
+            .toList();
+    return rested.isEmpty()
+        ? servers.stream().min(Comparator.comparingLong(peer -> restedMicros[peer]))
+        : Optional.of(rested.get(Math.floorMod(turn++, rested.size())));
+  }
+
+  private void askForSlice(Fetch batch) {
+    fetch = batch;
+    deadlineMicros = loop.nowMicros() + TIMEOUT_MICROS;
+    peers.send(batch.server(), new Message.HistoryRequest(batch.top(), batch.received().size()));
+  }
+
+  /**
+   * Passes over a server for the time that it wasted, once for each member. So however slow or
+   * silent it is, it takes no more than one member's share of our time.
+   */
+  private void rest(Fetch ended, int usefulBytes) {
+    long wastedMicros =
+        loop.nowMicros() - ended.startMicros() - usefulBytes / PROMPT_BYTES_PER_MICRO;
+    restedMicros[ended.server()] = loop.nowMicros() + wastedMicros * peers.committee().size();
   }
 
   private void store(Fetch whole) {
@@ -126,7 +160,7 @@ public final class Backfill {
         checked -> {
           if (checked.isEmpty()) {
             isStoring = false;
-            drop(whole.server());
+            drop(whole);
             return;
           }
           metrics.count(Count.HEIGHTS_BACKFILLED, checked.get().size());
@@ -136,13 +170,15 @@ public final class Backfill {
 
   private void resume() {
     isStoring = false;
-    tick();
+    askIfIdle();
   }
 
-  private void drop(int server) {
+  private void drop(Fetch lie) {
+    int server = lie.server();
     LOG.log(WARNING, "validator {0} served history that does not match its checkpoints", server);
     metrics.count(Count.BAD_SERVERS);
-    failed.set(server);
+    rest(lie, 0);
+    restedMicros[server] += LIAR_REST_MICROS;
   }
 
   /** The batch's records with only checked votes left on them, or empty if any part is false. */

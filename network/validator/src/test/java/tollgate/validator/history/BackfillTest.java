@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.crypto.Votes;
@@ -75,6 +76,46 @@ class BackfillTest {
     assertThat(check(List.of(top, records.all.get(97)))).isEmpty();
   }
 
+  @Test
+  void aPeerThatTricklesTrueRecordsGetsOnlyItsShareOfTheTime() {
+    Records many = Records.upTo(20_000);
+    joinAll(many, 20_000, 0);
+    trickle(3, many);
+
+    runSeconds(5);
+
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @Test
+  void peersThatWereOnceSilentAreAskedAgainWhileAnotherTrickles() {
+    joinAll(records, 99, 0);
+    trickle(3, records);
+    links.setWeather((_, to, _) -> to == 1 || to == 2 ? FakeLinks.Weather.LOST : 1_000);
+    runSeconds(7);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    links.setWeather((_, _, _) -> 1_000);
+    runSeconds(10);
+
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @Test
+  void nothingMoreIsAskedForWhileItIsPutOff() {
+    joinAll(Records.upTo(2_000), 2_000, 0);
+    world.runFor(5_000_000);
+    backfills.getFirst().tick(true);
+    backfills.getFirst().tick(false);
+
+    world.runFor(5_000_000);
+    assertThat(histories.getFirst().span().low())
+        .isEqualTo(2_000 - HistoryServer.BATCH_RECORDS_MAX);
+
+    runSeconds(1);
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
   private Optional<List<CutRecord>> check(List<CutRecord> batch) {
     Encoder out = new Encoder();
     batch.forEach(record -> record.encode(out));
@@ -82,16 +123,39 @@ class BackfillTest {
         out.toArray(), records.all.getLast().checkpoint().hash(), Records.COMMITTEE);
   }
 
-  /** Member 0 starts from one height, and the others from another. */
   private void fill(int ownLow, int peersLow) {
-    for (int member = 0; member < 4; member++) {
-      join(member, records.all.subList(member == 0 ? ownLow : peersLow, records.all.size()));
-    }
-    for (int tick = 0; tick < 50; tick++) {
-      world.runFor(100_000);
-      backfills.getFirst().tick();
-    }
+    joinAll(records, ownLow, peersLow);
+    runSeconds(5);
     assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  private void runSeconds(int seconds) {
+    for (int tick = 0; tick < 10 * seconds; tick++) {
+      world.runFor(100_000);
+      backfills.getFirst().tick(true);
+    }
+  }
+
+  /** Has a member answer each request with one record, just before the request would time out. */
+  private void trickle(int member, Records held) {
+    FakeLoop loop = new FakeLoop(world);
+    links.attach(
+        member,
+        loop,
+        (peer, frame) -> {
+          long top = ((Message.HistoryRequest) Decoder.whole(frame, Message::decode)).top();
+          Encoder out = new Encoder();
+          held.all.get((int) top).encode(out);
+          Message slice = new Message.HistorySlice(top, 0, out.size(), Bytes.wrap(out.toArray()));
+          loop.after(1_900_000, () -> links.networkOf(member).send(peer, slice.toFrame()));
+        });
+  }
+
+  /** Member 0 starts from one height, and the others from another. */
+  private void joinAll(Records held, int ownLow, int peersLow) {
+    for (int member = 0; member < 4; member++) {
+      join(member, held.all.subList(member == 0 ? ownLow : peersLow, held.all.size()));
+    }
   }
 
   private void join(int member, List<CutRecord> held) {
