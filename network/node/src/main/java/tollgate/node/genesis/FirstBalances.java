@@ -1,12 +1,10 @@
 package tollgate.node.genesis;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Decoder;
@@ -48,8 +46,11 @@ public final class FirstBalances {
       return new Funding(count, Optional.empty());
     }
     byte[] bytes = Genesis.of(genesis.balances()).encode(new Encoder()).toArray();
+    Path file = Files.write(folder.resolve(NAME), bytes);
     // The network file is written next, which syncs the folder.
-    Files.write(folder.resolve(NAME), bytes, CREATE, TRUNCATE_EXISTING, SYNC);
+    try (FileChannel written = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      written.force(/* metaData= */ true);
+    }
     return new Funding(count, Optional.of(Hash.of(bytes)));
   }
 }
