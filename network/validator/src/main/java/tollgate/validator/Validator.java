@@ -186,6 +186,9 @@ public final class Validator implements Network.Receiver {
 
   private void tick() {
     host.loop().after(TICK_MICROS, this::tick);
+    if (freshness.phase() == Phase.READY) {
+      recovery.onPresentReached();
+    }
     recovery.tick();
     reads.tick();
     keeper.snapshots.tick();

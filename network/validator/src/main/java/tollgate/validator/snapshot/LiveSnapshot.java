@@ -77,12 +77,9 @@ final class LiveSnapshot {
     };
   }
 
-  /** Pins one, or keeps the one on offer for long enough that the asker can begin. */
   void want() {
     if (held == null) {
       isWanted.set(true);
-    } else if (offeredHeight() > 0) {
-      held.usedMicros = loop.nowMicros();
     }
   }
 

@@ -29,6 +29,9 @@ public final class Recovery {
   /** How many times to ask for a live snapshot, before one from a peer's disk will do. */
   private static final int ASKS_FOR_LIVE = 3;
 
+  /** After this many failed fetches, a ledger is no longer dropped for a live snapshot. */
+  private static final int FAILURES_MAX = 2;
+
   /** The validator, as recovery sees it. */
   public interface Patient {
     /** Drops the ledger, if any. The next final cut follows the anchor. */
@@ -67,7 +70,7 @@ public final class Recovery {
   private @Nullable Transfer transfer;
   private long nextAskMicros = Long.MIN_VALUE;
   private int asks;
-  private boolean hasFailed;
+  private int failures;
   private long lastFetchMicros;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
@@ -102,6 +105,12 @@ public final class Recovery {
 
   public boolean isFetching() {
     return state == State.WANTING_SNAPSHOT;
+  }
+
+  /** What went wrong on the way here says little about the next absence. */
+  public void onPresentReached() {
+    failures = 0;
+    lastFetchMicros = 0;
   }
 
   public void onHistoryGone() {
@@ -180,10 +189,7 @@ public final class Recovery {
       snapshots.ask(asks++);
     }
     boolean hasWaited = asks > ASKS_FOR_LIVE;
-    long offered =
-        hasWaited && snapshots.newestOffered() >= leastUsefulHeight()
-            ? secondBest()
-            : snapshots.newestOfferedLive();
+    long offered = bestOffered(hasWaited);
     if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
       fetch(offered);
     } else if (hasWaited && state == State.UNDECIDED && patient.finalHeight() > 0) {
@@ -191,12 +197,13 @@ public final class Recovery {
     }
   }
 
-  /**
-   * What to fetch when the one on peers' disks would do. A live one that few offer may be a lie,
-   * but with the other to fall back on it is worth one try.
-   */
-  private long secondBest() {
-    return Math.max(snapshots.newestOffered(), hasFailed ? 0 : snapshots.mostOfferedLive());
+  private long bestOffered(boolean hasWaited) {
+    long onDisks = snapshots.newestOffered();
+    if (hasWaited && onDisks >= leastUsefulHeight()) {
+      // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
+      return failures == 0 ? Math.max(onDisks, snapshots.mostOfferedLive()) : onDisks;
+    }
+    return state == State.RUNNING && failures >= FAILURES_MAX ? 0 : snapshots.newestOfferedLive();
   }
 
   private long leastUsefulHeight() {
@@ -221,8 +228,8 @@ public final class Recovery {
     transfer = null;
     snapshots.forgetLiveOffers();
     // After a failure, what is on disks goes first: it stays for as long as it is being read.
-    hasFailed = fetched.isEmpty();
-    asks = hasFailed ? ASKS_FOR_LIVE + 1 : 0;
+    asks = fetched.isPresent() ? 0 : ASKS_FOR_LIVE + 1;
+    failures += fetched.isPresent() ? 0 : 1;
     if (fetched.isPresent()) {
       metrics.count(Count.SNAPSHOTS_FETCHED);
       lastFetchMicros = host.loop().nowMicros() - begunMicros;

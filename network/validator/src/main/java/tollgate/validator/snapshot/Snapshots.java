@@ -106,9 +106,14 @@ public final class Snapshots {
     return inUseUntilMicros.isEmpty() ? 0 : inUseUntilMicros.lastKey();
   }
 
-  /** The height below which no one needs our cuts: a quorum has a snapshot, and so have we. */
+  /**
+   * The height below which no one needs our cuts: a quorum has a snapshot, and so have we. A lone
+   * one is too new for that, since peers may still be replaying towards it.
+   */
   public long prunableHeight() {
-    return inUseUntilMicros.isEmpty() ? 0 : Math.min(inUseUntilMicros.firstKey(), quorumHeight());
+    return inUseUntilMicros.size() < KEPT_MIN
+        ? 0
+        : Math.min(inUseUntilMicros.firstKey(), quorumHeight());
   }
 
   /** The newest snapshot on disk that some honest peer offers, since more do than can lie; or 0. */

@@ -3,8 +3,6 @@ package tollgate.validator.snapshot;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -27,25 +25,23 @@ import tollgate.validator.peers.Peers;
 /**
  * Fetches one snapshot from several peers at once, into a ledger and onto the disk. A server gets
  * its next piece when it has delivered the last, so the fast ones do most. One that lies or falls
- * silent is dropped. Servers so few that all could be liars must also keep up a pace.
+ * silent is dropped. A live snapshot must also come at a pace, since only liars may be left who
+ * hold it.
  */
 public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
 
   private static final int PIECES_IN_FLIGHT_MAX = 16;
-  private static final int PIECES_PER_SERVER_MAX = 4;
-  private static final int NEAR_SERVERS_MAX = 6;
-
-  /** The nearest may all be liars who serve slowly, if they share a region. */
-  private static final int FAR_SERVERS_MAX = 2;
-
   private static final long HEAD_TIMEOUT_MICROS = 1_000_000;
   private static final long CHUNK_TIMEOUT_MICROS = 4_000_000;
 
-  /** The pace: about 7 MB a second, counting only the time in which we have nothing to check. */
-  private static final long IDLE_MICROS_PER_PIECE = 40_000;
+  /** A chunk takes nearly this long from the farthest region, over a link that has been quiet. */
+  private static final long SLOW_MICROS = 2_000_000;
 
-  private record Request(int server, long deadlineMicros) {}
+  /** The pace: about 5 MB a second, counting only the time in which we have nothing to check. */
+  private static final long IDLE_MICROS_PER_PIECE = 60_000;
+
+  private record Request(int server, long askedMicros) {}
 
   /** What exists once the head has been checked. */
   private record Target(Head head, Restorer restorer, SnapshotFile.Draft draft) {}
@@ -58,8 +54,8 @@ public final class Transfer {
   private final Consumer<Optional<Restored>> done;
   private final Deque<Integer> wanted = new ArrayDeque<>(List.of(0));
   private final Map<Integer, Request> requests = new TreeMap<>();
-  private final BitSet dropped = new BitSet();
-  private final boolean mustKeepPace;
+  private final Servers servers;
+  private final boolean isLive;
   private long patienceMicros = CHUNK_TIMEOUT_MICROS;
   private long tickedMicros;
   private @Nullable Target target;
@@ -80,21 +76,21 @@ public final class Transfer {
     this.metrics = metrics;
     this.height = height;
     this.done = done;
-    this.mustKeepPace = snapshots.serversOf(height).size() <= peers.committee().faultsMax();
+    this.servers = new Servers(host.random());
+    this.isLive = height != snapshots.newestOffered();
     this.tickedMicros = host.loop().nowMicros();
   }
 
-  /** Starts the transfer, and later notices silent and slow servers. */
+  /** Starts the transfer, and later notices new servers, silent ones and a slow pace. */
   public void tick() {
     long now = host.loop().nowMicros();
     patienceMicros -= piecesInHand == 0 ? now - tickedMicros : 0;
     tickedMicros = now;
-    if (mustKeepPace && patienceMicros < 0) {
-      dropped.set(0, peers.committee().size());
-    }
-    for (Request request : requests.values()) {
-      if (request.deadlineMicros() <= now) {
-        dropped.set(request.server());
+    servers.add(snapshots.serversOf(height));
+    for (var owed : new TreeMap<>(requests).entrySet()) {
+      long timeoutMicros = owed.getKey() == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
+      if (isGivenUp() || now - owed.getValue().askedMicros() >= timeoutMicros) {
+        drop(owed.getValue().server());
       }
     }
     advance();
@@ -107,9 +103,12 @@ public final class Transfer {
     }
     byte[] bytes = piece.bytes().array();
     if (bytes.length == 0) {
-      dropped.set(peer);
+      drop(peer);
       advance();
       return;
+    }
+    if (host.loop().nowMicros() - request.askedMicros() > SLOW_MICROS) {
+      servers.relieve(peer);
     }
     requests.remove(piece.piece());
     piecesInHand++;
@@ -182,7 +181,7 @@ public final class Transfer {
 
   private void onLie(int server, int piece) {
     metrics.count(Count.BAD_SERVERS);
-    dropped.set(server);
+    drop(server);
     wanted.addFirst(piece);
     piecesInHand--;
     advance();
@@ -200,45 +199,43 @@ public final class Transfer {
             });
   }
 
+  private boolean isGivenUp() {
+    return isLive && patienceMicros < 0;
+  }
+
+  private void drop(int server) {
+    servers.drop(server);
+    for (int piece : piecesOwedBy(server)) {
+      requests.remove(piece);
+      wanted.addFirst(piece);
+    }
+  }
+
+  private List<Integer> piecesOwedBy(int server) {
+    return requests.entrySet().stream()
+        .filter(owed -> owed.getValue().server() == server)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private void advance() {
     if (isOver) {
       return;
     }
-    for (int piece : List.copyOf(requests.keySet())) {
-      if (dropped.get(Objects.requireNonNull(requests.get(piece)).server())) {
-        requests.remove(piece);
-        wanted.addFirst(piece);
+    while (!wanted.isEmpty()
+        && !isGivenUp()
+        && requests.size() + piecesInHand < PIECES_IN_FLIGHT_MAX) {
+      Optional<Integer> server = servers.next(each -> piecesOwedBy(each).size());
+      if (server.isEmpty()) {
+        break;
       }
-    }
-    List<Integer> servers = servers();
-    for (int load = 1; load <= PIECES_PER_SERVER_MAX; load++) {
-      for (int server : servers) {
-        askUpTo(load, server);
-      }
+      int piece = wanted.remove();
+      requests.put(piece, new Request(server.get(), host.loop().nowMicros()));
+      peers.send(server.get(), new Message.PieceRequest(height, piece));
     }
     if (requests.isEmpty() && piecesInHand == 0) {
       isOver = true;
       end();
-    }
-  }
-
-  private List<Integer> servers() {
-    List<Integer> nearestFirst = new ArrayList<>(snapshots.serversOf(height));
-    nearestFirst.removeIf(dropped::get);
-    if (nearestFirst.size() > NEAR_SERVERS_MAX + FAR_SERVERS_MAX) {
-      nearestFirst.subList(NEAR_SERVERS_MAX, nearestFirst.size() - FAR_SERVERS_MAX).clear();
-    }
-    return nearestFirst;
-  }
-
-  private void askUpTo(int load, int server) {
-    if (!wanted.isEmpty()
-        && requests.size() + piecesInHand < PIECES_IN_FLIGHT_MAX
-        && requests.values().stream().filter(each -> each.server() == server).count() < load) {
-      int piece = wanted.remove();
-      long timeoutMicros = piece == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
-      requests.put(piece, new Request(server, host.loop().nowMicros() + timeoutMicros));
-      peers.send(server, new Message.PieceRequest(height, piece));
     }
   }
 

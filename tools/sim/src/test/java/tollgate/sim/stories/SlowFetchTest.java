@@ -3,6 +3,7 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Decoder;
@@ -53,6 +54,66 @@ class SlowFetchTest {
   void aFetchThatLeavesItFarBehindIsNotRepeatedForEver() {
     Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
     rig.payFor(1);
+    wipeAndSlowDown(rig, 800_000);
+    rig.payFor(120);
+
+    assertThat(rig.at(0).isReady()).isTrue();
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertHasAllSaved(0);
+  }
+
+  /** Peers announce that snapshot, and by then no longer offer the live one. */
+  @Test
+  void aLongFetchOutlastsThePeersNextSnapshot() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    rig.payFor(44);
+    wipeAndSlowDown(rig, 600_000);
+    rig.payFor(44);
+
+    assertThat(rig.at(1).status().snapshotHeight()).isPositive();
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void aSlowFetchDoesNotCountAgainstOneAfterALaterAbsence() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    rig.payFor(1);
+    wipeAndSlowDown(rig, 400_000);
+    rig.payFor(50);
+    assertThat(rig.at(0).isReady()).isTrue();
+
+    Runnable heal = rig.cluster.weather().add((from, to, _) -> from == 0 || to == 0 ? -1 : 0);
+    rig.payFor(55);
+    heal.run();
+    rig.awaitReady(0);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(2);
+  }
+
+  /** A server that did all the work could turn slow once the others had let the snapshot go. */
+  @Test
+  void aSlowCoreStillAsksEveryServerInTurn() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    rig.payFor(1);
+    wipeAndSlowDown(rig, 200_000);
+    rig.payFor(6);
+    int[] served = new int[4];
+    rig.members()
+        .skip(1)
+        .forEach(
+            member ->
+                rig.lie(
+                    member,
+                    said -> {
+                      served[member] += said instanceof Message.Piece ? 1 : 0;
+                      return said;
+                    }));
+    rig.awaitReady(0);
+
+    assertThat(Arrays.stream(served).skip(1)).allMatch(pieces -> pieces > 2);
+  }
+
+  private static void wipeAndSlowDown(Rig rig, long chunkMicros) {
     rig.wipe(0);
     rig.member(0)
         .loop()
@@ -60,12 +121,7 @@ class SlowFetchTest {
             by ->
                 by != Worker.EXECUTE
                     ? 1_000
-                    : rig.at(0).phase() == Phase.RESTORING ? 800_000 : 20_000);
-    rig.payFor(120);
-
-    assertThat(rig.at(0).isReady()).isTrue();
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    rig.assertHasAllSaved(0);
+                    : rig.at(0).phase() == Phase.RESTORING ? chunkMicros : 20_000);
   }
 
   private static String regionOf(Rig rig, int member) {
