@@ -23,7 +23,7 @@ final class LiveSnapshot {
   private static final long OFFERED_MICROS_MAX = 20_000_000;
 
   /** A view keeps all that later cuts change, so a peer may not hold one for ever. */
-  private static final long AGE_MICROS_MAX = 60_000_000;
+  static final long AGE_MICROS_MAX = 60_000_000;
 
   private static final class Held {
     private final LedgerView view;

@@ -131,7 +131,7 @@ public final class Recovery {
 
   public void tick() {
     if (transfer != null) {
-      transfer.tick();
+      transfer.tick(areDisksUseful());
     } else if (state == State.OPENING) {
       lookForNewerThanOwn();
     } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
@@ -199,11 +199,15 @@ public final class Recovery {
 
   private long bestOffered(boolean hasWaited) {
     long onDisks = snapshots.newestOffered();
-    if (hasWaited && onDisks >= leastUsefulHeight()) {
+    if (hasWaited && areDisksUseful()) {
       // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
       return failures == 0 ? Math.max(onDisks, snapshots.mostOfferedLive()) : onDisks;
     }
     return state == State.RUNNING && failures >= FAILURES_MAX ? 0 : snapshots.newestOfferedLive();
+  }
+
+  private boolean areDisksUseful() {
+    return snapshots.newestOffered() >= leastUsefulHeight();
   }
 
   private long leastUsefulHeight() {
@@ -221,7 +225,7 @@ public final class Recovery {
     transfer =
         new Transfer(
             host, peers, snapshots, metrics, height, fetched -> onFetched(fetched, begunMicros));
-    transfer.tick();
+    transfer.tick(areDisksUseful());
   }
 
   private void onFetched(Optional<Restored> fetched, long begunMicros) {

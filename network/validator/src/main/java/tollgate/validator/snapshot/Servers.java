@@ -37,6 +37,11 @@ final class Servers {
     }
   }
 
+  /** Those who have not been dropped. */
+  int count() {
+    return activeInTurn.size() + reserve.size();
+  }
+
   /** The first in turn of those who owe the fewest pieces, unless all are busy. */
   Optional<Integer> next(IntUnaryOperator piecesOwed) {
     Optional<Integer> next =

@@ -25,8 +25,7 @@ import tollgate.validator.peers.Peers;
 /**
  * Fetches one snapshot from several peers at once, into a ledger and onto the disk. A server gets
  * its next piece when it has delivered the last, so the fast ones do most. One that lies or falls
- * silent is dropped. A live snapshot must also come at a pace, since only liars may be left who
- * hold it.
+ * silent is dropped. A live snapshot is given up when it seems that only liars still serve it.
  */
 public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
@@ -56,13 +55,15 @@ public final class Transfer {
   private final Map<Integer, Request> requests = new TreeMap<>();
   private final Servers servers;
   private final boolean isLive;
+  private final long begunMicros;
   private long patienceMicros = CHUNK_TIMEOUT_MICROS;
   private long tickedMicros;
   private @Nullable Target target;
   private int piecesInHand;
+  private boolean isGivenUp;
   private boolean isOver;
 
-  /** {@code done} gets nothing if every server was dropped, or if they fell short of the pace. */
+  /** {@code done} gets nothing if every server was dropped, or if it was given up. */
   public Transfer(
       Host host,
       Peers peers,
@@ -78,18 +79,29 @@ public final class Transfer {
     this.done = done;
     this.servers = new Servers(host.random());
     this.isLive = height != snapshots.newestOffered();
-    this.tickedMicros = host.loop().nowMicros();
+    this.begunMicros = host.loop().nowMicros();
+    this.tickedMicros = begunMicros;
   }
 
-  /** Starts the transfer, and later notices new servers, silent ones and a slow pace. */
-  public void tick() {
+  /**
+   * Starts the transfer, and later notices new servers, silent ones and a slow pace.
+   *
+   * @param hasFallback whether a snapshot on peers' disks would do
+   */
+  public void tick(boolean hasFallback) {
     long now = host.loop().nowMicros();
     patienceMicros -= piecesInHand == 0 ? now - tickedMicros : 0;
     tickedMicros = now;
     servers.add(snapshots.serversOf(height));
+    if (isLive) {
+      isGivenUp |= hasFallback && seemsLeftToLiars(now);
+    } else if (isBehindPace()) {
+      // All honest peers keep this one, so some other server may be quicker.
+      requests.values().stream().findFirst().map(Request::server).ifPresent(servers::relieve);
+    }
     for (var owed : new TreeMap<>(requests).entrySet()) {
       long timeoutMicros = owed.getKey() == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
-      if (isGivenUp() || now - owed.getValue().askedMicros() >= timeoutMicros) {
+      if (isGivenUp || now - owed.getValue().askedMicros() >= timeoutMicros) {
         drop(owed.getValue().server());
       }
     }
@@ -199,8 +211,14 @@ public final class Transfer {
             });
   }
 
-  private boolean isGivenUp() {
-    return isLive && patienceMicros < 0;
+  private boolean isBehindPace() {
+    return patienceMicros < 0 && piecesInHand == 0;
+  }
+
+  private boolean seemsLeftToLiars(long nowMicros) {
+    return servers.count() <= peers.committee().faultsMax()
+        ? isBehindPace()
+        : nowMicros - begunMicros > LiveSnapshot.AGE_MICROS_MAX && !wanted.isEmpty();
   }
 
   private void drop(int server) {
@@ -223,7 +241,7 @@ public final class Transfer {
       return;
     }
     while (!wanted.isEmpty()
-        && !isGivenUp()
+        && !isGivenUp
         && requests.size() + piecesInHand < PIECES_IN_FLIGHT_MAX) {
       Optional<Integer> server = servers.next(each -> piecesOwedBy(each).size());
       if (server.isEmpty()) {

@@ -113,6 +113,19 @@ class SlowFetchTest {
     assertThat(Arrays.stream(served).skip(1)).allMatch(pieces -> pieces > 2);
   }
 
+  @Test
+  void aSlowLinkStillGetsThePresent() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(10_000), LARGE);
+    rig.payFor(15);
+    long height = rig.at(1).status().height();
+    rig.members().skip(1).forEach(member -> drip(rig, member));
+    rig.wipe(0);
+    rig.await("a snapshot is fetched", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+
+    assertThat(rig.at(0).status().snapshotHeight()).isBetween(height, height + 40);
+    rig.assertHasAllSaved(0);
+  }
+
   private static void wipeAndSlowDown(Rig rig, long chunkMicros) {
     rig.wipe(0);
     rig.member(0)
