@@ -274,12 +274,18 @@ The 16 halted disks recovered in 50 s on three cores.
 
 The p99 has little to spare just after a cut-off heals: 1,889 and 1,967 ms here. Judged again with the wider watch, the run at `137d2c7` fails `waits-recover` twice,
 with 2,007 ms after a healing and 2,356 while damaged validators came back. The slow ones after a healing were sent in its first 4 s, and answered on a second
-attempt. The cause was not found.
+attempt.
+
+The cause was a returning validator's old blocks. Its lane holds about 110, which the leader often passes over, and it proposed them again one at a time, ahead of all new ones.
+For about 3 s its clients were served only by their copies. Now one old and one new go out each turn (`5343307`). In `HealingTest`'s simulation the p99 after a healing fell from
+979 to 1,544 ms, over three seeds, to 491. With 13 real validators, 2 healings of 4 had that tail before, and none of 8 after. Single seconds just after a healing still reach 1.8 s on full cores.
 
 ### At `0d32e5f`, by another checker
 
 Seeds 41, 42 and 43 ran once each, with 13, 8 and 31 validators, and were clean over 401,626, 142,328 and 40,224 deployments. The longest silences within the limit were 2.4, 2.1 and 2.7 s.
 None of their blackouts replayed slowly enough to meet the old halt. Single deployments sent as a partition began waited up to 8.9 s, which no check bounds.
+Later runs had 4.2, 5.3, 6.0 and 6.6 s, and those were the client's doing. A cut-off validator admits for 5 s, the client's timer doubles from 1.2 s, and a copy with no credit is put off.
+Suspecting a validator that admits and gives no receipts, while others do, should cure it. That was not built.
 
 ## Release 0.3.0 on real machines
 
@@ -309,7 +315,7 @@ A reviewer pointed out that they had caught up only because the split had stoppe
 |---|---|---|
 | An old disk's own snapshot was read for 9 s, and then dropped for a peer's | Asking peers meanwhile, and abandoning it (`5fafd56`) | On the two slowest machines, eight old disks of nine began to replay 17 to 18 s after the restart, where they had taken 20 to 29 s. The machines were not the same ones. With two validators on one core, after 24 s in place of 50 |
 | Old receipts were fetched during the replay | Waiting for the present (`5fafd56`) | Not measured apart |
-| Peers had pinned different seconds, so none had enough servers. Seven validators fell back to a stale snapshot on disk, and then fetched a second | Trying the one that most offer first (`10e045f`) | **In the simulator only** |
+| Peers had pinned different seconds, so none had enough servers. Seven validators fell back to a stale snapshot on disk, and then fetched a second | Trying the one that most offer first (`10e045f`). That let a liar in, and took [two more changes](slow-snapshots.md) | **In the simulator only** |
 
 The four that were late in the second run were all among those seven. They were voting at 60 to 62 s, just as the split began. Their neighbours who fetched once served at 43 to 55 s, which leaves
 little to spare. Asking earlier, as `5fafd56` does, may itself have made peers disagree more often. On half a core each, neither `0d32e5f` nor `5fafd56` caught up within 100 s.

@@ -17,8 +17,7 @@ More frequent snapshots would have halved the replay and doubled every validator
 nothing until someone asks. The price is that a liar can keep asking, so a view lives a minute at most. The first design stays as the
 fallback, and for restarts.
 
-Every chunk is checked against the certified state root, so one honest server would do. We still fetch only a height that more peers
-offer than can lie, or a liar could offer a true snapshot that it alone has, and serve it slowly.
+Every chunk is checked against the certified state root, so a liar can cost only time. How much is in [slow-snapshots.md](slow-snapshots.md).
 
 ## Reads wait for their certificate
 
