@@ -319,3 +319,19 @@ A reviewer pointed out that they had caught up only because the split had stoppe
 
 The four that were late in the second run were all among those seven. They were voting at 60 to 62 s, just as the split began. Their neighbours who fetched once served at 43 to 55 s, which leaves
 little to spare. Asking earlier, as `5fafd56` does, may itself have made peers disagree more often. On half a core each, neither `0d32e5f` nor `5fafd56` caught up within 100 s.
+
+## The last check, at `42b7eb8`
+
+A model that wrote none of the code ran each once, on one machine, at 833 a second. All 26 checks held in each witness run. Times are of faults within the limit.
+
+| Run | Deployments | Longest silence | Worst p99 | Slowest to serve again, and to be ready |
+|---|---|---|---|---|
+| 13 validators, all rounds, seed 71 | 594,227 | 2.2 s | 1,730 ms | 18 s, 71 s |
+| 8 validators, all rounds, seed 72 | 489,449 | 2.1 s | 757 ms | 12 s, 55 s |
+| 31 validators, six rounds, seed 73 | 162,317 | 2.6 s | 1,536 ms | 19 s, 21 s |
+| 4 validators of 0.2.0, upgraded in turn, with a wipe and the change of rules; audited | 149,940 | 0.9 s | 850 ms | ready in 13 s |
+
+No start fetched more than one snapshot, in 113 fetches. In nine, the validator had read its own snapshot to the end first. Deployments sent as a cut-off began waited up to 6.7 s.
+After bits were flipped in its history, one validator said that it was ready for 28 s before it met the damage and fetched that part again. It gave no wrong answer. A wiped validator of 0.2.0 fetching from 0.3.0 was not tried.
+
+**This commit has not run on real machines.** The last that did is `5fafd56`, where `serves-again` failed.

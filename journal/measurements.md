@@ -246,3 +246,20 @@ Because of that noise, the ledger and the prover ran five more times each on ano
   had only about 15 s of load in its history.
 - **At 8,333 a second, the highest step tried, all three runs lie below the range of 0.2.0**, two of them narrowly.
 - One run's p99 was about 80 ms longer in the ramp and at 2,500 a second, on a quiet host. We did not find out why.
+
+### Again at `42b7eb8`
+
+After the changes to lanes and snapshots, `trouble` and `wipe` ran three times on 16 validators. It was another machine, and 0.2.0 did not run beside them, so small differences from the tables above mean little.
+All 24 loads had no unserved deployment and a clean audit.
+
+| Load | p50 | p99 | Cores a validator |
+|---|---|---|---|
+| Cold | 405, 403, 400 | 606, 603, 572 | 0.91, 0.92, 0.88 |
+| Quiet | 396, 400, 397 | 525, 528, 526 | 0.66, 0.66, 0.65 |
+| Flood at all | 419, 408, 405 | 599, 635, 561, or 1.14, 1.20 and 1.07 times the quiet one | 0.94, 0.85, 0.86 |
+| Flood at one | 408, 395, 397 | 524, 512, 517 | 0.66, 0.60, 0.63 |
+| Burst | 461, 454, 443 | 590, 572, 579 | 1.22, 1.21, 1.15 |
+| 5 killed | 482, 481, 473 | 706, 744, 710 | 0.61, 0.63, 0.58 |
+| One wiped, which voted after 5.0, 4.8 and 4.3 s | 401, 404, 395 | 535, 536, 529 | 0.80, 0.78, 0.74 |
+
+Nothing was done for the wide flood, so we put its better ratio down to the machine.

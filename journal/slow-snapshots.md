@@ -74,6 +74,9 @@ Times are seconds until a validator served, as the median and the slowest of a r
 The load's p99 was 0.9 to 1.6 s with either commit, and over 1.1 s in five runs of six with the later ones, against two of six. Where it was looked at by the second, the worst were at the load's start and the kill, on shared cores.
 With half a core the present takes three-quarters of what a validator has, so replay is slow whatever it fetched.
 
+Two later runs of `42b7eb8` alone, with 18 of 55, gave 59 and 69 s, and 45 and 63 s. **9 and 1 of the 18 took over a minute**, as ten did in the third run of `5fafd56`. Each fetched once. In those three runs a validator's mean
+CPU was 0.46 to 0.48 of a core, against 0.42 to 0.44 in the others, so a slower host is the likely cause. That was not proved.
+
 ## What remains
 
 - A lone liar can still waste about 20 s, and eight near ones a minute. The return then takes longer than the minute that is promised.
