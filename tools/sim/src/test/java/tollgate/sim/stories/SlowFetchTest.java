@@ -32,8 +32,7 @@ class SlowFetchTest {
     rig.wipe(0);
     rig.payFor(12);
 
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    rig.assertHasAllSaved(0);
+    assertIsBackAfterOneFetch(rig);
   }
 
   @Test
@@ -46,40 +45,31 @@ class SlowFetchTest {
     rig.wipe(0);
 
     rig.world.runUntil(() -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0, 8 * SECOND);
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    rig.assertHasAllSaved(0);
+    assertIsBackAfterOneFetch(rig);
   }
 
   @Test
   void aFetchThatLeavesItFarBehindIsNotRepeatedForEver() {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
-    rig.payFor(1);
-    wipeAndSlowDown(rig, 800_000);
+    Rig rig = wipedOnASlowCore(1, 800_000);
     rig.payFor(120);
 
     assertThat(rig.at(0).isReady()).isTrue();
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    rig.assertHasAllSaved(0);
+    assertIsBackAfterOneFetch(rig);
   }
 
   /** Peers announce that snapshot, and by then no longer offer the live one. */
   @Test
   void aLongFetchOutlastsThePeersNextSnapshot() {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
-    rig.payFor(44);
-    wipeAndSlowDown(rig, 600_000);
+    Rig rig = wipedOnASlowCore(44, 600_000);
     rig.payFor(44);
 
     assertThat(rig.at(1).status().snapshotHeight()).isPositive();
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    rig.assertHasAllSaved(0);
+    assertIsBackAfterOneFetch(rig);
   }
 
   @Test
   void aSlowFetchDoesNotCountAgainstOneAfterALaterAbsence() {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
-    rig.payFor(1);
-    wipeAndSlowDown(rig, 400_000);
+    Rig rig = wipedOnASlowCore(1, 400_000);
     rig.payFor(50);
     assertThat(rig.at(0).isReady()).isTrue();
 
@@ -93,9 +83,7 @@ class SlowFetchTest {
   /** A server that did all the work could turn slow once the others had let the snapshot go. */
   @Test
   void aSlowCoreStillAsksEveryServerInTurn() {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
-    rig.payFor(1);
-    wipeAndSlowDown(rig, 200_000);
+    Rig rig = wipedOnASlowCore(1, 200_000);
     rig.payFor(6);
     int[] served = new int[4];
     rig.members()
@@ -126,7 +114,14 @@ class SlowFetchTest {
     rig.assertHasAllSaved(0);
   }
 
-  private static void wipeAndSlowDown(Rig rig, long chunkMicros) {
+  private static void assertIsBackAfterOneFetch(Rig rig) {
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertHasAllSaved(0);
+  }
+
+  private static Rig wipedOnASlowCore(int secondsBefore, long chunkMicros) {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    rig.payFor(secondsBefore);
     rig.wipe(0);
     rig.member(0)
         .loop()
@@ -135,6 +130,7 @@ class SlowFetchTest {
                 by != Worker.EXECUTE
                     ? 1_000
                     : rig.at(0).phase() == Phase.RESTORING ? chunkMicros : 20_000);
+    return rig;
   }
 
   private static String regionOf(Rig rig, int member) {
