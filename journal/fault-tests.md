@@ -320,6 +320,17 @@ A reviewer pointed out that they had caught up only because the split had stoppe
 The four that were late in the second run were all among those seven. They were voting at 60 to 62 s, just as the split began. Their neighbours who fetched once served at 43 to 55 s, which leaves
 little to spare. Asking earlier, as `5fafd56` does, may itself have made peers disagree more often. On half a core each, neither `0d32e5f` nor `5fafd56` caught up within 100 s.
 
+## Found by a last reading
+
+**One wrong digit lost a payment,** with exit code 0 and a receipt that said executed. An address has no checksum, and the docs only warned. A mistyped one has no tokens, so `transfer` and `deploy` now read the certified
+balance first, and refuse an empty address without `--new-address` (`3bc7bd7`). That breaks scripts that pay new addresses in digits, which we accepted since a warning comes too late. A checksum would also cover lists, `--out` and the client
+libraries, but changes how every address is written. It was not built.
+
+**A few small requests could have every upload dropped.** A head counts for up to 160 times its bytes, and connections were dropped by phase alone, those that wait for a receipt last. By arithmetic, twenty waiting requests
+of 8 KB filled the API's 24 MiB. Heavy heads and pipelines now go first (`342338b`).
+
+**Syncing the first balances synced every 8 KiB.** Writing 70 MiB took 2.6 s that way, and 0.08 s with one sync at the end (`e597647`).
+
 ## The last check, at `42b7eb8`
 
 A model that wrote none of the code ran each once, on one machine, at 833 a second. All 26 checks held in each witness run. Times are of faults within the limit.

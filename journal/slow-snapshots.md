@@ -77,6 +77,12 @@ With half a core the present takes three-quarters of what a validator has, so re
 Two later runs of `42b7eb8` alone, with 18 of 55, gave 59 and 69 s, and 45 and 63 s. **9 and 1 of the 18 took over a minute**, as ten did in the third run of `5fafd56`. Each fetched once. In those three runs a validator's mean
 CPU was 0.46 to 0.48 of a core, against 0.42 to 0.44 in the others, so a slower host is the likely cause. That was not proved.
 
+## Old receipts had the same fault
+
+A peer that timed out once was not asked for history again until all had failed. So one that sent a true record every 1.9 s became the only server, and could keep a validator in `filling` for hours.
+Now a server rests for the time that it wasted, times the committee's size, so it takes one member's share of the time however slow it is (`b390065`). In `BackfillTest`, 20,000 heights then come within 5 simulated seconds
+beside such a peer. With no liar nothing changed: a wiped validator of 13 was ready after 21.4 and 23.8 s before, and 20.0 and 24.4 s after. No other design was tried.
+
 ## What remains
 
 - A lone liar can still waste about 20 s, and eight near ones a minute. The return then takes longer than the minute that is promised.
