@@ -20,6 +20,7 @@
     <module>ledger/protocol</module>
     <module>ledger/merge</module>
     <module>ledger/state</module>
+    <module>ledger/rules3</module>
     <module>network/schema</module>
     <module>clients/java</module>
     <module>network/consensus</module>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-state</artifactId>
+      <artifactId>tollgate-rules3</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -39,7 +39,6 @@ public final class Bookings {
 
   private final State state;
   private final Budget budget;
-  private final Rules rules;
   private final Homes homes;
   private final Tariff roomTariff;
   private final Tariff purseTariff;
@@ -52,20 +51,15 @@ public final class Bookings {
   private long bookedProgramBytes;
   private long bookedPlaces;
 
-  Bookings(State state, Budget budget, Rules rules, Homes homes, long supply) {
+  Bookings(State state, Budget budget, Homes homes, long supply) {
     this.state = state;
     this.budget = budget;
-    this.rules = rules;
     this.homes = homes;
     this.roomTariff = budget.roomTariff();
     this.purseTariff = budget.purseTariff();
     this.bytePrice = Math.max(1, supply >> SUPPLY_TO_BYTE_PRICE_BITS);
     this.keptBytes = state.occupancy().totalBytes();
     this.keptProgramBytes = state.occupancy().programBytes();
-  }
-
-  public Rules rules() {
-    return rules;
   }
 
   public Booking price(Need need) {

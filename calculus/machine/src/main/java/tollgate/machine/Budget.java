@@ -84,16 +84,16 @@ public record Budget(
   }
 
   /** How many places for purses may be taken by paying an address that was not booked. */
-  long unbookedPursesMax(Rules rules) {
-    return rules == Rules.V1 ? pursesMax : purseTariff().free();
+  long unbookedPursesMax() {
+    return purseTariff().free();
   }
 
   /**
    * What one signer's programs may grow to past their floors, if all would then keep so much. It
    * shrinks as the room fills, and ends where room begins to have a price.
    */
-  long shareBytes(long totalBytes, Rules rules) {
-    if (rules != Rules.V1 && totalBytes > roomTariff().free()) {
+  long shareBytes(long totalBytes) {
+    if (totalBytes > roomTariff().free()) {
       return 0;
     }
     if (totalBytes <= roomBytes / 2) {

@@ -59,14 +59,11 @@ public final class Machine {
    *
    * @param supply the tokens at genesis, which set the prices
    */
-  public Bookings bookings(Rules rules, Purses purses, long supply) {
+  public Bookings bookings(Purses purses, long supply) {
     Homes homes =
         new Homes(
-            purses,
-            heldByPurse.keySet(),
-            state.reserved().pinned(),
-            budget.unbookedPursesMax(rules));
-    return new Bookings(state, budget, rules, homes, supply);
+            purses, heldByPurse.keySet(), state.reserved().pinned(), budget.unbookedPursesMax());
+    return new Bookings(state, budget, homes, supply);
   }
 
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
@@ -200,7 +197,7 @@ public final class Machine {
 
   private Scheduler scheduler(Cut cut, Bookings bookings) {
     state.occupancy().promise(bookings.bookedBytes());
-    return new Scheduler(cut, budget, bookings.rules(), bookings.homes());
+    return new Scheduler(cut, budget, bookings.homes());
   }
 
   private Outcome commit(Cut cut) {

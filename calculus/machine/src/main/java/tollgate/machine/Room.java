@@ -39,12 +39,10 @@ final class Room {
 
   private final State state;
   private final Budget budget;
-  private final Rules rules;
 
-  Room(State state, Budget budget, Rules rules) {
+  Room(State state, Budget budget) {
     this.state = state;
     this.budget = budget;
-    this.rules = rules;
   }
 
   static Fault fault() {
@@ -83,8 +81,7 @@ final class Room {
     if (terms > 1 || !isSmall || !mayPass(last, author)) {
       return Grant.NONE;
     }
-    boolean mayQueue =
-        rules != Rules.V1 && state.occupancy().takenBytes() + bytes <= budget.roomBytes();
+    boolean mayQueue = state.occupancy().takenBytes() + bytes <= budget.roomBytes();
     return mayQueue ? Grant.QUEUE : Grant.PASS;
   }
 
@@ -106,7 +103,7 @@ final class Room {
    * its fault leaves nothing behind, and otherwise no transfer would pay the fee.
    */
   boolean lodges(Author author, Task.Work work, int purses) {
-    if (!rules.lodgesPurses() || (work instanceof Task.Start start && start.isRoot())) {
+    if (work instanceof Task.Start start && start.isRoot()) {
       return false;
     }
     long bytes = (long) purses * Footprint.LODGING;
@@ -115,7 +112,7 @@ final class Room {
   }
 
   private boolean isWithinShare(Occupancy.Use use) {
-    return use.signerBytes() <= budget.shareBytes(use.totalBytes(), rules);
+    return use.signerBytes() <= budget.shareBytes(use.totalBytes());
   }
 
   /** About what the hand weighs once it is shared out, which cuts a run at each border. */
@@ -134,7 +131,7 @@ final class Room {
     }
     Occupancy occupancy = state.occupancy();
     return occupancy.bytesOf(author.deployer()) + bytes
-        <= budget.shareBytes(occupancy.takenBytes() + bytes, rules);
+        <= budget.shareBytes(occupancy.takenBytes() + bytes);
   }
 
   private static boolean isCall(Effect.Send send, Author author) {
@@ -182,8 +179,7 @@ final class Room {
     if (effect instanceof Effect.Send send && send.term().timeMs() == null) {
       Channel channel = channelOf(send.port());
       // A call that no one waits for bounces, and its receipt should give that reason.
-      boolean meetsOrBounces =
-          (channel != null && channel.hasWaiting()) || (rules != Rules.V1 && isCall(send, author));
+      boolean meetsOrBounces = (channel != null && channel.hasWaiting()) || isCall(send, author);
       return meetsOrBounces
           && !send.term().persistent()
           && (state.occupancy().isResident(author) || isData(send.fields()));

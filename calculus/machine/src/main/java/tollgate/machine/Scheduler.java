@@ -21,7 +21,6 @@ final class Scheduler {
   private final State state;
   private final Meter meter;
   private final Budget budget;
-  private final Rules rules;
   private final Rendezvous rendezvous;
   private final Publisher publisher;
   private final Leftovers leftovers;
@@ -30,13 +29,12 @@ final class Scheduler {
   private long sharedTicksLeft;
   private int newcomersLeft;
 
-  Scheduler(Cut cut, Budget budget, Rules rules, Homes homes) {
+  Scheduler(Cut cut, Budget budget, Homes homes) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();
     this.budget = budget;
-    this.rules = rules;
-    this.room = new Room(state, budget, rules);
+    this.room = new Room(state, budget);
     this.homes = homes;
     this.leftovers = new Leftovers(cut);
     this.rendezvous = new Rendezvous(cut, leftovers);
@@ -168,7 +166,7 @@ final class Scheduler {
     if (grant == Room.Grant.NONE) {
       publisher.unwind(activation, task.work(), fault == null ? Room.fault() : fault);
       // Its last act cannot be tried again. If it did not end, no one could free what it holds.
-      if (reachedItsEnd && rules != Rules.V1 && activation.retires()) {
+      if (reachedItsEnd && activation.retires()) {
         leftovers.retire(activation.author(), run);
       }
     } else {

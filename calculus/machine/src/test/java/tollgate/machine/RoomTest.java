@@ -19,8 +19,8 @@ import tollgate.machine.state.Occupancy;
 import tollgate.machine.value.Fault;
 
 /**
- * The ceiling on what programs keep without a booking, which under the first rules is all of it.
- * {@link World} checks after every cut that no token is lost.
+ * The ceiling on what programs keep without a booking. {@link World} checks after every cut that no
+ * token is lost.
  */
 class RoomTest {
   private static final long ROOM_BYTES = 128 << 20;
@@ -47,7 +47,7 @@ class RoomTest {
       }
       """;
 
-  private World world = new World(BUDGET).under(Rules.V1);
+  private World world = new World(BUDGET);
 
   private static String hog(String term) {
     return """
@@ -89,42 +89,6 @@ class RoomTest {
 
     run("other", "for (_ <- @\"kept\"; _ <- @\"kept\") { Nil }");
     assertThat(reasons(run("hog", KEEP_ONE, JUNK))).isEmpty();
-  }
-
-  @Test
-  void theShareShrinksAtEachStep() {
-    assertThat(
-            List.of(ROOM_BYTES / 2, ROOM_BYTES / 4 * 3, ROOM_BYTES).stream()
-                .flatMap(edge -> List.of(edge, edge + 1).stream())
-                .map(total -> BUDGET.shareBytes(total, Rules.V1)))
-        .containsExactly(16L << 20, 2L << 20, 2L << 20, 128L << 10, 128L << 10, 0L);
-  }
-
-  @Test
-  void aHundredHogsLeaveRoomForANewAuction() throws IOException {
-    IntStream.range(0, 100).forEach(i -> fill("hog " + i));
-    assertThat(world.machine.keptBytes()).isGreaterThan(ROOM_BYTES / 4 * 3);
-    assertThat(reasons(openAuction("seller"))).isEmpty();
-  }
-
-  @Test
-  void whenNoRoomIsLeftAnAuctionStillTakesBidsClosesAndPays() throws IOException {
-    openAuction("seller");
-    fillEverything();
-    assertThat(reasons(run("latecomer", BOARD))).containsExactly(Fault.Reason.NO_ROOM);
-    assertThat(world.machine.held(World.address("latecomer"))).isZero();
-
-    world.restartingAfterEachCut();
-    String bid = "param n: Nat\npurse wallet\nimport bid = \"bid\"\nbid!(draw(wallet, n))";
-    List<Hash> bids =
-        IntStream.range(0, 20)
-            .mapToObj(i -> world.deploy("hog " + i, bid, new Data.Int(10 + i)))
-            .toList();
-    world.settle();
-    assertThat(bids).allMatch(id -> reasons(id).isEmpty() && world.outputOf(id).size() == 1);
-    assertThat(reasons(run("seller", "import close = \"close\"\nclose!()"))).isEmpty();
-    assertThat(world.balance("proceeds")).isEqualTo(29);
-    assertThat(kept("seller")).isZero();
   }
 
   @Test
@@ -233,15 +197,6 @@ class RoomTest {
     while (reasons(run(signer, KEEP_ONE, Data.NIL)).isEmpty()) {
       assertThat(kept(signer)).isLessThanOrEqualTo(SHARE_BYTES);
     }
-  }
-
-  private void fillEverything() {
-    IntStream.range(0, 24).forEach(i -> fill("hog " + i));
-    IntStream.range(0, 1_000).forEach(i -> world.deploy("hog " + i, KEEP_ONE, JUNK));
-    IntStream.range(0, 10).forEach(i -> world.deploy("small hog " + i, KEEP_ONE, Data.NIL));
-    world.settle();
-    fill("last hog");
-    assertThat(ROOM_BYTES - world.machine.keptBytes()).isBetween(0L, 2L * Occupancy.FLOOR_BYTES);
   }
 
   private Hash run(String signer, String source, Data... arguments) {

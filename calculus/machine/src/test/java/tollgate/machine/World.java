@@ -47,7 +47,6 @@ final class World {
   private final TreeSet<Hash> signers = new TreeSet<>();
   private boolean restartsAfterEachCut;
   private long height;
-  private Rules rules = Rules.LATEST;
 
   World(Budget budget) {
     this.budget = budget;
@@ -60,11 +59,6 @@ final class World {
 
   static Hash address(String name) {
     return Hash.ofText("address of " + name);
-  }
-
-  World under(Rules other) {
-    rules = other;
-    return this;
   }
 
   World restartingAfterEachCut() {
@@ -111,7 +105,7 @@ final class World {
 
   /** Nothing is booked here, so every deployment has only its signer's share. */
   Bookings bookings() {
-    return machine.bookings(rules, Purses.NONE, 0);
+    return machine.bookings(Purses.NONE, 0);
   }
 
   Outcome cut() {

@@ -22,7 +22,6 @@ import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Publication;
 import tollgate.machine.Purses;
-import tollgate.machine.Rules;
 import tollgate.machine.value.Fault;
 
 /**
@@ -101,11 +100,7 @@ final class Exchange {
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
     Outcome outcome =
-        machine.run(
-            ++height,
-            timeMs,
-            List.copyOf(accepted),
-            machine.bookings(Rules.LATEST, Purses.NONE, 0));
+        machine.run(++height, timeMs, List.copyOf(accepted), machine.bookings(Purses.NONE, 0));
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

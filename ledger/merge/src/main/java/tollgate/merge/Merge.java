@@ -139,7 +139,7 @@ public final class Merge<C extends Claim> {
     }
     if (heldPurse != NONE) {
       Ruling waiting = waitForFunds(claim, heldPurse);
-      if (waiting == DELAY || !standing.passesFullQueues()) {
+      if (waiting == DELAY) {
         return waiting;
       }
     }

@@ -80,7 +80,7 @@ public final class SequentialMerge<C extends Claim> {
       C oldest = oldestShort.get(part.purse());
       if (oldest != null && oldest.cutsWaited() < Merge.HOLD_CUTS) {
         Ruling waiting = waitForFunds(claim, part.purse());
-        if (waiting == DELAY || !standing.passesFullQueues()) {
+        if (waiting == DELAY) {
           return waiting;
         }
         break;

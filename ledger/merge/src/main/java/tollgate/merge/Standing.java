@@ -19,11 +19,6 @@ public interface Standing<C extends Claim> {
   /** What imports, types and the ledger's backlog say of a claim, whatever its funds. */
   Ruling examine(C claim);
 
-  /** Whether a claim that fits passes a held place when it has no room to wait behind it. */
-  default boolean passesFullQueues() {
-    return true;
-  }
-
   /** Called in merge order, since a claim's declared types bind those after it. */
   void onAccepted(C claim);
 }

@@ -46,12 +46,6 @@ class MergeTest {
     final Map<Hash, Long> running = new HashMap<>();
     final Set<Hash> judged = new HashSet<>();
     final List<Bid> accepted = new ArrayList<>();
-    boolean passesFullQueues = true;
-
-    @Override
-    public boolean passesFullQueues() {
-      return passesFullQueues;
-    }
 
     @Override
     public boolean isJudged(Bid claim) {
@@ -188,16 +182,13 @@ class MergeTest {
   }
 
   @Test
-  void aFullQueueRefusesNoOneWhoCanPayExceptUnderTheFirstRules() {
+  void aFullQueueRefusesNoOneWhoCanPay() {
     books.balances.put(A, 1000L);
     List<Bid> order = new ArrayList<>(List.of(bid(A, 500), bid(A, 900)));
     IntStream.range(1, Merge.DELAYED_PER_PURSE_MAX).forEach(_ -> order.add(bid(A, 1)));
     order.addAll(List.of(bid(A, 500), bid(A, 1)));
     Ruling full = refused(new Refusal.QueueFull(A));
     assertThat(judge(order)).endsWith(DELAY, ACCEPT, full);
-
-    books.passesFullQueues = false;
-    assertThat(judge(order)).endsWith(DELAY, full, full);
   }
 
   @Test

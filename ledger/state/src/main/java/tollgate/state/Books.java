@@ -3,17 +3,25 @@ package tollgate.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Shape;
 import tollgate.machine.Accepted;
 import tollgate.machine.Bookings;
+import tollgate.machine.Budget;
+import tollgate.machine.Census;
+import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
 import tollgate.machine.Purses;
-import tollgate.machine.Rules;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /**
@@ -25,20 +33,88 @@ record Books(
     JudgedIds judged,
     DelayedQueue delayed,
     CarriedRuns carried,
-    ProgramTable programs) {
+    ProgramTable programs)
+    implements Engine {
 
-  Books(Store store, Machine machine) {
-    this(
-        store,
-        machine,
-        new JudgedIds(store),
-        new DelayedQueue(store),
-        new CarriedRuns(store),
-        new ProgramTable(store));
+  static Books open(Commons commons, Budget budget, Records records) {
+    Store store = commons.store();
+    DelayedQueue delayed = new DelayedQueue(store);
+    delayed.restore(records.of(RecordKind.DELAYED));
+    CarriedRuns carried = new CarriedRuns(store);
+    records.of(RecordKind.RUNNING).forEach(carried::restore);
+    List<byte[]> terms = records.of(RecordKind.MACHINE);
+    Machine machine = terms.isEmpty() ? new Machine(budget) : Machine.restore(budget, terms);
+    return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
   }
 
-  Bookings bookings(Rules rules, Checkpoint last) {
-    return machine.bookings(rules, purses(), last.supply().genesis());
+  @Override
+  public Applied apply(Checkpoint previous, Cut cut, Helper helper) {
+    return new CutRun(this, previous, cut).apply(helper);
+  }
+
+  @Override
+  public Receipt dryRun(Checkpoint last, Call call) {
+    return new DryRun(this, last).of(call);
+  }
+
+  @Override
+  public boolean isDelayed(Hash id) {
+    return delayed.contains(id);
+  }
+
+  @Override
+  public int delayedCount() {
+    return delayed.size();
+  }
+
+  @Override
+  public int runningCount() {
+    return carried.size();
+  }
+
+  @Override
+  public Optional<PublishedName> publishedName(Name name) {
+    return published(name)
+        .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+  }
+
+  @Override
+  public long held(Hash address) {
+    return machine.held(address);
+  }
+
+  @Override
+  public List<Holding> holdings(Hash address, int countMax) {
+    return machine.holdings(address, countMax);
+  }
+
+  @Override
+  public List<Shape> openShapes(Data name) {
+    return machine.openShapes(name);
+  }
+
+  @Override
+  public Optional<ChannelType> registeredType(Data.Uri uri) {
+    return machine.registeredType(uri);
+  }
+
+  @Override
+  public OptionalLong nextTimerMs() {
+    return machine.nextTimerMs();
+  }
+
+  @Override
+  public Census census() {
+    return machine.census();
+  }
+
+  @Override
+  public long keptBytes() {
+    return machine.keptBytes();
+  }
+
+  Bookings bookings(Checkpoint last) {
+    return machine.bookings(purses(), last.supply().genesis());
   }
 
   /** A cut's balances are written after the machine has run it, so these are from before it. */

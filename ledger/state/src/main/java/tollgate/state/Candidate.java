@@ -7,7 +7,6 @@ import tollgate.codec.Hash;
 import tollgate.machine.Booking;
 import tollgate.machine.Bookings;
 import tollgate.machine.Need;
-import tollgate.machine.Rules;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
@@ -18,14 +17,14 @@ import tollgate.protocol.Surcharge;
 /**
  * A deployment before the merge.
  *
- * @param booking its need at this cut's prices. Absent under the first rules
+ * @param booking its need at this cut's prices
  * @param sinceMs the time of the cut that brought it
  * @param origin absent if that was an earlier cut
  */
 record Candidate(
     Call call,
     Need need,
-    @Nullable Booking booking,
+    Booking booking,
     Demand demand,
     long cutsWaited,
     long sinceMs,
@@ -57,9 +56,9 @@ record Candidate(
       long sinceMs,
       @Nullable Origin origin,
       Bookings bookings) {
-    Booking booking = bookings.rules() == Rules.V1 ? null : bookings.price(need);
+    Booking booking = bookings.price(need);
     List<Amount> demand = call.demand();
-    if (booking != null && booking.tokens() > 0) {
+    if (booking.tokens() > 0) {
       demand = new ArrayList<>(demand);
       demand.add(new Amount(call.parties().payer(), booking.tokens()));
     }
@@ -67,9 +66,7 @@ record Candidate(
   }
 
   Surcharge surcharge() {
-    return booking == null || booking.tokens() == 0
-        ? Surcharge.NONE
-        : new Surcharge(booking.deposit(), booking.fee());
+    return booking.tokens() == 0 ? Surcharge.NONE : new Surcharge(booking.deposit(), booking.fee());
   }
 
   @Override

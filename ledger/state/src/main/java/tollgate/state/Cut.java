@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.Rules;
 import tollgate.protocol.Authorized;
 
 /**
@@ -13,12 +12,7 @@ import tollgate.protocol.Authorized;
  *
  * @param lanes in ascending order; those with no entries may be left out, and count for nothing
  */
-public record Cut(long height, Hash hash, long timeMs, List<Lane> lanes, Rules rules) {
-  /** A cut of a network that was founded with this release. */
-  public Cut(long height, Hash hash, long timeMs, List<Lane> lanes) {
-    this(height, hash, timeMs, lanes, Rules.LATEST);
-  }
-
+public record Cut(long height, Hash hash, long timeMs, List<Lane> lanes) {
   public record Lane(int index, List<Entry> entries) {}
 
   /**

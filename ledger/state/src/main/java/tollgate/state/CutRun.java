@@ -45,8 +45,8 @@ final class CutRun {
     this.books = books;
     this.cut = cut;
     this.previous = previous;
-    this.bookings = books.bookings(cut.rules(), previous);
-    this.writer = new Receipts(cut.height(), cut.timeMs(), cut.rules());
+    this.bookings = books.bookings(previous);
+    this.writer = new Receipts(cut.height(), cut.timeMs());
     for (Cut.Lane lane : cut.lanes()) {
       for (Cut.Entry entry : lane.entries()) {
         if (entry.attached() != null) {

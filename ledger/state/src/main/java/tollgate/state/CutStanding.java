@@ -15,7 +15,6 @@ import tollgate.kernel.Shape;
 import tollgate.machine.Booking;
 import tollgate.machine.Bookings;
 import tollgate.machine.Publication;
-import tollgate.machine.Rules;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.merge.Standing;
@@ -76,20 +75,12 @@ final class CutStanding implements Standing<Candidate> {
         return refuse(new Refusal.TypeConflict(describe(open.name())));
       }
     }
-    Booking booking = candidate.booking();
-    return booking == null ? whenReady : examine(booking);
-  }
-
-  @Override
-  public boolean passesFullQueues() {
-    return bookings.rules() != Rules.V1;
+    return examine(candidate.booking());
   }
 
   @Override
   public void onAccepted(Candidate candidate) {
-    if (candidate.booking() != null) {
-      bookings.take(candidate.booking());
-    }
+    bookings.take(candidate.booking());
     for (Header.Open open : header(candidate).opens()) {
       for (Shape shape : open.type().shapes()) {
         declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
@@ -124,7 +115,7 @@ final class CutStanding implements Standing<Candidate> {
       if (!allowsSends(found.get().type(), assumed)) {
         return refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
       }
-      return importer.booking() != null && bookings.mustWaitFor(found.get()) ? DELAY : ACCEPT;
+      return bookings.mustWaitFor(found.get()) ? DELAY : ACCEPT;
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {

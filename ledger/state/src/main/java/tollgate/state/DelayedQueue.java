@@ -2,6 +2,7 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Bookings;
 import tollgate.machine.Need;
@@ -67,7 +69,10 @@ final class DelayedQueue {
     store.remove(RecordKind.DELAYED, id);
   }
 
-  void restore(List<byte[]> records, Function<byte[], VerifiedProgram> checker) {
+  void restore(List<byte[]> records) {
+    Map<Hash, VerifiedProgram> checked = new HashMap<>();
+    Function<byte[], VerifiedProgram> checker =
+        bytes -> checked.computeIfAbsent(Hash.of(bytes), _ -> Checker.check(bytes).orThrow());
     records.stream()
         .map(record -> Decoder.whole(record, in -> decode(in, checker)))
         .sorted(Comparator.comparingLong(Waiting::height).thenComparingInt(Waiting::position))

@@ -4,7 +4,6 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
 import tollgate.machine.Bookings;
-import tollgate.machine.Rules;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -20,11 +19,11 @@ final class DryRun {
   private final long timeMs;
   private final Receipts writer;
 
-  DryRun(Books books, Checkpoint last, Rules rules) {
+  DryRun(Books books, Checkpoint last) {
     this.books = books;
-    this.bookings = books.bookings(rules, last);
+    this.bookings = books.bookings(last);
     this.timeMs = last.timeMs();
-    this.writer = new Receipts(last.height() + 1, timeMs, rules);
+    this.writer = new Receipts(last.height() + 1, timeMs);
   }
 
   Receipt of(Call call) {

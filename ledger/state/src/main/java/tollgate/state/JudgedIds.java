@@ -76,7 +76,7 @@ public final class JudgedIds {
   }
 
   /** Looks on every shelf. */
-  boolean contains(Hash id) {
+  public boolean contains(Hash id) {
     return shelves.stream().anyMatch(shelf -> shelf.ids.has(id));
   }
 
@@ -91,7 +91,7 @@ public final class JudgedIds {
     return shelves.stream().mapToInt(shelf -> shelf.ids.size()).sum();
   }
 
-  void endCut(long height) {
+  public void endCut(long height) {
     for (Shelf shelf : shelves) {
       if (shelf.savedCount < shelf.ids.size()) {
         List<Hash> added = shelf.ids.subList(shelf.savedCount, shelf.ids.size());

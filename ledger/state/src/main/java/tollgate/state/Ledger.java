@@ -9,11 +9,8 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Holding;
-import tollgate.machine.Machine;
-import tollgate.machine.Rules;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -27,25 +24,24 @@ import tollgate.state.store.Store;
 
 /** The state after some height. One thread at a time may use it, unless a method says otherwise. */
 public final class Ledger {
-  private final Books books;
+  private final Commons commons;
+  private final Engine engine;
   private Checkpoint checkpoint;
-
-  /** Those of the last cut. Only a dry run goes by them. */
-  private Rules rules = Rules.LATEST;
 
   /** How many of each thing the ledger keeps, beside balances and the machine's terms. */
   public record Sizes(int judgedIds, int delayed, int running, int programs, long treeBytes) {}
 
-  Ledger(Books books, Checkpoint checkpoint) {
-    this.books = books;
+  Ledger(Commons commons, Engine engine, Checkpoint checkpoint) {
+    this.commons = commons;
+    this.engine = engine;
     this.checkpoint = checkpoint;
   }
 
   public static Ledger create(Genesis genesis) {
-    return create(genesis, Budget.DEFAULT);
+    return create(genesis, Rules4.STANDARD);
   }
 
-  static Ledger create(Genesis genesis, Budget budget) {
+  public static Ledger create(Genesis genesis, Rules rules) {
     Store store = new Store();
     DevelopmentPurses development = genesis.development();
     if (development != null) {
@@ -55,7 +51,8 @@ public final class Ledger {
     Supply supply = new Supply(store.purseTotal(), store.purseTotal(), 0, 0);
     Checkpoint first =
         new Checkpoint(0, Hash.ZERO, Hash.ZERO, 0, store.commit(), Hash.ZERO, 0, Hash.ZERO, supply);
-    return new Ledger(new Books(store, new Machine(budget)), first);
+    Commons commons = new Commons(store);
+    return new Ledger(commons, rules.open(commons, Records.NONE), first);
   }
 
   public Checkpoint checkpoint() {
@@ -71,19 +68,18 @@ public final class Ledger {
   public Applied apply(Cut cut, Helper helper) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
-    Applied applied = new CutRun(books, checkpoint, cut).apply(helper);
-    rules = cut.rules();
+    Applied applied = engine.apply(checkpoint, cut, helper);
     checkpoint = applied.checkpoint();
     return applied;
   }
 
   /** This height, kept readable until it is closed. Taking it costs next to nothing. */
   public LedgerView view() {
-    return new LedgerView(checkpoint, books.store().view());
+    return new LedgerView(checkpoint, commons.store().view());
   }
 
   public long balance(Hash address) {
-    return books.store().balance(address);
+    return commons.store().balance(address);
   }
 
   public BalanceProof prove(Hash address) {
@@ -94,71 +90,69 @@ public final class Ledger {
 
   /** Whether the id was accepted or refused. It is forgotten soon after its window closes. */
   public boolean isJudged(Hash id) {
-    return books.judged().contains(id);
+    return commons.judged().contains(id);
   }
 
   /** The same, but quicker, since its window says where to look. */
   public boolean isJudged(Deployment deployment) {
-    return books.judged().contains(deployment.id(), deployment.window().untilMs());
+    return commons.judged().contains(deployment.id(), deployment.window().untilMs());
   }
 
   public boolean isDelayed(Hash id) {
-    return books.delayed().contains(id);
+    return engine.isDelayed(id);
   }
 
   /** A program that a deployment may name by its hash alone. Any thread may ask. */
   public Optional<VerifiedProgram> program(Hash hash) {
-    return Optional.ofNullable(books.programs().find(hash));
+    return Optional.ofNullable(commons.programs().find(hash));
   }
 
   public Optional<PublishedName> published(Name name) {
-    return books
-        .published(name)
-        .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+    return engine.publishedName(name);
   }
 
   /** The tokens in terms whose home is this purse. */
   public long held(Hash address) {
-    return books.machine().held(address);
+    return engine.held(address);
   }
 
   /** Where those tokens are, oldest first. */
   public List<Holding> holdings(Hash address, int countMax) {
-    return books.machine().holdings(address, countMax);
+    return engine.holdings(address, countMax);
   }
 
   /** The shapes under which something waits on an open name. */
   public List<Shape> openShapes(Data name) {
-    return books.machine().openShapes(name);
+    return engine.openShapes(name);
   }
 
   /** The type of the name that the registry holds under a URI. */
   public Optional<ChannelType> registeredType(Data.Uri uri) {
-    return books.machine().registeredType(uri);
+    return engine.registeredType(uri);
   }
 
   /** When the earliest timer or deadline is due. */
   public OptionalLong nextTimerMs() {
-    return books.machine().nextTimerMs();
+    return engine.nextTimerMs();
   }
 
   /** Counts the machine's terms again, in time linear in their number. */
   public Census census() {
-    return books.machine().census();
+    return engine.census();
   }
 
   /** The memory that programs keep, as it is counted against their ceiling. */
   public long keptBytes() {
-    return books.machine().keptBytes();
+    return engine.keptBytes();
   }
 
   public Sizes sizes() {
     return new Sizes(
-        books.judged().size(),
-        books.delayed().size(),
-        books.carried().size(),
-        books.programs().size(),
-        books.store().treeBytes());
+        commons.judged().size(),
+        engine.delayedCount(),
+        engine.runningCount(),
+        commons.programs().size(),
+        commons.store().treeBytes());
   }
 
   /**
@@ -166,6 +160,6 @@ public final class Ledger {
    * not wait. Its window is not looked at, and nothing changes.
    */
   public Receipt dryRun(Call call) {
-    return new DryRun(books, checkpoint, rules).of(call);
+    return engine.dryRun(checkpoint, call);
   }
 }

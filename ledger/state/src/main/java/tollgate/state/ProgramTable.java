@@ -17,7 +17,7 @@ import tollgate.state.store.Store;
  * <p>A program leaves only by going unused. A full table takes no more, so a flood of programs
  * cannot push out those in use; the newcomers just go on travelling with their bytes.
  */
-final class ProgramTable {
+public final class ProgramTable {
   static final int PROGRAMS_MAX = 4096;
   static final int BYTES_MAX = 2 << 20;
   static final long IDLE_MINUTES_MAX = 10;
@@ -36,7 +36,7 @@ final class ProgramTable {
     this.store = store;
   }
 
-  @Nullable VerifiedProgram find(Hash hash) {
+  public @Nullable VerifiedProgram find(Hash hash) {
     Kept kept = programs.get(hash);
     return kept == null ? null : kept.program();
   }
@@ -45,7 +45,7 @@ final class ProgramTable {
     return programs.size();
   }
 
-  void noteUse(VerifiedProgram program, long timeMs) {
+  public void noteUse(VerifiedProgram program, long timeMs) {
     long minute = timeMs / MINUTE_MS;
     Kept kept = programs.get(program.hash());
     if (kept == null) {
@@ -62,7 +62,7 @@ final class ProgramTable {
     store.put(RecordKind.PROGRAM_USE, program.hash(), use);
   }
 
-  void prune(long timeMs) {
+  public void prune(long timeMs) {
     long minute = timeMs / MINUTE_MS;
     if (minute == prunedMinute) {
       return;

@@ -10,12 +10,12 @@ import tollgate.state.store.Store;
  * A cut's movements added up, so that each purse is written once. Debits and credits stay apart: a
  * purse must cover all its debits from what it held before the cut.
  */
-final class PurseChanges {
+public final class PurseChanges {
   private final HashIndex purses;
   private final long[] debits;
   private final long[] credits;
 
-  PurseChanges(List<Receipt> receipts) {
+  public PurseChanges(List<Receipt> receipts) {
     int amounts = 0;
     for (Receipt receipt : receipts) {
       amounts += receipt.movements().debits().size() + receipt.movements().credits().size();
@@ -29,7 +29,7 @@ final class PurseChanges {
     }
   }
 
-  void writeTo(Store store) {
+  public void writeTo(Store store) {
     store.moveAll(purses, debits, credits);
   }
 

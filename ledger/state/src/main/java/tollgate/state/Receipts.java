@@ -8,7 +8,6 @@ import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
-import tollgate.machine.Rules;
 import tollgate.machine.value.Fault;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -21,7 +20,7 @@ import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
 
 /** Writes the receipts of one cut from what the merge and the machine report. */
-record Receipts(long height, long timeMs, Rules rules) {
+record Receipts(long height, long timeMs) {
   private static final List<String> FAULT_CODES =
       Arrays.stream(Fault.Reason.values())
           .map(reason -> reason.name().toLowerCase(Locale.ROOT).replace('_', '-'))
@@ -127,9 +126,7 @@ record Receipts(long height, long timeMs, Rules rules) {
 
   private Effects.Event event(Progress.Event event) {
     return new Effects.Event(
-        event.topic(),
-        event.text(),
-        rules == Rules.V1 ? null : new Effects.Emitter(event.emitter(), event.signer()));
+        event.topic(), event.text(), new Effects.Emitter(event.emitter(), event.signer()));
   }
 
   private static Effects.Fault fault(Notice notice) {

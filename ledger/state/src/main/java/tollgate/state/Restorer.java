@@ -1,13 +1,7 @@
 package tollgate.state;
 
-import java.util.HashMap;
-import java.util.Map;
-import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.Checker;
-import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.Budget;
-import tollgate.machine.Machine;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.StoreLoader;
@@ -21,7 +15,6 @@ import tollgate.state.store.StoreLoader;
 public final class Restorer {
   private final Checkpoint checkpoint;
   private final StoreLoader loader;
-  private final Map<Hash, VerifiedProgram> checked = new HashMap<>();
 
   private Restorer(Checkpoint checkpoint, StoreLoader loader) {
     this.checkpoint = checkpoint;
@@ -46,27 +39,22 @@ public final class Restorer {
   }
 
   public Ledger finish() {
-    return finish(Budget.DEFAULT);
+    return finish(Rules4.STANDARD);
   }
 
-  Ledger finish(Budget budget) {
-    Books books =
-        new Books(loader.finish(), Machine.restore(budget, loader.records(RecordKind.MACHINE)));
+  public Ledger finish(Rules rules) {
+    Commons commons = new Commons(loader.finish());
     Invariant.check(
-        books.store().purseTotal() == checkpoint.supply().purses(),
+        commons.store().purseTotal() == checkpoint.supply().purses(),
         "a snapshot's balances add up to its checkpoint's");
-    loader.records(RecordKind.JUDGED_IDS).forEach(books.judged()::restore);
-    loader.records(RecordKind.RUNNING).forEach(books.carried()::restore);
-    books
+    loader.records(RecordKind.JUDGED_IDS).forEach(commons.judged()::restore);
+    commons
         .programs()
         .restore(
-            loader.records(RecordKind.PROGRAM).stream().map(this::check).toList(),
+            loader.records(RecordKind.PROGRAM).stream()
+                .map(it -> Checker.check(it).orThrow())
+                .toList(),
             loader.records(RecordKind.PROGRAM_USE));
-    books.delayed().restore(loader.records(RecordKind.DELAYED), this::check);
-    return new Ledger(books, checkpoint);
-  }
-
-  private VerifiedProgram check(byte[] program) {
-    return checked.computeIfAbsent(Hash.of(program), _ -> Checker.check(program).orThrow());
+    return new Ledger(commons, rules.open(commons, loader::records), checkpoint);
   }
 }

@@ -5,7 +5,6 @@ import static tollgate.state.Exchange.FUEL;
 import static tollgate.state.Exchange.MONEY;
 import static tollgate.state.Exchange.USERS;
 import static tollgate.state.Exchange.address;
-import static tollgate.state.Exchange.example;
 import static tollgate.state.Exchange.faults;
 import static tollgate.state.Exchange.main;
 import static tollgate.state.Exchange.wallet;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import tollgate.kernel.Data;
 import tollgate.machine.Booking;
 import tollgate.machine.Budget;
-import tollgate.machine.Rules;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Surcharge;
@@ -149,47 +147,6 @@ class BookedPursesTest {
     fill();
     assertThat(faults(run(exchange.post(2, lane, "A", "load", 20)))).isEmpty();
     assertThat(exchange.money(ANN)).isEqualTo(20 + 1);
-  }
-
-  @Test
-  void underTheSecondRulesAnAuctionThatComputesAnAddressWithNoPlaceEndsAndRefundsItsBid() {
-    exchange.under(Rules.V2);
-    String computing =
-        example("auction.rho")
-            .replace(
-                "deposit(best, proceeds)",
-                "deposit(best, proceeds.slice(1, 32) ++ proceeds.slice(0, 1))");
-    Cut.Entry auction =
-        exchange.deploy(
-            0,
-            computing,
-            new Data.Text("lot"),
-            address(wallet(0)),
-            new Data.Int(1),
-            new Data.Int(exchange.nowMs + 60_000));
-    exchange.cut(auction);
-    assertRefundedAtTheClose(auction);
-  }
-
-  @Test
-  void soDoesOneThatOpenedUnderTheFirstRules() {
-    Cut.Entry auction = exchange.auction("lot", 60_000, wallet(ANN));
-    exchange.under(Rules.V1).cut(auction);
-    exchange.under(Rules.V2);
-    assertRefundedAtTheClose(auction);
-  }
-
-  private void assertRefundedAtTheClose(Cut.Entry auction) {
-    assertThat(faults(run(exchange.bid(1, "lot", auction, 7)))).isEmpty();
-    assertThat(exchange.money(1)).isEqualTo(MONEY - 7);
-    fill();
-    letAMinutePass();
-    Receipt close = exchange.receipts.getLast();
-    assertThat(faults(close)).containsExactly("no-room");
-    assertThat(close.effects().events()).isEmpty();
-    assertThat(exchange.money(1)).isEqualTo(MONEY);
-    assertThat(exchange.ledger.census().isEmpty()).isTrue();
-    assertThat(exchange.ledger.keptBytes()).isZero();
   }
 
   @Test

@@ -23,7 +23,6 @@ import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
-import tollgate.machine.Rules;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
@@ -67,7 +66,6 @@ final class Exchange {
   final Ledger ledger;
   final List<Receipt> receipts = new ArrayList<>();
   long nowMs = 1_000_000;
-  Rules rules = Rules.LATEST;
 
   private final Budget budget;
   private final Map<Hash, Receipt> answers = new HashMap<>();
@@ -86,17 +84,12 @@ final class Exchange {
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
     this.budget = budget;
-    this.ledger = Ledger.create(Genesis.of(balances), budget);
+    this.ledger = Ledger.create(Genesis.of(balances), new Rules4(budget));
   }
 
   /** For measuring: no copy is restored, and no receipt is kept. */
   Exchange withoutChecks() {
     isChecked = false;
-    return this;
-  }
-
-  Exchange under(Rules other) {
-    rules = other;
     return this;
   }
 
@@ -267,8 +260,7 @@ final class Exchange {
             height,
             Hash.ofText("cut " + height),
             nowMs,
-            IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList(),
-            rules);
+            IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList());
     if (!isChecked) {
       return ledger.apply(cut);
     }
@@ -317,7 +309,7 @@ final class Exchange {
     try (LedgerView view = ledger.view()) {
       Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
-      return restorer.finish(budget);
+      return restorer.finish(new Rules4(budget));
     }
   }
 }

@@ -12,11 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
-import tollgate.machine.Rules;
 import tollgate.machine.state.Lodgings;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Footprint;
@@ -118,21 +115,8 @@ class LodgedPursesTest {
   }
 
   @Test
-  void theSecondRulesStrandThePayment() {
-    exchange.under(Rules.V2);
+  void aPaymentIsDeliveredThoughTheTableAndTheRoomAreFull() {
     escrow("deposit(pay, to)");
-    fillTheTable();
-    assertThat(faultsInAMinute()).containsExactly("no-room");
-    assertThat(held(PAYER)).isEqualTo(9);
-    assertThat(exchange.ledger.census().continuations()).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"V1", "V2", "V3"})
-  void theThirdDeliverItThoughTheTableAndTheRoomAreFull(Rules atAcceptance) {
-    exchange.under(atAcceptance);
-    escrow("deposit(pay, to)");
-    exchange.under(Rules.V3);
     fillTheTable();
     fillTheRoomTo(ROOM_BYTES);
     assertThat(faultsInAMinute()).isEmpty();

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.machine.Budget;
-import tollgate.machine.Rules;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Receipt;
@@ -39,9 +38,9 @@ class RandomHistoriesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aRestoredLedgerAgreesAcrossTheChangeOfRulesAndNoLaterPayoutLacksRoom(long seed) {
+  void aRestoredLedgerAgreesAndNoPayoutLacksRoom(long seed) {
     Random random = randomOf(seed);
-    play(random, starved(random), random.nextInt(CUTS));
+    play(random, starved(random));
 
     Hash payout = Exchange.prove(Exchange.example("payout.rho")).hash();
     assertThat(bookedExamples().filter(receipt -> receipt.program().equals(payout)))
@@ -53,7 +52,7 @@ class RandomHistoriesTest {
   @MethodSource("seeds")
   void howeverWorkIsCarriedNoEscrowIsStranded(long seed) {
     Random random = randomOf(seed);
-    play(random, starved(random), 0);
+    play(random, starved(random));
 
     assertThat(escrow()).containsOnly(0L);
   }
@@ -61,7 +60,7 @@ class RandomHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noExampleThatWasAcceptedLacksRoom(long seed) {
-    play(randomOf(seed), Budget.DEFAULT, 0);
+    play(randomOf(seed), Budget.DEFAULT);
 
     assertThat(bookedExamples()).isNotEmpty().flatMap(Exchange::faults).doesNotContain("no-room");
     assertThat(escrow()).containsOnly(0L);
@@ -86,18 +85,17 @@ class RandomHistoriesTest {
         .mapToLong(user -> exchange.ledger.held(Exchange.wallet(user).address()));
   }
 
-  private void play(Random random, Budget slices, int firstCutOfSecondRules) {
+  private void play(Random random, Budget slices) {
     exchange =
         new Exchange(slices.withRoom(ROOM_BYTES).withPursesMax(random.nextInt(30, 150)), RICH);
     RandomHistory history = new RandomHistory(exchange, random, ROOM_BYTES);
     for (int cut = 0; cut < CUTS; cut++) {
-      exchange.under(rulesAt(cut, firstCutOfSecondRules));
       List<Cut.Entry> entries = new ArrayList<>();
       for (int left = random.nextInt(20); left > 0; left--) {
         boolean isHonest = random.nextBoolean();
         Cut.Entry entry = isHonest ? history.honest() : history.odd();
         entries.add(random.nextInt(150) == 0 ? history.leave() : entry);
-        if (isHonest && cut >= firstCutOfSecondRules) {
+        if (isHonest) {
           bookedIds.add(entry.authorized().id());
         }
         if (random.nextInt(4) == 0) {
@@ -109,14 +107,6 @@ class RandomHistoriesTest {
       assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(ROOM_BYTES);
     }
     runOut();
-  }
-
-  /** The second rules last as long as the first did. */
-  private static Rules rulesAt(int cut, int firstCutOfSecondRules) {
-    if (cut >= 2 * firstCutOfSecondRules) {
-      return Rules.V3;
-    }
-    return cut < firstCutOfSecondRules ? Rules.V1 : Rules.V2;
   }
 
   private void runOut() {

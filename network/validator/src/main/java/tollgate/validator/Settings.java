@@ -1,7 +1,6 @@
 package tollgate.validator;
 
 import tollgate.consensus.Tuning;
-import tollgate.machine.Rules;
 import tollgate.validator.history.Retention;
 
 /**
@@ -47,12 +46,5 @@ public record Settings(
 
   public Settings withRulesFromMs(long second, long third) {
     return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, second, third);
-  }
-
-  Rules rulesAt(long cutTimeMs) {
-    if (cutTimeMs >= rules3FromMs) {
-      return Rules.V3;
-    }
-    return cutTimeMs < rules2FromMs ? Rules.V1 : Rules.V2;
   }
 }

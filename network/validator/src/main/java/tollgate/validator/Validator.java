@@ -82,7 +82,7 @@ public final class Validator implements Network.Receiver {
     Verdicts verdicts = new Verdicts(committee.domain());
     var seat = new BlockChecks.Seat(committee, self, settings.busyPerSecond());
     checks = new BlockChecks(host, seat, verdicts, metrics, this::onChecked);
-    executor = new Executor(loop, checks, settings::rulesAt, this::onExecuted);
+    executor = new Executor(loop, checks, this::onExecuted);
     Peers peers = new Peers(host, committee, self);
     keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());

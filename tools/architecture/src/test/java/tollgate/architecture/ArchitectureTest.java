@@ -30,9 +30,10 @@ final class ArchitectureTest {
       protocol: kernel crypto
       merge: protocol
       state: merge machine
+      rules3: state
       schema: protocol
       consensus: crypto host
-      validator: consensus state
+      validator: consensus rules3
       api: validator schema
       node: api
       client: schema
@@ -45,7 +46,15 @@ final class ArchitectureTest {
   /** What a simulator drives, and what must give the same answer on every validator. */
   private static final String[] PURE =
       packages(
-          Stream.of("kernel", "machine", "protocol", "merge", "state", "consensus", "validator"));
+          Stream.of(
+              "kernel",
+              "machine",
+              "protocol",
+              "merge",
+              "state",
+              "rules3",
+              "consensus",
+              "validator"));
 
   private static final JavaClasses CODE =
       new ClassFileImporter()

@@ -33,10 +33,17 @@ final class RecordReader {
 
   private final Decoder in;
   private final Iterator<Shared> references;
+  private final int layout;
 
-  RecordReader(Decoder in, List<Shared> references) {
+  RecordReader(Decoder in, List<Shared> references, int layout) {
     this.in = in;
     this.references = references.iterator();
+    this.layout = layout;
+  }
+
+  /** Whether the record is one that is being {@linkplain Migration migrated}. */
+  boolean isOfRules3() {
+    return layout == Migration.RULES_3_LAYOUT;
   }
 
   Shared shared(RecordType type) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -17,23 +18,25 @@ import tollgate.machine.value.Shared;
 final class Restoration {
   /** A record that has been read up to its body. */
   private record Opened(RecordType type, List<Hash> references, Decoder body) {
-    static Opened of(byte[] bytes) {
+    static Opened of(byte[] bytes, int layout) {
       Decoder in = new Decoder(bytes);
-      in.version(RecordType.VERSION, "a record of the machine's");
+      in.version(layout, "a record of the machine's");
       return new Opened(in.tag(RecordType.values()), in.list(in.remaining(), Decoder::hash), in);
     }
   }
 
+  private final int layout;
   private final Map<Hash, byte[]> given = new HashMap<>();
   private final Map<Hash, Opened> unread = new HashMap<>();
   private final Map<Hash, Shared> shared = new HashMap<>();
   private final List<Term> terms = new ArrayList<>();
   private Counters counters = Counters.GENESIS;
 
-  Restoration(Iterable<byte[]> records) {
+  Restoration(Iterable<byte[]> records, int layout) {
+    this.layout = layout;
     List<byte[]> termRecords = new ArrayList<>();
     for (byte[] bytes : records) {
-      Opened record = Opened.of(bytes);
+      Opened record = Opened.of(bytes, layout);
       if (record.type().isShared()) {
         Hash hash = Hash.of(bytes);
         unread.put(hash, record);
@@ -46,7 +49,7 @@ final class Restoration {
       }
     }
     for (byte[] bytes : termRecords) {
-      Opened record = Opened.of(bytes);
+      Opened record = Opened.of(bytes, layout);
       record.references().forEach(this::readShared);
       terms.add(readerOf(record).term(record.type()));
       given.put(Records.keyOf(terms.getLast().serial()), bytes);
@@ -57,6 +60,10 @@ final class Restoration {
   /** Oldest first, so each run comes before what it made. */
   List<Term> terms() {
     return terms;
+  }
+
+  Set<Hash> keys() {
+    return given.keySet();
   }
 
   Counters counters() {
@@ -93,6 +100,7 @@ final class Restoration {
   }
 
   private RecordReader readerOf(Opened record) {
-    return new RecordReader(record.body(), record.references().stream().map(shared::get).toList());
+    return new RecordReader(
+        record.body(), record.references().stream().map(shared::get).toList(), layout);
   }
 }

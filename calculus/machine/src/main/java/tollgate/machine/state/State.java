@@ -30,7 +30,7 @@ public final class State {
   private Map<Long, Term> added = new LinkedHashMap<>();
   private Map<Long, Term> removed = new LinkedHashMap<>();
   private Counters committed = Counters.GENESIS;
-  private long nextSerial = committed.nextSerial();
+  private long nextSerial;
   private long heldTokens;
 
   /** It changes no result and costs every cut, so it is kept only while someone asks. */
@@ -38,11 +38,18 @@ public final class State {
 
   private int holdersIdleCommits;
 
+  public State() {
+    this(Counters.GENESIS.nextSerial());
+  }
+
+  State(long nextSerial) {
+    this.nextSerial = nextSerial;
+  }
+
   /** Rebuilds a state from all its records, in any order. */
   public static State restore(Iterable<byte[]> recordBytes) {
-    Restoration found = new Restoration(recordBytes);
-    State state = new State();
-    state.nextSerial = found.counters().nextSerial();
+    Restoration found = new Restoration(recordBytes, RecordType.VERSION);
+    State state = new State(found.counters().nextSerial());
     found.terms().forEach(state::add);
     found.checkAgainst(state.commit(found.counters()));
     return state;

@@ -10,13 +10,11 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Invariant;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.FinalCut;
 import tollgate.host.Loop;
-import tollgate.machine.Rules;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
 import tollgate.state.Cut;
@@ -45,7 +43,6 @@ public final class Executor {
 
   private final Loop loop;
   private final BlockChecks checks;
-  private final LongFunction<Rules> rulesAt;
   private final Consumer<Executed> onExecuted;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private @Nullable Run run;
@@ -54,11 +51,9 @@ public final class Executor {
   private long executedHeight;
   private long executedTimeMs;
 
-  public Executor(
-      Loop loop, BlockChecks checks, LongFunction<Rules> rulesAt, Consumer<Executed> onExecuted) {
+  public Executor(Loop loop, BlockChecks checks, Consumer<Executed> onExecuted) {
     this.loop = loop;
     this.checks = checks;
-    this.rulesAt = rulesAt;
     this.onExecuted = onExecuted;
   }
 
@@ -154,13 +149,7 @@ public final class Executor {
     long begunMicros = loop.nowMicros();
     Checkpoint previous = on.ledger().checkpoint();
     tollgate.consensus.Cut agreed = cut.anchor().cut();
-    Cut next =
-        new Cut(
-            agreed.height(),
-            agreed.hash(),
-            agreed.timeMs(),
-            lanes(blocks),
-            rulesAt.apply(agreed.timeMs()));
+    Cut next = new Cut(agreed.height(), agreed.hash(), agreed.timeMs(), lanes(blocks));
     Applied applied = on.ledger().apply(next, isLarge(blocks) ? loop::offer : Helper.NONE);
     return new Executed(
         cut.anchor(),

@@ -1,0 +1,28 @@
+package tollgate.machine.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+
+/**
+ * Brings the machine's records from rules 3 to the current rules. It reads the terms in their old
+ * layout, puts them in a new state, and stores that afresh.
+ */
+public final class Migration {
+  /** The version of the records that rules 3 wrote. */
+  static final int RULES_3_LAYOUT = 1;
+
+  private Migration() {}
+
+  /** The records to write, and with no value those to remove. */
+  public static Map<Hash, byte @Nullable []> fromRules3(Iterable<byte[]> records) {
+    Restoration old = new Restoration(records, RULES_3_LAYOUT);
+    State state = new State(old.counters().nextSerial());
+    old.terms().forEach(state::add);
+    Map<Hash, byte @Nullable []> changes = new HashMap<>();
+    old.keys().forEach(key -> changes.put(key, null));
+    changes.putAll(state.commit(old.counters()));
+    return changes;
+  }
+}

@@ -1,0 +1,90 @@
+package tollgate.rules3;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.Limits;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
+import tollgate.rules3.machine.Bookings;
+import tollgate.rules3.machine.Need;
+import tollgate.state.store.RecordKind;
+import tollgate.state.store.Store;
+
+/**
+ * The deployments that wait for a later cut, oldest first. Each is one record, written once, which
+ * holds its program too: the table may not have it, or may drop it.
+ */
+final class DelayedQueue {
+  /** The height and position in the merge order at which it was first delayed. */
+  private record Waiting(long height, int position, long sinceMs, Call call, Need need) {}
+
+  private final Store store;
+  private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
+
+  DelayedQueue(Store store) {
+    this.store = store;
+  }
+
+  boolean contains(Hash id) {
+    return queue.containsKey(id);
+  }
+
+  int size() {
+    return queue.size();
+  }
+
+  List<Candidate> candidatesAt(long height, Bookings bookings) {
+    List<Candidate> candidates = new ArrayList<>(queue.size());
+    for (Waiting waiting : queue.values()) {
+      long cuts = height - waiting.height();
+      candidates.add(
+          Candidate.priced(
+              waiting.call(), waiting.need(), cuts, waiting.sinceMs(), null, bookings));
+    }
+    return candidates;
+  }
+
+  void add(Candidate candidate, long height, int position) {
+    queue.put(
+        candidate.id(),
+        new Waiting(height, position, candidate.sinceMs(), candidate.call(), candidate.need()));
+    Encoder out = new Encoder(2048);
+    out.nat(height).nat(position).nat(candidate.sinceMs());
+    candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
+    store.put(RecordKind.DELAYED, candidate.id(), out.toArray());
+  }
+
+  void remove(Hash id) {
+    queue.remove(id);
+    store.remove(RecordKind.DELAYED, id);
+  }
+
+  void restore(List<byte[]> records) {
+    Map<Hash, VerifiedProgram> checked = new HashMap<>();
+    Function<byte[], VerifiedProgram> checker =
+        bytes -> checked.computeIfAbsent(Hash.of(bytes), _ -> Checker.check(bytes).orThrow());
+    records.stream()
+        .map(record -> Decoder.whole(record, in -> decode(in, checker)))
+        .sorted(Comparator.comparingLong(Waiting::height).thenComparingInt(Waiting::position))
+        .forEachOrdered(waiting -> queue.put(waiting.call().id(), waiting));
+  }
+
+  private static Waiting decode(Decoder in, Function<byte[], VerifiedProgram> checker) {
+    long height = in.nat();
+    int position = in.natUpTo(Integer.MAX_VALUE);
+    long sinceMs = in.nat();
+    Call call =
+        Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
+    return new Waiting(height, position, sinceMs, call, Candidate.needOf(call));
+  }
+}

@@ -1,0 +1,57 @@
+package tollgate.rules3;
+
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.protocol.Window;
+import tollgate.rules3.machine.Accepted;
+import tollgate.rules3.machine.Bookings;
+
+/** Foretells one deployment's receipt, and changes nothing. */
+final class DryRun {
+  private final Books books;
+  private final Bookings bookings;
+  private final long timeMs;
+  private final Receipts writer;
+
+  DryRun(Books books, Checkpoint last) {
+    this.books = books;
+    this.bookings = books.bookings(last);
+    this.timeMs = last.timeMs();
+    this.writer = new Receipts(last.height() + 1, timeMs);
+  }
+
+  Receipt of(Call call) {
+    Candidate impatient =
+        Candidate.of(call, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null, bookings);
+    CutStanding standing = new CutStanding(books, bookings, timeMs);
+    if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
+      return writer.refused(impatient, refuse.refusal());
+    }
+    for (Amount part : impatient.demand().amounts()) {
+      long balance = books.store().balance(part.purse());
+      if (part.tokens() > balance) {
+        long outstanding = books.machine().heldByRunning(part.purse());
+        return writer.refused(
+            impatient, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
+      }
+    }
+    standing.onAccepted(impatient);
+    Accepted accepted = books.toAccepted(unusedId(call), impatient);
+    return writer.started(
+        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, bookings));
+  }
+
+  /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */
+  private Hash unusedId(Call call) {
+    Window window = call.intent().window();
+    boolean mayHaveRun =
+        timeMs > window.untilMs() || books.judged().contains(call.id(), window.untilMs());
+    return mayHaveRun ? new Encoder().text("dry run").hash(call.id()).digest() : call.id();
+  }
+}

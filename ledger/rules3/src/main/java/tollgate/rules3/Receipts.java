@@ -1,0 +1,155 @@
+package tollgate.rules3;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import tollgate.codec.Hash;
+import tollgate.machine.value.Fault;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Call;
+import tollgate.protocol.Charge;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Receipt.Status;
+import tollgate.protocol.Refusal;
+import tollgate.rules3.machine.Notice;
+import tollgate.rules3.machine.Progress;
+
+/** Writes the receipts of one cut from what the merge and the machine report. */
+record Receipts(long height, long timeMs) {
+  private static final List<String> FAULT_CODES =
+      Arrays.stream(Fault.Reason.values())
+          .map(reason -> reason.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+          .toList();
+
+  Receipt refused(Candidate candidate, Refusal refusal) {
+    Call call = candidate.call();
+    Effects effects = new Effects(List.of(), List.of(), List.of(), List.of(), call.names());
+    return new Receipt(
+        call.id(),
+        Status.REFUSED,
+        height,
+        timeMs,
+        call.program().hash(),
+        call.bound(),
+        0,
+        candidate.surcharge(),
+        Charge.NONE,
+        Movements.NONE,
+        effects,
+        refusal);
+  }
+
+  /** For the cut that accepted the call. */
+  Receipt started(Candidate candidate, Progress progress) {
+    Call call = candidate.call();
+    Effects effects = effects(progress, call.names());
+    return new Receipt(
+        call.id(),
+        status(progress, effects),
+        height,
+        timeMs,
+        call.program().hash(),
+        call.bound(),
+        progress.reductions(),
+        candidate.surcharge(),
+        charge(progress),
+        movements(candidate.demand().amounts(), progress),
+        effects,
+        null);
+  }
+
+  /** For a later cut of the same run. It adds to the output and faults so far. */
+  Receipt continued(Receipt soFar, Progress progress) {
+    Effects effects = CarriedRuns.joined(soFar.effects(), effects(progress, List.of()));
+    return new Receipt(
+        soFar.id(),
+        status(progress, effects),
+        height,
+        timeMs,
+        soFar.program(),
+        soFar.bound(),
+        soFar.reductions() + progress.reductions(),
+        soFar.surcharge(),
+        charge(progress),
+        movements(List.of(), progress),
+        effects,
+        null);
+  }
+
+  Receipt followUp(Progress progress) {
+    return new Receipt(
+        progress.deployment(),
+        Status.FOLLOW_UP,
+        height,
+        timeMs,
+        Hash.ZERO,
+        0,
+        progress.reductions(),
+        Charge.NONE,
+        movements(List.of(), progress),
+        effects(progress, List.of()),
+        null);
+  }
+
+  private static Status status(Progress progress, Effects effects) {
+    if (progress.phase() == Progress.Phase.RUNNING) {
+      return Status.RUNNING;
+    }
+    return effects.faults().isEmpty() ? Status.EXECUTED : Status.FAULTED;
+  }
+
+  private static Charge charge(Progress progress) {
+    Progress.Charge charge = progress.charge();
+    return new Charge(charge.spent(), charge.held(), charge.returned(), charge.paid());
+  }
+
+  private static Movements movements(List<Amount> debits, Progress progress) {
+    return new Movements(
+        debits,
+        map(progress.credits(), credit -> new Amount(credit.purse(), credit.amount())),
+        progress.reductions());
+  }
+
+  private Effects effects(Progress progress, List<Name> names) {
+    return new Effects(
+        progress.output(),
+        progress.errorOutput(),
+        map(progress.events(), this::event),
+        map(progress.notices(), Receipts::fault),
+        names);
+  }
+
+  private Effects.Event event(Progress.Event event) {
+    return new Effects.Event(
+        event.topic(), event.text(), new Effects.Emitter(event.emitter(), event.signer()));
+  }
+
+  private static Effects.Fault fault(Notice notice) {
+    Effects.Fault.Kind kind =
+        switch (notice.kind()) {
+          case FAULT -> Effects.Fault.Kind.FAULT;
+          case BOUNCE -> Effects.Fault.Kind.BOUNCE;
+          case DROP -> Effects.Fault.Kind.DROP;
+        };
+    String code = FAULT_CODES.get(notice.reason().ordinal());
+    return new Effects.Fault(
+        kind, code, notice.detail(), notice.program(), notice.line(), notice.column());
+  }
+
+  // A stream here costs as much as hashing the receipt.
+  private static <A, B> List<B> map(List<A> items, Function<A, B> convert) {
+    if (items.isEmpty()) {
+      return List.of();
+    }
+    List<B> converted = new ArrayList<>(items.size());
+    for (A item : items) {
+      converted.add(convert.apply(item));
+    }
+    return converted;
+  }
+}

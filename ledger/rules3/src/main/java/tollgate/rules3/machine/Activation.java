@@ -1,0 +1,248 @@
+package tollgate.rules3.machine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.Position;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Patterns;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Shared;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.Value;
+import tollgate.rules3.machine.state.Message;
+import tollgate.rules3.machine.state.Port;
+import tollgate.rules3.machine.state.Run;
+import tollgate.rules3.machine.state.Task;
+
+/**
+ * One run of one body while it is evaluated: its frame, its hand, and the effects that it has
+ * gathered. Nothing here touches the state, so a fault has nothing to roll back.
+ */
+final class Activation implements Patterns.Slots {
+  /** The long texts and byte arrays that one activation may make, since it cannot be sliced. */
+  static final int MADE_BYTES_MAX = 512 * 1024;
+
+  private static final int SPARE_SLOTS = 8;
+
+  /** What a {@code try} goes back to. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Mark(Value[] frame, int effects, int openPorts, long promised) {}
+
+  private final Cut cut;
+  private final Run run;
+  private final Author author;
+  private final Hash caller;
+  private final Stack hand;
+  private final List<Effect> effects = new ArrayList<>();
+  private @Nullable SequencedMap<Port.Id, Port> openPorts;
+  private Value[] frame;
+  private long steps;
+  private long promised;
+  private long namesMade;
+  private long madeBytes;
+  private int at = Position.NONE;
+
+  private Activation(Cut cut, Run run, Author author, Hash caller, Rope captures, Stack hand) {
+    this.cut = cut;
+    this.run = run;
+    this.author = author;
+    this.caller = caller;
+    this.hand = hand;
+    this.frame = new Value[captures.size() + SPARE_SLOTS];
+    for (int slot = 0; slot < captures.size(); slot++) {
+      frame[slot] = captures.get(slot);
+    }
+    cut.meter().count(Meter.STEP_TICKS + captures.size());
+  }
+
+  /** Sets up the activation of a start or a firing. */
+  static Activation of(Task.Work work, Run run, Cut cut) {
+    if (work instanceof Task.Start start) {
+      Author author = start.author();
+      return new Activation(cut, run, author, author.deployer(), start.frame(), start.hand());
+    }
+    Task.Firing firing = (Task.Firing) work;
+    Author author = firing.continuation().author();
+    List<Message> messages = firing.messages();
+    Stack hand = firing.continuation().fuel();
+    for (Message message : firing.taken()) {
+      hand = hand.join(message.fuel());
+    }
+    Hash caller = messages.isEmpty() ? author.deployer() : messages.getFirst().sender().deployer();
+    return new Activation(cut, run, author, caller, firing.continuation().values(), hand);
+  }
+
+  Cut cut() {
+    return cut;
+  }
+
+  Run run() {
+    return run;
+  }
+
+  Author author() {
+    return author;
+  }
+
+  Hash caller() {
+    return caller;
+  }
+
+  /** The hand as it was at the start. */
+  Stack hand() {
+    return hand;
+  }
+
+  long steps() {
+    return steps;
+  }
+
+  /** The tokens that the effects take from the hand. */
+  long promised() {
+    return promised;
+  }
+
+  List<Effect> effects() {
+    return effects;
+  }
+
+  /** The addresses that the effects deposit tokens in, or make their home. */
+  List<Hash> payees() {
+    List<Hash> payees = new ArrayList<>();
+    for (Effect effect : effects) {
+      if (effect instanceof Effect.Deposit(Stack stack, Hash purse) && stack.tokens() > 0) {
+        payees.add(purse);
+      } else if (effect instanceof Effect.Rehome(Stack stack, Hash home) && stack.tokens() > 0) {
+        payees.add(home);
+      }
+    }
+    return payees;
+  }
+
+  boolean retires() {
+    return effects.stream().anyMatch(Effect.Retire.class::isInstance);
+  }
+
+  /** The place in the source that a fault would name. */
+  int at() {
+    return at;
+  }
+
+  /** Pays for the reductions of the term at a place. */
+  void step(int position, long count) {
+    at = position;
+    cut.meter().charge(count * Meter.STEP_TICKS);
+    requireInHand(count);
+    steps += count;
+  }
+
+  /** Charges for a text or byte array that was just made, as if it were going to be stored. */
+  void made(Value value) {
+    if (value.bytes() > Shared.INLINE_BYTES_MAX) {
+      cut.meter().charge(value.bytes() * Meter.STORED_BYTE_TICKS);
+      madeBytes += value.bytes();
+      if (madeBytes > MADE_BYTES_MAX) {
+        String detail = "one activation may make " + MADE_BYTES_MAX + " bytes of text and arrays";
+        throw new Fault(Fault.Reason.SIZE_LIMIT, detail);
+      }
+    }
+  }
+
+  void add(Effect effect) {
+    requireInHand(effect.fuel());
+    promised += effect.fuel();
+    effects.add(effect);
+  }
+
+  /** The index that the run's next fresh name gets. */
+  long takeNameIndex() {
+    return run.namesMade() + namesMade++;
+  }
+
+  long namesMade() {
+    return namesMade;
+  }
+
+  @Override
+  public Value get(int slot) {
+    return frame[slot];
+  }
+
+  /** A stack that is still in the slot was never moved in its scope, and goes home. */
+  @Override
+  public void bind(int slot, Value value) {
+    if (slot >= frame.length) {
+      frame = Arrays.copyOf(frame, 2 * slot);
+    }
+    drop(frame[slot]);
+    frame[slot] = value;
+  }
+
+  /** The value in a slot. If it is a stack, it is moved out. */
+  Value take(int slot) {
+    Value value = frame[slot];
+    if (value instanceof Stack) {
+      frame[slot] = Stack.EMPTY;
+    }
+    return value;
+  }
+
+  Rope capture(List<Integer> slots) {
+    cut.meter().charge(slots.size());
+    Value[] values = new Value[slots.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = take(slots.get(i));
+    }
+    return Rope.of(values);
+  }
+
+  /** Sends a value home if it is a stack. */
+  void drop(@Nullable Value value) {
+    if (value instanceof Stack stack && stack.tokens() > 0) {
+      effects.add(new Effect.Drop(stack));
+    }
+  }
+
+  /** Sends home the stacks that were never moved. */
+  void dropFrame() {
+    for (Value value : frame) {
+      drop(value);
+    }
+  }
+
+  /** The open names that this activation has used, each with the shape that it found or gave. */
+  SequencedMap<Port.Id, Port> openPorts() {
+    if (openPorts == null) {
+      openPorts = new LinkedHashMap<>();
+    }
+    return openPorts;
+  }
+
+  Mark mark() {
+    cut.meter().charge(frame.length / Meter.STEP_TICKS);
+    return new Mark(frame.clone(), effects.size(), openPorts().size(), promised);
+  }
+
+  /** Undoes all since the mark but the steps. */
+  void reset(Mark mark) {
+    frame = mark.frame();
+    effects.subList(mark.effects(), effects.size()).clear();
+    while (openPorts().size() > mark.openPorts()) {
+      openPorts().pollLastEntry();
+    }
+    promised = mark.promised();
+  }
+
+  private void requireInHand(long count) {
+    if (count > hand.tokens() - steps - promised) {
+      throw new Fault(Fault.Reason.RAN_DRY, "the proof reserved too little; please report this");
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package tollgate.rules3.machine;
+
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Primitives;
+import tollgate.rules3.machine.state.State;
+
+/** What the parts of the machine share while they run one cut. */
+final class Cut {
+  private final State state;
+  private final long height;
+  private final long timeMs;
+  private final Meter meter = new Meter();
+  private final Primitives primitives = new Primitives(meter);
+  private final Books books;
+  private final Queues queues;
+  private final Reservations reservations;
+
+  Cut(State state, long height, long timeMs, int deployments) {
+    this.state = state;
+    this.height = height;
+    this.timeMs = timeMs;
+    this.books = new Books(state, meter, deployments);
+    this.queues = new Queues(state);
+    this.reservations = new Reservations(state, books);
+  }
+
+  State state() {
+    return state;
+  }
+
+  long height() {
+    return height;
+  }
+
+  long timeMs() {
+    return timeMs;
+  }
+
+  Meter meter() {
+    return meter;
+  }
+
+  Primitives primitives() {
+    return primitives;
+  }
+
+  Books books() {
+    return books;
+  }
+
+  Reservations reservations() {
+    return reservations;
+  }
+
+  Queues queues() {
+    return queues;
+  }
+}

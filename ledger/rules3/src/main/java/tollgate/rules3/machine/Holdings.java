@@ -1,0 +1,83 @@
+package tollgate.rules3.machine;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import tollgate.codec.Hash;
+import tollgate.kernel.Position;
+import tollgate.machine.Holding;
+import tollgate.machine.Holding.Kind;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Stack;
+import tollgate.rules3.machine.state.Agenda;
+import tollgate.rules3.machine.state.Continuation;
+import tollgate.rules3.machine.state.Message;
+import tollgate.rules3.machine.state.State;
+import tollgate.rules3.machine.state.Task;
+import tollgate.rules3.machine.state.Term;
+
+/** Finds the terms that hold a purse's tokens. */
+final class Holdings {
+  /** The runs of tokens that one search looks at, since it delays the next cut. */
+  private static final int SEARCH_RUNS_MAX = 100_000;
+
+  private Holdings() {}
+
+  /** Looks for so many tokens of a purse, and lists what it finds, oldest term first. */
+  static List<Holding> find(Hash purse, long held, int countMax, State state) {
+    TreeMap<Long, Holding> found = new TreeMap<>();
+    Iterator<Term> terms = state.mayHold(purse);
+    long missing = held;
+    long runsSeen = 0;
+    while (missing > 0
+        && found.size() < countMax
+        && runsSeen < SEARCH_RUNS_MAX
+        && terms.hasNext()) {
+      Term term = terms.next();
+      long amount = 0;
+      for (Stack stack : term.stacks()) {
+        runsSeen += stack.runCount();
+        for (var run : stack.runs()) {
+          amount += ((Stack.Tokens) run).home().equals(purse) ? run.tokens() : 0;
+        }
+      }
+      if (amount > 0 && found.put(term.serial(), of(amount, term, state.agenda())) == null) {
+        missing -= amount;
+      }
+    }
+    return List.copyOf(found.values());
+  }
+
+  private static Holding of(long amount, Term term, Agenda agenda) {
+    return switch (term) {
+      case Message _ -> at(amount, Kind.MESSAGE, term);
+      case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());
+      case Term.Reservation it ->
+          in(amount, Kind.DEPOSIT, it.deployment(), it.program(), Position.NONE);
+      case Task task ->
+          switch (task.work()) {
+            case Task.Arrival arrival -> at(amount, Kind.QUEUED, arrival.term());
+            case Task.Firing firing -> at(amount, Kind.QUEUED, firing.continuation());
+            case Task.Start start ->
+                in(amount, Kind.QUEUED, agenda.runOf(task).deployment(), start.author(), 0);
+          };
+      default -> at(amount, Kind.CONTINUATION, term);
+    };
+  }
+
+  private static Holding at(long amount, Kind kind, Term term) {
+    if (term instanceof Continuation parked) {
+      return in(amount, kind, parked.cause(), parked.author(), parked.receive().at());
+    }
+    Message message = (Message) term;
+    return in(amount, kind, message.cause(), message.sender().program(), message.sender().at());
+  }
+
+  private static Holding in(long amount, Kind kind, Hash deployment, Author author, int at) {
+    return in(amount, kind, deployment, author.code().program().hash(), at);
+  }
+
+  private static Holding in(long amount, Kind kind, Hash deployment, Hash program, int at) {
+    return new Holding(amount, kind, deployment, program, Position.line(at), Position.column(at));
+  }
+}

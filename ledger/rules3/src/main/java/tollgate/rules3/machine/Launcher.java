@@ -1,0 +1,85 @@
+package tollgate.rules3.machine;
+
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.codec.Recent;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Code;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.Value;
+import tollgate.rules3.machine.state.Account;
+import tollgate.rules3.machine.state.Run;
+import tollgate.rules3.machine.state.Task;
+
+/** Turns an accepted deployment into a run with one task: its root activation. */
+final class Launcher {
+  private static final int CODES_MAX = 64;
+
+  /** The programs used last. Forgetting one changes no result. */
+  private final Recent<Hash, Code> codes = new Recent<>(CODES_MAX);
+
+  void launch(Accepted deployment, Cut cut) {
+    Instance instance = deployment.instance();
+    Hash id = deployment.id();
+    Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
+    long serial = cut.state().takeSerial();
+    List<Instance.Claim> demand = deployment.demand();
+    Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
+    Code code = codeOf(instance.program(), cut);
+    Author author = new Author(serial, id, code, deployment.signers(), instance.labels());
+    run.addNames(instance.labels().size());
+    cut.state().add(run);
+    cut.books().turnTo(run);
+    cut.books().debit(demand);
+    if (deployment.booking() != null) {
+      cut.reservations().begin(author, instance.purses().getFirst(), deployment.booking());
+    }
+
+    Stack hand = Stack.of(id, instance.purses().getFirst(), instance.fuel());
+    Rope frame = rootFrame(deployment, author);
+    var root = code.program().sites().getFirst();
+    cut.queues()
+        .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
+  }
+
+  /** A program counts once, so its residents must share one copy. */
+  private Code codeOf(VerifiedProgram program, Cut cut) {
+    Code resident = cut.state().occupancy().code(program.hash());
+    return resident != null ? resident : codes.getOrAdd(program.hash(), () -> new Code(program));
+  }
+
+  private static Rope rootFrame(Accepted deployment, Author author) {
+    Instance instance = deployment.instance();
+    Header header = author.code().program().program().header();
+    List<Hash> purses = instance.purses();
+    Value[] frame = new Value[header.slots()];
+    int slot = 0;
+    for (var argument : instance.arguments()) {
+      frame[slot++] = Value.of(argument);
+    }
+    for (Hash purse : purses) {
+      frame[slot++] = Value.of(purse);
+    }
+    for (Publication imported : deployment.imports()) {
+      frame[slot++] = imported.sendOnly();
+    }
+    for (int i = 0; i < header.publications().size(); i++) {
+      var type = header.publications().get(i).type();
+      frame[slot++] = new Name(author.id(), author.serial(), i, author, type, true);
+    }
+    for (Header.Open open : header.opens()) {
+      frame[slot++] = author.code().constant(open.name());
+    }
+    for (int i = 0; i < header.draws().size(); i++) {
+      Hash purse = purses.get(header.draws().get(i).purse());
+      frame[slot++] = Stack.of(author.id(), purse, instance.drawAmount(i));
+    }
+    return Rope.of(frame);
+  }
+}

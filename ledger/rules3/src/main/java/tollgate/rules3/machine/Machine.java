@@ -1,0 +1,218 @@
+package tollgate.rules3.machine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Shape;
+import tollgate.machine.Census;
+import tollgate.machine.Holding;
+import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Value;
+import tollgate.rules3.machine.state.Account;
+import tollgate.rules3.machine.state.Channel;
+import tollgate.rules3.machine.state.Counters;
+import tollgate.rules3.machine.state.Port;
+import tollgate.rules3.machine.state.Run;
+import tollgate.rules3.machine.state.State;
+import tollgate.rules3.machine.state.Term;
+
+/** Runs accepted deployments a cut at a time. One thread at a time may use it. */
+public final class Machine {
+  private final Budget budget;
+  private final State state;
+  private final Launcher launcher = new Launcher();
+  private final Map<Hash, Long> heldByPurse;
+
+  /** Worked out when first asked for after a cut. */
+  private @Nullable Map<Hash, Long> heldByRunning;
+
+  public Machine(Budget budget) {
+    this(budget, new State());
+  }
+
+  private Machine(Budget budget, State state) {
+    this.budget = budget;
+    this.state = state;
+    this.heldByPurse = new HashMap<>(Recount.of(state.terms()).heldByPurse());
+  }
+
+  /**
+   * Rebuilds a machine from the values of all its records, in any order.
+   *
+   * @throws tollgate.codec.MalformedException if they are not the records of one state
+   */
+  public static Machine restore(Budget budget, Iterable<byte[]> records) {
+    return new Machine(budget, State.restore(records));
+  }
+
+  /**
+   * Opens the bookings for the next cut, or for a dry run.
+   *
+   * @param supply the tokens at genesis, which set the prices
+   */
+  public Bookings bookings(Purses purses, long supply) {
+    Homes homes =
+        new Homes(
+            purses, heldByPurse.keySet(), state.reserved().pinned(), budget.unbookedPursesMax());
+    return new Bookings(state, budget, homes, supply);
+  }
+
+  /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
+  public Outcome run(long height, long timeMs, List<Accepted> accepted, Bookings bookings) {
+    Cut cut = new Cut(state, height, timeMs, accepted.size());
+    Scheduler scheduler = scheduler(cut, bookings);
+    scheduler.begin(accepted.size());
+    for (Accepted deployment : accepted) {
+      launcher.launch(deployment, cut);
+      scheduler.serveNewcomer();
+    }
+    scheduler.serveCarried();
+    return commit(cut);
+  }
+
+  /**
+   * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
+   * not be that of one which has run.
+   */
+  public Progress dryRun(long height, long timeMs, Accepted deployment, Bookings bookings) {
+    try {
+      Cut cut = new Cut(state, height, timeMs, 1);
+      Scheduler scheduler = scheduler(cut, bookings);
+      launcher.launch(deployment, cut);
+      scheduler.serveAlone();
+      return cut.books().progress().getFirst();
+    } finally {
+      state.undo();
+    }
+  }
+
+  public Optional<Publication> published(Hash publisher, String label) {
+    return Optional.ofNullable(state.directory().published(publisher, label))
+        .map(found -> new Publication(found.name()));
+  }
+
+  /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */
+  public boolean hasRetired(Hash deployment) {
+    return state.directory().retired(deployment) != null;
+  }
+
+  /** The shape of each arity of an open name that something waits on, in ascending order. */
+  public List<Shape> openShapes(Data openName) {
+    Hash name = Port.Id.of(Value.of(openName), 0).name();
+    List<Shape> shapes = new ArrayList<>();
+    for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
+      Channel channel = state.space().channel(new Port.Id(name, arity));
+      if (channel != null) {
+        shapes.add(channel.port().shape());
+      }
+    }
+    return shapes;
+  }
+
+  /** Whether something waits on an open name under another shape than this declaration's. */
+  public boolean conflicts(Header.Open declared) {
+    return openShapes(declared.name()).stream()
+        .anyMatch(shape -> !shape.equals(declared.type().shape(shape.arity())));
+  }
+
+  /** The type of the name in the registry under a Uri, bundled or not, if it is a name. */
+  public Optional<ChannelType> registeredType(Data.Uri uri) {
+    Term.Registered found = state.directory().registered(uri.value());
+    return found != null && Bundle.open(found.value()) instanceof Name name
+        ? Optional.of(name.type())
+        : Optional.empty();
+  }
+
+  /** The tasks in the carry queue. */
+  public int carried() {
+    return state.agenda().tasks();
+  }
+
+  /** Whether the carry queue is so long that acceptance must wait. */
+  public boolean isOverloaded() {
+    return carried() > budget.carriedMax();
+  }
+
+  /** When the earliest timer or deadline is due. */
+  public OptionalLong nextTimerMs() {
+    return state.space().timetable().nextDueMs();
+  }
+
+  /** The tokens in terms whose home is a purse. */
+  public long held(Hash purse) {
+    return heldByPurse.getOrDefault(purse, 0L);
+  }
+
+  /** Those of them that deployments still running were debited, and so may soon give back. */
+  public long heldByRunning(Hash purse) {
+    if (heldByRunning == null) {
+      Map<Hash, Long> totals = new HashMap<>();
+      for (Run run : state.agenda().firstRuns()) {
+        Account account = run.account();
+        if (account != null) {
+          account.forEachHeld((home, count) -> totals.merge(home, count, Long::sum));
+        }
+      }
+      heldByRunning = totals;
+    }
+    return heldByRunning.getOrDefault(purse, 0L);
+  }
+
+  /**
+   * Where a purse's held tokens are. The search is bounded, so the amounts may add up to less than
+   * {@link #held}, and which are then listed may differ between validators.
+   */
+  public List<Holding> holdings(Hash purse, int countMax) {
+    return Holdings.find(purse, held(purse), countMax, state);
+  }
+
+  /** The memory that all programs keep, as it is counted against {@link Budget#roomBytes}. */
+  public long keptBytes() {
+    return state.occupancy().totalBytes();
+  }
+
+  /** The part of that which counts against a signer. */
+  public long keptBytes(Hash signer) {
+    return state.occupancy().bytesOf(signer);
+  }
+
+  public Outcome.Totals totals() {
+    Counters counters = state.counters();
+    return new Outcome.Totals(state.heldTokens(), counters.spent(), counters.reductions());
+  }
+
+  /** Counts everything again, in time linear in the state. */
+  public Census census() {
+    return Recount.of(state.terms());
+  }
+
+  private Scheduler scheduler(Cut cut, Bookings bookings) {
+    state.occupancy().promise(bookings.bookedBytes());
+    return new Scheduler(cut, budget, bookings.homes());
+  }
+
+  private Outcome commit(Cut cut) {
+    Books books = cut.books();
+    Map<Hash, byte @Nullable []> records = state.commit(state.counters());
+    cut.reservations().settle(budget);
+    List<Progress> progress = books.progress();
+    Counters counters = books.close(heldByPurse);
+    Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
+    heldByRunning = null;
+    records.putAll(state.commit(counters));
+    List<Outcome.Change> changes = new ArrayList<>(records.size());
+    records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
+    return new Outcome(progress, changes, totals(), counters.pairings());
+  }
+}

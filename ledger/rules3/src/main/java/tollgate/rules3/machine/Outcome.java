@@ -1,0 +1,28 @@
+package tollgate.rules3.machine;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+
+/**
+ * What one cut did.
+ *
+ * @param progress one entry for each deployment that moved, in the order in which they first did
+ * @param changes the records that differ from the cut before, each key at most once
+ * @param pairings a running hash of which messages met which continuations, since genesis
+ */
+public record Outcome(List<Progress> progress, List<Change> changes, Totals totals, Hash pairings) {
+
+  /** A record of the machine's state with its new bytes, or with none if it was removed. */
+  @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
+  public record Change(Hash key, byte @Nullable [] value) {}
+
+  /**
+   * Running totals since genesis, each counted on its own so that the supply check means something.
+   *
+   * @param held tokens in messages, continuations and queued activations
+   * @param spent tokens burned
+   * @param reductions steps performed
+   */
+  public record Totals(long held, long spent, long reductions) {}
+}

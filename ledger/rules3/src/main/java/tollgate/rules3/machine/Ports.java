@@ -1,0 +1,70 @@
+package tollgate.rules3.machine;
+
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Shape;
+import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.SystemName;
+import tollgate.machine.value.Value;
+import tollgate.rules3.machine.state.Channel;
+import tollgate.rules3.machine.state.Port;
+
+/**
+ * The type test on a channel. A proof assumes a shape for each send and receive, and holds beside
+ * other programs only because the name's own shape is compared with it here.
+ */
+final class Ports {
+  /** Hashing an open name, before its bytes. */
+  private static final int OPEN_NAME_TICKS = 32;
+
+  private Ports() {}
+
+  static Port forSend(Value channel, Shape assumed, Activation activation) {
+    if (!Bundle.allowsSend(channel)) {
+      throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be sent on");
+    }
+    Port port = find(Bundle.open(channel), assumed, activation);
+    if (!port.shape().allowsSend(assumed)) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, "this name takes other fields or a higher toll");
+    }
+    return port;
+  }
+
+  static Port forReceive(Value channel, Shape assumed, Activation activation) {
+    if (!Bundle.allowsReceive(channel)) {
+      throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be received on");
+    }
+    Port port = find(Bundle.open(channel), assumed, activation);
+    if (!port.shape().allowsReceive(assumed)) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, "this name brings other fields or a lower toll");
+    }
+    return port;
+  }
+
+  private static Port find(Value name, Shape assumed, Activation activation) {
+    if (name instanceof Name || name instanceof SystemName) {
+      return Port.ofUnforgeable(name, assumed.arity());
+    }
+    activation.cut().meter().charge(OPEN_NAME_TICKS + name.bytes() / 2);
+    return activation
+        .openPorts()
+        .computeIfAbsent(
+            Port.Id.of(name, assumed.arity()), id -> openPort(id, name, assumed, activation));
+  }
+
+  /**
+   * An open name keeps the shape of what waits there. If nothing does, this program gives it one.
+   */
+  private static Port openPort(Port.Id id, Value name, Shape assumed, Activation activation) {
+    ChannelType declared = activation.author().code().declaredType(name);
+    Shape shape = declared == null ? assumed : declared.shape(id.arity());
+    if (shape.hasStack()) {
+      throw new Fault(
+          Fault.Reason.WRONG_TYPE, "anyone may listen on an open name: it takes no stack");
+    }
+    Port port = new Port(id, Port.anchorOf(name), new Port.OpenShape(shape));
+    Channel inUse = activation.cut().state().space().channel(id);
+    return inUse == null ? port : inUse.port();
+  }
+}

@@ -1,0 +1,55 @@
+package tollgate.rules3.machine;
+
+import java.util.List;
+import tollgate.codec.Hash;
+
+/**
+ * What one deployment set off in one cut, whoever prepaid it.
+ *
+ * @param charge the fate so far of the deployment's own tokens; all zero in phase {@code LATER}
+ * @param credits what these steps put into purses, each purse once: deposits, and tokens gone home
+ * @param output what these steps sent to {@code rho:io:stdout}, as Rholang prints it
+ * @param errorOutput likewise for {@code rho:io:stderr}
+ */
+public record Progress(
+    Hash deployment,
+    Phase phase,
+    long reductions,
+    Charge charge,
+    List<Credit> credits,
+    List<String> output,
+    List<String> errorOutput,
+    List<Event> events,
+    List<Notice> notices) {
+
+  public enum Phase {
+    /** Some of the deployment's work was carried to a later cut. */
+    RUNNING,
+    /** The deployment's run ended in this cut. */
+    DONE,
+    /** After the run's end: a timer of the deployment's fired, or a message of its bounced. */
+    LATER
+  }
+
+  /**
+   * The four parts add up to what was debited for the deployment.
+   *
+   * @param returned back in the purse that it came from
+   * @param paid deposited in another purse, or given another home
+   */
+  public record Charge(long spent, long held, long returned, long paid) {
+    public static final Charge NONE = new Charge(0, 0, 0, 0);
+  }
+
+  public record Credit(Hash purse, long amount) {}
+
+  /**
+   * A value that a program announced, printed as output is.
+   *
+   * @param topic a purse's address, or the {@link tollgate.machine.value.Author#topic} of a
+   *     published name
+   * @param emitter the deployment that wrote the code which announced it
+   * @param signer that deployment's first signer
+   */
+  public record Event(Hash topic, String text, Hash emitter, Hash signer) {}
+}

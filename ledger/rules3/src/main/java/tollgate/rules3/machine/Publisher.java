@@ -1,0 +1,170 @@
+package tollgate.rules3.machine;
+
+import java.util.List;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Stack;
+import tollgate.rules3.machine.state.Continuation;
+import tollgate.rules3.machine.state.Keeper;
+import tollgate.rules3.machine.state.Message;
+import tollgate.rules3.machine.state.Run;
+import tollgate.rules3.machine.state.State;
+import tollgate.rules3.machine.state.Task;
+import tollgate.rules3.machine.state.Term;
+
+/** Ends an activation: burns its steps, and publishes all of its effects or none. */
+final class Publisher {
+  /** After this much work, an activation's remaining sends and parks arrive as separate tasks. */
+  static final long PUBLISH_TICKS_MAX = 1 << 15;
+
+  private final Cut cut;
+  private final State state;
+  private final Books books;
+  private final Meter meter;
+  private final Rendezvous rendezvous;
+  private final Leftovers leftovers;
+  private long deferAfterTicks;
+  private Room.Grant grant = Room.Grant.NONE;
+
+  Publisher(Cut cut, Rendezvous rendezvous, Leftovers leftovers) {
+    this.cut = cut;
+    this.state = cut.state();
+    this.books = cut.books();
+    this.meter = cut.meter();
+    this.rendezvous = rendezvous;
+    this.leftovers = leftovers;
+  }
+
+  /**
+   * Shares out the hand from its front: the steps, what is left over, and then the effects, the
+   * dearest last. So a bidder's own tokens pay for its bid and come back to it, and the tolls that
+   * earlier bidders left with the auction's state stay there.
+   */
+  void publish(Activation activation, Room.Grant grant) {
+    this.grant = grant;
+    activation.run().addNames(activation.namesMade());
+    Stack hand = books.burn(activation.hand(), activation.steps());
+    Stack.Halves spare = hand.split(hand.tokens() - activation.promised());
+    books.sendHome(spare.first());
+
+    List<Effect> effects = activation.effects();
+    int dearest = 0;
+    for (int i = 1; i < effects.size(); i++) {
+      dearest = effects.get(i).fuel() > effects.get(dearest).fuel() ? i : dearest;
+    }
+    long dearestFuel = effects.isEmpty() ? 0 : effects.get(dearest).fuel();
+    Stack.Halves shares = spare.rest().split(activation.promised() - dearestFuel);
+    Stack front = shares.first();
+    deferAfterTicks = meter.ticks() + PUBLISH_TICKS_MAX;
+    for (int i = 0; i < effects.size(); i++) {
+      Stack.Halves share = front.split(i == dearest ? 0 : effects.get(i).fuel());
+      front = share.rest();
+      apply(effects.get(i), i == dearest ? shares.rest() : share.first(), activation);
+    }
+  }
+
+  /** After a fault: pays for the steps taken, and sends back or sends home all else. */
+  void unwind(Activation activation, Task.Work work, Fault fault) {
+    Author author = activation.author();
+    books.fault(fault, author, activation.at());
+    if (work instanceof Task.Start start) {
+      books.sendHome(books.burn(start.hand(), activation.steps()));
+      Stack.among(start.frame()).forEach(books::sendHome);
+      return;
+    }
+    Task.Firing firing = (Task.Firing) work;
+    Continuation continuation = firing.continuation();
+    Stack.among(continuation.values()).forEach(books::sendHome);
+    boolean tollsAreIntact =
+        !continuation.receive().persistent() && activation.steps() <= continuation.fuel().tokens();
+    Stack payer = tollsAreIntact ? continuation.fuel() : activation.hand();
+    books.sendHome(books.burn(payer, activation.steps()));
+    for (Message message : firing.taken()) {
+      if (tollsAreIntact && message.sender().author() == author.serial()) {
+        rendezvous.arrive(message, activation.run());
+        continue;
+      }
+      books.bounced(message, fault, author.code().program().hash(), activation.at());
+      books.sendHome(tollsAreIntact ? message.fuel() : Stack.EMPTY);
+      Stack.among(message.values()).forEach(books::sendHome);
+    }
+  }
+
+  private void apply(Effect effect, Stack fuel, Activation activation) {
+    Run run = activation.run();
+    Author author = activation.author();
+    switch (effect) {
+      case Effect.Send send -> send(send, fuel, activation);
+      case Effect.Park park -> park(park, fuel, activation);
+      case Effect.Start start -> {
+        Stack hand = fuel.join(start.funds());
+        var work = new Task.Start(start.author(), start.site(), start.captures(), hand, 0);
+        cut.queues().add(run, start.author().serial(), work);
+      }
+      case Effect.Deposit deposit -> books.deposit(deposit.stack(), deposit.purse());
+      case Effect.Drop drop -> books.sendHome(drop.stack());
+      case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
+      case Effect.Lodge lodge ->
+          rendezvous.keep(new Term.Lodging(state.takeSerial(), Keeper.of(author), lodge.address()));
+      case Effect.Emit emit ->
+          emit.topics().forEach(topic -> books.report().emit(topic, emit.text(), author));
+      case Effect.Publish name ->
+          state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
+      case Effect.Register entry ->
+          rendezvous.keep(
+              new Term.Registered(
+                  state.takeSerial(), run.serial(), Keeper.of(author), entry.uri(), entry.value()));
+      case Effect.Retire _ -> leftovers.retire(author, run);
+    }
+  }
+
+  private void send(Effect.Send send, Stack toll, Activation activation) {
+    Run run = activation.run();
+    Author author = activation.author();
+    Message message =
+        new Message(
+            state.takeSerial(),
+            run.serial(),
+            run.deployment(),
+            new Message.Sender(
+                author.serial(),
+                author.deployer(),
+                author.code().program().hash(),
+                send.term().at()),
+            send.port(),
+            send.fields(),
+            toll,
+            send.term().persistent());
+    if (send.term().timeMs() == null) {
+      deliver(message, activation);
+    } else {
+      rendezvous.keep(new Term.Timer(send.timeMs(), message));
+    }
+  }
+
+  private void park(Effect.Park park, Stack reserve, Activation activation) {
+    deliver(
+        new Continuation(
+            state.takeSerial(),
+            activation.run().serial(),
+            activation.run().deployment(),
+            activation.author(),
+            park.term(),
+            park.ports(),
+            park.captures(),
+            reserve,
+            park.deadlineMs()),
+        activation);
+  }
+
+  private void deliver(Term term, Activation activation) {
+    if (grant != Room.Grant.KEEP) {
+      rendezvous.arrive(term, activation.run(), grant);
+    } else if (meter.ticks() < deferAfterTicks) {
+      rendezvous.arrive(term, activation.run());
+    } else {
+      cut.queues().add(activation.run(), activation.author().serial(), new Task.Arrival(term));
+    }
+  }
+}

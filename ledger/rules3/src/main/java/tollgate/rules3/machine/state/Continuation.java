@@ -1,0 +1,53 @@
+package tollgate.rules3.machine.state;
+
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
+
+/**
+ * A receive, with what it captured and its reserve.
+ *
+ * @param cause the deployment that set off the park
+ * @param ports one for each of the receive's binds
+ * @param deadlineMs meaningful only if the receive has a deadline
+ */
+public record Continuation(
+    long serial,
+    long run,
+    Hash cause,
+    Author author,
+    Proc.Receive receive,
+    List<Port> ports,
+    Rope values,
+    Stack fuel,
+    long deadlineMs)
+    implements Term {
+
+  public boolean hasDeadline() {
+    return receive.deadline() != null;
+  }
+
+  /** Whether firing removes this message, which one of the binds matched. */
+  public boolean takes(int bind, Message message) {
+    return !message.persistent() && !receive.binds().get(bind).peek();
+  }
+
+  /** The key of the only messages that a bind can match, or {@link Channel#NO_KEY}. */
+  public long key(int bind) {
+    List<Pattern> patterns = receive.binds().get(bind).patterns();
+    return switch (patterns.isEmpty() ? Pattern.WILDCARD : patterns.getFirst()) {
+      case Pattern.Literal literal -> Channel.keyOf(author.code().constant(literal.value()));
+      case Pattern.Same same -> Channel.keyOf(values.get(same.slot()));
+      default -> Channel.NO_KEY;
+    };
+  }
+
+  @Override
+  public Keeper keeper() {
+    return Keeper.of(author);
+  }
+}

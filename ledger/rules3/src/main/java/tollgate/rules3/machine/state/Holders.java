@@ -1,0 +1,46 @@
+package tollgate.rules3.machine.state;
+
+import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tollgate.codec.Hash;
+import tollgate.machine.value.Stack;
+
+/**
+ * Which terms hold each purse's tokens. A stack that many purses paid into, such as the toll of an
+ * auction's state, changes hands at every bid, so its term is filed once, under no purse.
+ */
+final class Holders {
+  private static final int FILED_RUNS_MAX = 8;
+  private static final Hash MANY_PURSES = Hash.ZERO;
+
+  private final Groups<Hash, Term> byPurse = new Groups<>();
+
+  /** The terms filed under a purse, and then those that many purses paid into. */
+  Iterator<Term> of(Hash purse) {
+    Stream<Term> shared =
+        purse.equals(MANY_PURSES) ? Stream.of() : byPurse.of(MANY_PURSES).stream();
+    return Stream.concat(byPurse.of(purse).stream(), shared).iterator();
+  }
+
+  void add(Term term) {
+    forEachPurse(term, purse -> byPurse.add(purse, term));
+  }
+
+  void remove(Term term) {
+    forEachPurse(term, purse -> byPurse.remove(purse, term));
+  }
+
+  private static void forEachPurse(Term term, Consumer<Hash> action) {
+    if (term.tokens() == 0) {
+      return;
+    }
+    for (Stack stack : term.stacks()) {
+      if (stack.runCount() > FILED_RUNS_MAX) {
+        action.accept(MANY_PURSES);
+      } else {
+        stack.runs().forEach(run -> action.accept(((Stack.Tokens) run).home()));
+      }
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package tollgate.rules3.machine.state;
+
+/** Where a term is filed in an index: under a key, such as a time, and then oldest first. */
+record Place(long key, long serial) implements Comparable<Place> {
+  @Override
+  public int compareTo(Place other) {
+    return key != other.key ? Long.compare(key, other.key) : Long.compare(serial, other.serial);
+  }
+}

@@ -1,0 +1,200 @@
+package tollgate.rules3.machine.state;
+
+import java.util.Iterator;
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Node;
+import tollgate.kernel.Proc;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Code;
+import tollgate.machine.value.Kind;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Quoted;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Shared;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.SystemName;
+import tollgate.machine.value.Value;
+import tollgate.rules3.machine.state.RecordWriter.PortForm;
+import tollgate.rules3.machine.state.RecordWriter.RopeForm;
+import tollgate.rules3.machine.state.RecordWriter.WorkForm;
+
+/** Reads the body of a record that {@link RecordWriter} wrote, given what it refers to. */
+final class RecordReader {
+  private static final Kind[] KINDS = Kind.values();
+
+  private final Decoder in;
+  private final Iterator<Shared> references;
+
+  RecordReader(Decoder in, List<Shared> references) {
+    this.in = in;
+    this.references = references.iterator();
+  }
+
+  Shared shared(RecordType type) {
+    return switch (type) {
+      case ROPE -> rope();
+      case TEXT -> new Value.Text(in.text(in.remaining()));
+      case BLOB -> new Value.Blob(in.bytes(in.remaining()));
+      case SHAPE -> new Port.OpenShape(ChannelType.read(in).shapes().getFirst());
+      case PROCESS -> (Quoted) (in.bool() ? closure() : Quoted.of(rope(), null));
+      case CODE -> {
+        if (!(Checker.check(in.bytes(in.remaining())) instanceof VerifiedProgram program)) {
+          throw new MalformedException("a stored program's proof does not hold");
+        }
+        yield new Code(program);
+      }
+      default ->
+          new Author(
+              in.nat(),
+              in.hash(),
+              next(Code.class),
+              in.list(in.remaining(), Decoder::hash),
+              in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX)));
+    };
+  }
+
+  Term term(RecordType type) {
+    return switch (type) {
+      case MESSAGE -> message();
+      case CONTINUATION -> continuation();
+      case TIMER -> {
+        Message message = message();
+        yield new Term.Timer(in.nat(), message);
+      }
+      case TASK -> new Task(in.nat(), in.nat(), in.nat(), in.nat(), work());
+      case RUN -> Run.read(in);
+      case TURN -> new Term.Turn(in.nat(), in.nat());
+      case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
+      case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
+      case REGISTERED ->
+          new Term.Registered(
+              in.nat(), in.nat(), Keeper.read(in), in.text(in.remaining()), value());
+      case RESERVATION ->
+          new Term.Reservation(
+              in.nat(),
+              Keeper.read(in),
+              in.hash(),
+              in.hash(),
+              in.nat(),
+              in.list(in.remaining(), Decoder::hash),
+              new Stack(rope()));
+      case LODGING -> new Term.Lodging(in.nat(), Keeper.read(in), in.hash());
+      default -> new Term.Exposed(in.nat(), in.nat(), Keeper.read(in), rope());
+    };
+  }
+
+  private <T extends Shared> T next(Class<T> type) {
+    Shared reference = references.hasNext() ? references.next() : null;
+    if (!type.isInstance(reference)) {
+      throw new MalformedException("a record lacks a reference to " + type.getSimpleName());
+    }
+    return type.cast(reference);
+  }
+
+  private int index() {
+    return in.natUpTo(Integer.MAX_VALUE);
+  }
+
+  private Task.Work work() {
+    return switch (in.tag(WorkForm.values())) {
+      case START -> {
+        Author author = next(Author.class);
+        yield new Task.Start(author, site(author), rope(), new Stack(rope()), in.nat());
+      }
+      case FIRING -> new Task.Firing(continuation(), in.list(Limits.JOIN_MAX, _ -> message()));
+      case ARRIVING_MESSAGE -> new Task.Arrival(message());
+      case ARRIVING_CONTINUATION -> new Task.Arrival(continuation());
+    };
+  }
+
+  private Message message() {
+    return new Message(
+        in.nat(),
+        in.nat(),
+        in.hash(),
+        new Message.Sender(in.nat(), in.hash(), in.hash(), index()),
+        port(),
+        rope(),
+        new Stack(rope()),
+        in.bool());
+  }
+
+  private Continuation continuation() {
+    long serial = in.nat();
+    long run = in.nat();
+    Hash cause = in.hash();
+    Author author = next(Author.class);
+    Proc.Receive receive = (Proc.Receive) site(author);
+    List<Port> ports = in.list(Limits.JOIN_MAX, _ -> port());
+    return new Continuation(
+        serial, run, cause, author, receive, ports, rope(), new Stack(rope()), in.nat());
+  }
+
+  private Node site(Author author) {
+    List<Node> sites = author.code().program().sites();
+    return sites.get(in.natUpTo(sites.size() - 1));
+  }
+
+  private Port port() {
+    int arity = in.natUpTo(Limits.ARITY_MAX);
+    PortForm form = in.tag(PortForm.values());
+    if (form == PortForm.FRESH) {
+      return Port.ofUnforgeable(name(), arity);
+    }
+    Port.Id id = new Port.Id(in.hash(), arity);
+    Port.OpenShape open = form == PortForm.SYSTEM ? null : next(Port.OpenShape.class);
+    return new Port(id, form == PortForm.ANCHORED ? name() : null, open);
+  }
+
+  private Name name() {
+    Author owner = next(Author.class);
+    return new Name(in.hash(), in.nat(), in.nat(), owner, owner.code().type(index()), in.bool());
+  }
+
+  private Value value() {
+    Kind kind = in.tag(KINDS);
+    return switch (kind) {
+      case NIL -> Value.Nil.VALUE;
+      case BOOL -> Value.of(in.bool());
+      case INT -> new Value.Int(in.signed());
+      case TEXT -> text();
+      case URI -> new Value.Uri(text());
+      case BLOB -> in.bool() ? next(Value.Blob.class) : new Value.Blob(in.bytes(in.remaining()));
+      case LIST, TUPLE, SET, SEND, PERSISTENT_SEND -> new Value.Items(kind, rope());
+      case MAP -> new Value.MapOf(rope(), rope());
+      case NAME -> name();
+      case SYSTEM_NAME -> new SystemName(in.hash());
+      case BUNDLE -> new Bundle(value(), in.bool(), in.bool());
+      case PROCESS -> next(Quoted.class);
+      case OPAQUE -> new Quoted.Opaque(in.hash(), index(), index(), rope());
+      case STACK -> new Stack(rope());
+      case TOKENS -> new Stack.Tokens(in.hash(), in.hash(), in.nat());
+    };
+  }
+
+  private Value closure() {
+    Author author = next(Author.class);
+    return Quoted.of(new Quoted.Closure(author, (Expr.Quote) site(author), rope()), _ -> {});
+  }
+
+  private Value.Text text() {
+    return in.bool() ? next(Value.Text.class) : new Value.Text(in.text(in.remaining()));
+  }
+
+  private Rope rope() {
+    return switch (in.tag(RopeForm.values())) {
+      case LEAF -> Rope.of(in.list(Rope.LEAF_ITEMS_MAX, _ -> value()));
+      case BRANCH -> new Rope.Branch(rope(), rope());
+      case REFERENCE -> next(Rope.class);
+    };
+  }
+}

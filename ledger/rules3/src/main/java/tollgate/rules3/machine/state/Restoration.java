@@ -1,0 +1,98 @@
+package tollgate.rules3.machine.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.machine.value.Shared;
+
+/** The terms and counters in a full set of records, which the caller has authenticated. */
+final class Restoration {
+  /** A record that has been read up to its body. */
+  private record Opened(RecordType type, List<Hash> references, Decoder body) {
+    static Opened of(byte[] bytes) {
+      Decoder in = new Decoder(bytes);
+      in.version(RecordType.VERSION, "a record of the machine's");
+      return new Opened(in.tag(RecordType.values()), in.list(in.remaining(), Decoder::hash), in);
+    }
+  }
+
+  private final Map<Hash, byte[]> given = new HashMap<>();
+  private final Map<Hash, Opened> unread = new HashMap<>();
+  private final Map<Hash, Shared> shared = new HashMap<>();
+  private final List<Term> terms = new ArrayList<>();
+  private Counters counters = Counters.GENESIS;
+
+  Restoration(Iterable<byte[]> records) {
+    List<byte[]> termRecords = new ArrayList<>();
+    for (byte[] bytes : records) {
+      Opened record = Opened.of(bytes);
+      if (record.type().isShared()) {
+        Hash hash = Hash.of(bytes);
+        unread.put(hash, record);
+        given.put(hash, bytes);
+      } else if (record.type() == RecordType.COUNTERS) {
+        counters = Counters.read(record.body());
+        given.put(Counters.KEY, bytes);
+      } else {
+        termRecords.add(bytes);
+      }
+    }
+    for (byte[] bytes : termRecords) {
+      Opened record = Opened.of(bytes);
+      record.references().forEach(this::readShared);
+      terms.add(readerOf(record).term(record.type()));
+      given.put(Records.keyOf(terms.getLast().serial()), bytes);
+    }
+    terms.sort(Comparator.comparingLong(Term::serial));
+  }
+
+  /** Oldest first, so each run comes before what it made. */
+  List<Term> terms() {
+    return terms;
+  }
+
+  Counters counters() {
+    return counters;
+  }
+
+  /** Refuses the records unless storing what was read from them gives exactly the same ones. */
+  void checkAgainst(Map<Hash, byte @Nullable []> written) {
+    if (written.size() != given.size()
+        || !given.keySet().stream().allMatch(k -> Arrays.equals(given.get(k), written.get(k)))) {
+      throw new MalformedException("the records are not those of one state");
+    }
+  }
+
+  /** Reads a shared record after all that it refers to, off the JVM's stack. */
+  private void readShared(Hash root) {
+    ArrayDeque<Hash> path = new ArrayDeque<>(List.of(root));
+    while (!path.isEmpty()) {
+      Hash hash = path.peek();
+      if (shared.containsKey(hash)) {
+        path.pop();
+        continue;
+      }
+      Opened record = unread.get(hash);
+      if (record == null) {
+        throw new MalformedException("record " + hash + " is missing");
+      }
+      if (shared.keySet().containsAll(record.references())) {
+        shared.put(hash, readerOf(record).shared(record.type()));
+      } else {
+        record.references().forEach(path::push);
+      }
+    }
+  }
+
+  private RecordReader readerOf(Opened record) {
+    return new RecordReader(record.body(), record.references().stream().map(shared::get).toList());
+  }
+}

@@ -1,0 +1,241 @@
+package tollgate.rules3.machine.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+
+/** The terms and their indexes, and how they differ from the last commit. */
+public final class State {
+  private static final int FLEETING_MAX = 8;
+
+  /** A cut commits twice, so this is some eight minutes under load. */
+  public static final int HOLDERS_IDLE_COMMITS_MAX = 20_000;
+
+  private final Space space = new Space();
+  private final Agenda agenda = new Agenda();
+  private final Directory directory = new Directory();
+  private final Reserved reserved = new Reserved();
+  private final Lodgings lodgings = new Lodgings();
+  private final Occupancy occupancy = new Occupancy(reserved);
+  private final Records records = new Records(occupancy);
+
+  /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
+  private final List<Task> fleeting = new ArrayList<>();
+
+  private Map<Long, Term> added = new LinkedHashMap<>();
+  private Map<Long, Term> removed = new LinkedHashMap<>();
+  private Counters committed = Counters.GENESIS;
+  private long nextSerial = committed.nextSerial();
+  private long heldTokens;
+
+  /** It changes no result and costs every cut, so it is kept only while someone asks. */
+  private @Nullable Holders holders;
+
+  private int holdersIdleCommits;
+
+  /** Rebuilds a state from all its records, in any order. */
+  public static State restore(Iterable<byte[]> recordBytes) {
+    Restoration found = new Restoration(recordBytes);
+    State state = new State();
+    state.nextSerial = found.counters().nextSerial();
+    found.terms().forEach(state::add);
+    found.checkAgainst(state.commit(found.counters()));
+    return state;
+  }
+
+  public Space space() {
+    return space;
+  }
+
+  public Agenda agenda() {
+    return agenda;
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public Reserved reserved() {
+    return reserved;
+  }
+
+  public Lodgings lodgings() {
+    return lodgings;
+  }
+
+  public Occupancy occupancy() {
+    enterFleeting();
+    return occupancy;
+  }
+
+  /** The counters as last committed. */
+  public Counters counters() {
+    return committed;
+  }
+
+  /** The serial that {@link #takeSerial} gives next. */
+  public long nextSerial() {
+    return nextSerial;
+  }
+
+  public long takeSerial() {
+    return nextSerial++;
+  }
+
+  /** The tokens in all terms. */
+  public long heldTokens() {
+    enterFleeting();
+    return heldTokens;
+  }
+
+  /** The committed terms, in no particular order. */
+  public Collection<Term> terms() {
+    return records.terms();
+  }
+
+  /** Committed terms in no order, some twice, among which are all that hold a purse's tokens. */
+  public Iterator<Term> mayHold(Hash purse) {
+    if (holders == null) {
+      holders = new Holders();
+      terms().forEach(holders::add);
+    }
+    holdersIdleCommits = 0;
+    return holders.of(purse);
+  }
+
+  public void add(Term term) {
+    if (term instanceof Task task) {
+      if (fleeting.size() == FLEETING_MAX) {
+        enterFleeting();
+      }
+      agenda.add(task);
+      fleeting.add(task);
+    } else {
+      index(term);
+      added.put(term.serial(), term);
+    }
+  }
+
+  public void remove(Term term) {
+    for (int i = 0; i < fleeting.size(); i++) {
+      if (fleeting.get(i).serial() == term.serial()) {
+        agenda.remove(fleeting.remove(i));
+        return;
+      }
+    }
+    unindex(term);
+    if (added.remove(term.serial()) == null) {
+      removed.put(term.serial(), term);
+    }
+  }
+
+  /** Has an open run stored again, since it changed. This cannot be undone. */
+  public void touch(Run run) {
+    if (added.putIfAbsent(run.serial(), run) == null) {
+      removed.put(run.serial(), run);
+    }
+  }
+
+  /** Goes back to the last commit. */
+  public void undo() {
+    enterFleeting();
+    // Newest first, since a run's tasks must leave before it does.
+    List.copyOf(added.values()).reversed().forEach(this::unindex);
+    removed.values().forEach(this::index);
+    nextSerial = committed.nextSerial();
+    startAfresh();
+  }
+
+  /** Makes the changes final, and returns the records that they write or, as null, remove. */
+  public Map<Hash, byte @Nullable []> commit(Counters counters) {
+    enterFleeting();
+    if (holders != null && ++holdersIdleCommits > HOLDERS_IDLE_COMMITS_MAX) {
+      holders = null;
+    }
+    if (holders != null) {
+      removed.values().forEach(holders::remove);
+      added.values().forEach(holders::add);
+    }
+    Map<Hash, byte @Nullable []> changes = records.apply(added.values(), removed.keySet());
+    if (!counters.equals(committed)) {
+      changes.put(Counters.KEY, counters.toRecord());
+    }
+    committed = counters;
+    startAfresh();
+    return changes;
+  }
+
+  /** New maps, since clearing one costs as much as the largest cut that it ever held. */
+  private void startAfresh() {
+    occupancy.endCut();
+    space.closeEmptied();
+    added = new LinkedHashMap<>();
+    removed = new LinkedHashMap<>();
+  }
+
+  private void enterFleeting() {
+    for (int i = 0; i < fleeting.size(); i++) {
+      count(fleeting.get(i), 1);
+      added.put(fleeting.get(i).serial(), fleeting.get(i));
+    }
+    fleeting.clear();
+  }
+
+  private void count(Term term, int sign) {
+    heldTokens += sign * term.tokens();
+    occupancy.count(term, sign);
+  }
+
+  private void index(Term term) {
+    count(term, 1);
+    switch (term) {
+      case Task task -> agenda.add(task);
+      case Message message -> space.add(message);
+      case Continuation continuation -> space.add(continuation);
+      case Run run -> agenda.add(run);
+      case Term.Timer timer -> space.add(timer);
+      case Term.Turn turn -> agenda.add(turn);
+      case Term.Published published -> directory.add(published);
+      case Term.Retired retired -> directory.add(retired);
+      case Term.Registered registered -> directory.add(registered);
+      case Term.Reservation reservation -> reserved.add(reservation);
+      case Term.Lodging lodging -> lodgings.add(lodging);
+      case Term.Exposed _ -> {}
+    }
+    Run maker = makerOf(term);
+    if (maker != null) {
+      maker.terms.put(term.serial(), term);
+    }
+  }
+
+  private void unindex(Term term) {
+    count(term, -1);
+    switch (term) {
+      case Task task -> agenda.remove(task);
+      case Message message -> space.remove(message);
+      case Continuation continuation -> space.remove(continuation);
+      case Run run -> agenda.remove(run);
+      case Term.Timer timer -> space.remove(timer);
+      case Term.Turn turn -> agenda.remove(turn);
+      case Term.Published published -> directory.remove(published);
+      case Term.Retired retired -> directory.remove(retired);
+      case Term.Registered registered -> directory.remove(registered);
+      case Term.Reservation reservation -> reserved.remove(reservation);
+      case Term.Lodging lodging -> lodgings.remove(lodging);
+      case Term.Exposed _ -> {}
+    }
+    Run maker = makerOf(term);
+    if (maker != null) {
+      maker.terms.remove(term.serial());
+    }
+  }
+
+  private @Nullable Run makerOf(Term term) {
+    return term instanceof Task || term.run() == Term.NO_RUN ? null : agenda.run(term.run());
+  }
+}

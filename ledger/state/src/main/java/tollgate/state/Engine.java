@@ -1,0 +1,44 @@
+package tollgate.state;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Shape;
+import tollgate.machine.Census;
+import tollgate.machine.Holding;
+import tollgate.protocol.Call;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+
+/** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
+public interface Engine {
+  Applied apply(Checkpoint previous, Cut cut, Helper helper);
+
+  Receipt dryRun(Checkpoint last, Call call);
+
+  boolean isDelayed(Hash id);
+
+  int delayedCount();
+
+  int runningCount();
+
+  Optional<PublishedName> publishedName(Name name);
+
+  long held(Hash address);
+
+  List<Holding> holdings(Hash address, int countMax);
+
+  List<Shape> openShapes(Data name);
+
+  Optional<ChannelType> registeredType(Data.Uri uri);
+
+  OptionalLong nextTimerMs();
+
+  Census census();
+
+  long keptBytes();
+}
