@@ -30,7 +30,8 @@ public final class Literals {
           } catch (SyntaxException e) {
             throw new MalformedException("at " + e.position() + ": " + e.getMessage());
           } catch (Objection e) {
-            throw new MalformedException(e.getMessage() + "; text goes in double quotes");
+            String hint = e.code().equals("bad-address") ? "" : "; text goes in double quotes";
+            throw new MalformedException(e.getMessage() + hint);
           }
         });
   }

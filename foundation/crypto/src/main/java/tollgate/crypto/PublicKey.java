@@ -12,7 +12,9 @@ import java.util.Set;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 
 /**
  * An Ed25519 public key.
@@ -45,6 +47,20 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
 
   public static PublicKey fromHex(String hex) {
     return new PublicKey(Bytes.fromHex(hex));
+  }
+
+  public static PublicKey of(Hash bytes) {
+    return new PublicKey(Bytes.wrap(bytes.toBytes()));
+  }
+
+  /** Reads the form that people type: {@code tgpub1…}. */
+  public static PublicKey parse(String text) {
+    return of(TextForm.PUBLIC_KEY.parse(text));
+  }
+
+  /** The form for people to copy. {@link #toString} is hexadecimal. */
+  public String toText() {
+    return TextForm.PUBLIC_KEY.format(Hash.read(bytes.array(), 0));
   }
 
   public static PublicKey decode(Decoder in) {

@@ -32,7 +32,7 @@ final class HistoryRoutes {
   }
 
   void addTo(Router router) {
-    addTo(router, "/v1/purses/{address}", request -> request.hash("address"));
+    addTo(router, "/v1/purses/{address}", request -> request.address("address"));
     addTo(
         router, "/v1/names/{publisher}/{label}", request -> Topics.of(LedgerRoutes.name(request)));
   }

@@ -63,7 +63,7 @@ final class LedgerRoutes {
   }
 
   static Name name(Request request) {
-    return new Name(request.hash("publisher"), request.get("label", Function.identity()));
+    return new Name(request.address("publisher"), request.get("label", Function.identity()));
   }
 
   void addTo(Router router) {
@@ -78,7 +78,7 @@ final class LedgerRoutes {
   }
 
   private void purse(Request request, Exchange exchange) {
-    Hash address = request.hash("address");
+    Hash address = request.address("address");
     read(
         request,
         exchange,
@@ -107,7 +107,7 @@ final class LedgerRoutes {
     List<Hash> addresses =
         request.sendsBinary()
             ? Decoder.whole(body, Balances::decodeRequest)
-            : JsonValue.parse(body).get("addresses").list(JsonValue::hash);
+            : JsonValue.parse(body).get("addresses").list(JsonValue::address);
     if (addresses.size() > Balances.PURSES_MAX) {
       throw new MalformedException("ask for at most " + Balances.PURSES_MAX + " purses at once");
     }

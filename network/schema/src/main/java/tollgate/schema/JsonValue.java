@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
+import tollgate.crypto.PublicKey;
 
 /**
  * A piece of parsed JSON that knows its place, so that each {@link MalformedException} names the
@@ -126,6 +128,14 @@ public final class JsonValue {
 
   public Hash hash() {
     return textAs(Hash::fromHex);
+  }
+
+  public Hash address() {
+    return textAs(TextForm.ADDRESS::parseOrHex);
+  }
+
+  public PublicKey publicKey() {
+    return PublicKey.of(textAs(TextForm.PUBLIC_KEY::parseOrHex));
   }
 
   public Bytes hex() {

@@ -3,6 +3,7 @@ package tollgate.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import tollgate.codec.TextForm;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
@@ -79,7 +80,7 @@ public final class ReceiptText {
   }
 
   private static String describe(Amount amount) {
-    return count(amount.tokens()) + " at " + amount.purse();
+    return count(amount.tokens()) + " at " + TextForm.ADDRESS.format(amount.purse());
   }
 
   private static String describe(Effects.Fault fault) {

@@ -7,6 +7,7 @@ import static tollgate.prover.lower.Lowering.invalid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -169,6 +170,10 @@ final class Expressions {
   }
 
   private Expr method(Proc.Method method, Scope scope) {
+    Optional<Data> literal = AddressLiterals.read(method);
+    if (literal.isPresent()) {
+      return new Expr.Const(literal.get());
+    }
     Op op = METHODS.get(method.name());
     if (op == null) {
       throw invalid(

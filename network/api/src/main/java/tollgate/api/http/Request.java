@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.schema.MediaType;
 
 /**
@@ -35,6 +36,10 @@ public record Request(Map<String, List<String>> parameters, HttpHeaders headers,
 
   public Hash hash(String name) {
     return get(name, Hash::fromHex);
+  }
+
+  public Hash address(String name) {
+    return get(name, TextForm.ADDRESS::parseOrHex);
   }
 
   /** A number from 0 to {@code max}, both included. */

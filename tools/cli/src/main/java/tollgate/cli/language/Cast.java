@@ -10,7 +10,7 @@ import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.client.PurseNames;
 import tollgate.codec.Hash;
-import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.protocol.DevelopmentPurses;
@@ -39,12 +39,7 @@ final class Cast {
     if (reference.startsWith("dev:")) {
       return Purse.of(DevelopmentPurses.key(user(reference)).publicKey()).address();
     }
-    try {
-      return Hash.fromHex(reference);
-    } catch (MalformedException _) {
-      throw Failure.of(
-          "malformed", "run takes an Address as 64 hexadecimal digits or dev:N, not " + reference);
-    }
+    return TextForm.ADDRESS.parseOrHex(reference);
   }
 
   private static int user(String reference) {
