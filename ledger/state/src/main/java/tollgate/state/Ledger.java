@@ -152,7 +152,7 @@ public final class Ledger {
         engine.delayedCount(),
         engine.runningCount(),
         commons.programs().size(),
-        commons.store().treeBytes());
+        commons.store().cachedBytes());
   }
 
   /**

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import tollgate.codec.Invariant;
 import tollgate.kernel.check.Checker;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.store.RecordKind;
@@ -43,18 +42,15 @@ public final class Restorer {
   }
 
   public Ledger finish(Rules rules) {
-    Commons commons = new Commons(loader.finish());
-    Invariant.check(
-        commons.store().purseTotal() == checkpoint.supply().purses(),
-        "a snapshot's balances add up to its checkpoint's");
-    loader.records(RecordKind.JUDGED_IDS).forEach(commons.judged()::restore);
+    Commons commons = new Commons(loader.finish(checkpoint.supply().purses()));
+    commons.store().records(RecordKind.JUDGED_IDS).forEach(commons.judged()::restore);
     commons
         .programs()
         .restore(
-            loader.records(RecordKind.PROGRAM).stream()
+            commons.store().records(RecordKind.PROGRAM).stream()
                 .map(it -> Checker.check(it).orThrow())
                 .toList(),
-            loader.records(RecordKind.PROGRAM_USE));
-    return new Ledger(commons, rules.open(commons, loader::records), checkpoint);
+            commons.store().records(RecordKind.PROGRAM_USE));
+    return new Ledger(commons, rules.open(commons, commons.store()::records), checkpoint);
   }
 }

@@ -2,9 +2,7 @@ package tollgate.state.store;
 
 import static tollgate.protocol.StateTree.FAN_OUT;
 
-import java.util.ArrayList;
-import java.util.List;
-import tollgate.codec.Bytes;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -12,109 +10,109 @@ import tollgate.codec.MalformedException;
 import tollgate.protocol.StateTree;
 
 /**
- * One subtree's entries in the order of their keys, after a version byte. A purse is its key and an
- * 8-byte balance, and a record's piece is its blob with a length before it.
+ * One subtree of a snapshot, in either of two forms.
+ *
+ * <p>A <i>whole</i> chunk is the byte 1 and the entries in the order of their keys. A purse is its
+ * key and an 8-byte balance, and a record's piece is its blob with a length before it.
+ *
+ * <p>A chunk of <i>changes</i>, for a reader who has an earlier version, is the byte 2 and a {@link
+ * Shape}.
  */
 final class Chunk {
-  static final int VERSION = 1;
+  static final int WHOLE = 1;
+  static final int CHANGES = 2;
   static final int WEIGHT_MAX = 512 * 1024;
 
   /** What an entry weighs, beside its blob. */
   static final int ENTRY_WEIGHT = Hash.BYTES + Long.BYTES;
 
-  sealed interface Entry {
-    Hash key();
+  /** Each shape may cost its reader a read of the disk, and takes only a byte. */
+  static final int SHAPES_MAX = 4096;
+
+  enum Shape {
+    /** The subtree is as the reader has it. */
+    KEPT,
+    /** Its entries follow, with their length before them. */
+    ENTRIES,
+    /** Its four children's shapes follow. */
+    BRANCH
   }
-
-  record Balance(Hash key, long tokens) implements Entry {}
-
-  record Piece(Hash key, Part part, Hash blobHash, Bytes blob) implements Entry {}
 
   private Chunk() {}
 
-  static byte[] write(Store store, Manifest.Subtree subtree) {
-    Encoder out = new Encoder(1 + subtree.weight()).u8(VERSION);
-    write(store, subtree.section(), subtree.node(), out);
-    return out.toArray();
+  static byte[] whole(Branch parent, int digit, NodeLog log) {
+    Encoder out = new Encoder(1 + (int) Summary.weight(parent.summaryOf(digit))).u8(WHOLE);
+    return writeEntries(parent.peek(digit, log), log, out).toArray();
   }
 
-  /** The entries, once they are known to be exactly those expected. */
-  static List<Entry> read(byte[] bytes, Manifest.Expected expected) {
-    if (bytes.length > 1 + WEIGHT_MAX) {
-      throw new MalformedException("the chunk is too large");
-    }
-    Decoder in = new Decoder(bytes);
-    in.version(VERSION, "the snapshot's chunk");
-    List<Entry> entries = new ArrayList<>();
+  /** What has changed after a height, or the whole if that is no dearer. */
+  static byte[] changes(Branch parent, int digit, long sinceHeight, NodeLog log) {
+    Encoder out = new Encoder().u8(CHANGES);
+    int shapes = writeChanges(parent, digit, sinceHeight, log, out);
+    return shapes <= SHAPES_MAX && out.size() <= WEIGHT_MAX
+        ? out.toArray()
+        : whole(parent, digit, log);
+  }
+
+  /** Reads the rest as entries, which must all lie in one subtree at this depth. */
+  static Page readEntries(Decoder in, Section section, int depth) {
+    Page page = new Page(section);
+    Hash last = null;
     while (in.remaining() > 0) {
       Entry entry =
-          expected.section() == Section.PURSES
-              ? new Balance(in.hash(), in.fixed64())
-              : readPiece(in);
-      if (!entries.isEmpty() && entries.getLast().key().compareTo(entry.key()) >= 0) {
+          section == Section.PURSES ? Entry.ofPurse(in.hash(), in.fixed64()) : readPiece(in);
+      if (last != null && last.compareTo(entry.key()) >= 0) {
         throw new MalformedException("the chunk's keys are out of order");
       }
-      entries.add(entry);
+      last = entry.key();
+      page.insert(page.length, entry);
     }
-    if (!hash(entries, expected.depth()).equals(expected.hash())) {
-      throw new MalformedException("the chunk is not the one that the manifest names");
-    }
-    return entries;
-  }
-
-  private static void write(Store store, Section section, int node, Encoder out) {
-    Nodes nodes = store.nodes;
-    if (Nodes.isBranch(node)) {
-      for (int digit = 0; digit < FAN_OUT; digit++) {
-        write(store, section, nodes.child(node, digit), out);
-      }
-      return;
-    }
-    for (int index = 0; index < nodes.entryCount(node); index++) {
-      int entry = Nodes.entry(node, section, index);
-      if (section == Section.PURSES) {
-        out.raw(nodes.arena.page(entry), Arena.offset(entry), ENTRY_WEIGHT);
-      } else {
-        out.bytes(store.blobs.get(nodes.arena.word(entry + Section.BLOB_WORD)));
+    // Keys that differ only above the subtree could never be split into leaves.
+    for (int above = 0; last != null && above < depth; above++) {
+      if (page.digitAt(0, above) != StateTree.digit(last, above)) {
+        throw new MalformedException("the chunk has keys from outside its subtree");
       }
     }
+    return page;
   }
 
-  private static Piece readPiece(Decoder in) {
+  private static Entry readPiece(Decoder in) {
     byte[] blob = in.bytes(Part.HEADER_BYTES + Part.PAYLOAD_BYTES_MAX);
-    Part part = Part.of(blob);
-    return new Piece(part.treeKey(), part, Hash.of(blob), Bytes.wrap(blob));
+    return Entry.ofPiece(Part.of(blob, 0).treeKey(), blob);
   }
 
-  /** The definition of the tree's hash, with no stored nodes. No child in a chunk is large. */
-  private static Hash hash(List<Entry> entries, int depth) {
-    if (entries.size() <= StateTree.LEAF_ENTRIES_MAX) {
-      return hashLeaf(entries);
-    }
-    List<Hash> children = new ArrayList<>(FAN_OUT);
-    int start = 0;
-    for (int digit = 0; digit < FAN_OUT; digit++) {
-      int end = start;
-      while (end < entries.size() && StateTree.digit(entries.get(end).key(), depth) == digit) {
-        end++;
+  private static Encoder writeEntries(@Nullable Node node, NodeLog log, Encoder out) {
+    if (node instanceof Branch branch) {
+      for (int digit = 0; digit < FAN_OUT; digit++) {
+        writeEntries(branch.peek(digit, log), log, out);
       }
-      children.add(hash(entries.subList(start, end), depth + 1));
-      start = end;
+    } else if (node instanceof Page page && page.section == Section.PURSES) {
+      out.raw(page.body, 0, page.length);
+    } else if (node instanceof Page page) {
+      for (int at = 0; at < page.length; at = page.next(at)) {
+        out.bytes(page.blobAt(at, log));
+      }
     }
-    if (start < entries.size()) {
-      throw new MalformedException("the chunk has keys from outside its subtree");
-    }
-    return StateTree.branch(0, children);
+    return out;
   }
 
-  private static Hash hashLeaf(List<Entry> entries) {
-    Encoder out = new Encoder(1 + 2 * Hash.BYTES * entries.size()).u8(StateTree.LEAF_TAG);
-    for (Entry entry : entries) {
-      switch (entry) {
-        case Balance balance -> out.hash(balance.key()).fixed64(balance.tokens());
-        case Piece piece -> out.hash(piece.key()).hash(piece.blobHash());
-      }
+  /** Returns how many shapes it wrote. */
+  private static int writeChanges(
+      Branch parent, int digit, long sinceHeight, NodeLog log, Encoder out) {
+    if (parent.changedHeightOf(digit) <= sinceHeight) {
+      out.tag(Shape.KEPT);
+      return 1;
     }
-    return entries.isEmpty() ? Hash.ZERO : out.digest();
+    Node node = parent.peek(digit, log);
+    if (!(node instanceof Branch branch)) {
+      out.tag(Shape.ENTRIES).bytes(writeEntries(node, log, new Encoder()).toArray());
+      return 1;
+    }
+    out.tag(Shape.BRANCH);
+    int shapes = 1;
+    for (int next = 0; next < FAN_OUT; next++) {
+      shapes += writeChanges(branch, next, sinceHeight, log, out);
+    }
+    return shapes;
   }
 }

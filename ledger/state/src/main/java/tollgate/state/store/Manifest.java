@@ -4,6 +4,7 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -16,83 +17,62 @@ import tollgate.protocol.StateTree;
  * Those bits are hashed, so a state root has exactly one manifest.
  */
 final class Manifest {
-  static final int VERSION = 1;
+  private static final int VERSION = 1;
 
-  /** A chunk as its reader knows it. */
-  record Expected(Section section, int depth, Hash hash) {}
+  /** Where a chunk hangs. */
+  record Slot(Branch parent, int digit) {}
 
-  /** A chunk as its writer knows it. */
-  record Subtree(Section section, int node, int weight) {}
+  final List<Slot> chunks = new ArrayList<>();
+  private final Encoder out = new Encoder().u8(VERSION);
 
-  private Manifest() {}
-
-  static void write(Nodes nodes, int branch, Encoder out) {
-    out.u8(nodes.largeChildren(branch));
-    for (int digit = 0; digit < FAN_OUT; digit++) {
-      if (isLarge(nodes.largeChildren(branch), digit)) {
-        write(nodes, nodes.child(branch, digit), out);
-      } else {
-        out.hash(nodes.childHash(branch, digit));
-      }
-    }
+  Manifest(Branch root, NodeLog log) {
+    write(root, log);
   }
 
-  static List<Subtree> subtrees(Nodes nodes, int root) {
-    List<Subtree> found = new ArrayList<>();
-    for (Section section : Section.values()) {
-      collect(nodes, root, section.ordinal(), section, found);
-    }
-    return found;
-  }
-
-  /** The chunks that make up the state with this root. */
-  static List<Expected> read(byte[] bytes, Hash stateRoot) {
+  /** Branches that hold only hashes, and their large children. */
+  static Branch read(byte[] bytes, Hash stateRoot) {
     Decoder in = new Decoder(bytes);
     in.version(VERSION, "the snapshot's manifest");
-    List<Expected> chunks = new ArrayList<>();
-    Hash root = readBranch(in, Section.PURSES, 0, chunks);
+    Branch root = readBranch(in, 0);
     in.finish();
-    if (!root.equals(stateRoot)) {
+    if (!root.hash().equals(stateRoot)) {
       throw new MalformedException("the manifest is not that of state root " + stateRoot);
     }
-    return chunks;
+    return root;
   }
 
-  private static void collect(
-      Nodes nodes, int branch, int digit, Section section, List<Subtree> found) {
-    int child = nodes.child(branch, digit);
-    if (isLarge(nodes.largeChildren(branch), digit)) {
-      for (int next = 0; next < FAN_OUT; next++) {
-        collect(nodes, child, next, section, found);
+  byte[] toBytes() {
+    return out.toArray();
+  }
+
+  private void write(Branch branch, NodeLog log) {
+    out.u8(branch.largeChildren());
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      if (branch.isLarge(digit)) {
+        write((Branch) Objects.requireNonNull(branch.peek(digit, log)), log);
+        continue;
       }
-    } else if (child != Nodes.EMPTY) {
-      found.add(new Subtree(section, child, nodes.childWeight(branch, digit)));
+      out.hash(branch.hashOf(digit));
+      if (branch.summaryOf(digit) != Summary.EMPTY) {
+        chunks.add(new Slot(branch, digit));
+      }
     }
   }
 
-  /** At {@code childDepth} 0 this is the state root, whose children each begin a section. */
-  private static Hash readBranch(
-      Decoder in, Section within, int childDepth, List<Expected> chunks) {
+  private static Branch readBranch(Decoder in, int childDepth) {
     int largeChildren = in.u8();
     if (largeChildren >>> FAN_OUT != 0 || childDepth > StateTree.DEPTH_MAX) {
       throw new MalformedException("the manifest is not a tree");
     }
-    List<Hash> children = new ArrayList<>();
+    Branch branch = new Branch();
+    branch.body[0] = (byte) (StateTree.BRANCH_TAG + largeChildren);
     for (int digit = 0; digit < FAN_OUT; digit++) {
-      Section section = childDepth == 0 && digit == StateTree.RECORDS ? Section.RECORDS : within;
-      if (isLarge(largeChildren, digit)) {
-        children.add(readBranch(in, section, childDepth + 1, chunks));
-      } else {
-        children.add(in.hash());
-        if (!children.getLast().equals(Hash.ZERO)) {
-          chunks.add(new Expected(section, childDepth, children.getLast()));
-        }
+      Branch child = branch.isLarge(digit) ? readBranch(in, childDepth + 1) : null;
+      (child == null ? in.hash() : child.hash()).write(branch.body, Branch.hashAt(digit));
+      if (child != null) {
+        branch.put(digit, child);
       }
     }
-    return StateTree.branch(largeChildren, children);
-  }
-
-  private static boolean isLarge(int largeChildren, int digit) {
-    return (largeChildren & 1 << digit) != 0;
+    return branch;
   }
 }

@@ -1,20 +1,16 @@
 package tollgate.state.store;
 
-/** The two halves of the tree, in the order of the state root's children, and their entries. */
+import tollgate.codec.Hash;
+
+/** The two halves of the tree, in the order of the state root's children. */
 enum Section {
-  /** A key, then a balance. */
-  PURSES(5, 5),
-  /** A key, a blob's hash, then the blob's handle and length, which are not hashed. */
-  RECORDS(9, 8);
+  PURSES(Hash.BYTES + Long.BYTES),
+  RECORDS(2 * Hash.BYTES);
 
-  static final int KEY_WORDS = 4;
-  static final int BLOB_WORD = 8;
+  /** How much of the start of an entry is hashed: its key and its value. */
+  final int hashedBytes;
 
-  final int entryWords;
-  final int hashedWords;
-
-  Section(int entryWords, int hashedWords) {
-    this.entryWords = entryWords;
-    this.hashedWords = hashedWords;
+  Section(int hashedBytes) {
+    this.hashedBytes = hashedBytes;
   }
 }

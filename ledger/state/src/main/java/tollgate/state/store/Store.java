@@ -1,70 +1,85 @@
 package tollgate.state.store;
 
-import static tollgate.state.store.Section.BLOB_WORD;
-import static tollgate.state.store.Section.KEY_WORDS;
+import static tollgate.protocol.StateTree.FAN_OUT;
 import static tollgate.state.store.Section.PURSES;
 import static tollgate.state.store.Section.RECORDS;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.protocol.Amount;
 import tollgate.protocol.StateTree;
+import tollgate.state.store.RecordWrites.Write;
 
-/** The writer's side of the store. One thread at a time may use it. */
+/**
+ * The writer's side of the store. One thread at a time may use it. Any method may have to read the
+ * disk, and so may throw {@link DamagedStateException}.
+ */
 public final class Store {
-  final Nodes nodes = new Nodes();
-  final Blobs blobs = new Blobs();
-
-  private final Tree tree = new Tree(nodes);
-  private final Paths paths = new Paths(nodes);
-  private final Rehasher rehasher = new Rehasher(nodes);
-  // Views are closed on any thread, and their memory is taken back on this one.
-  private final Queue<Long> closedPins = new ConcurrentLinkedQueue<>();
+  private final Storage storage;
+  private final Cache cache;
+  private final Tree tree;
+  private final Cleaner cleaner;
   private long purseTotal;
-  private long purseCount;
+  private long height;
+  private long committedChangedBytes;
+
+  /** An empty store in memory. */
+  public Store() {
+    this(Storage.MEMORY);
+  }
+
+  public Store(Storage storage) {
+    this(storage, new Branch(), storage.log().end(), 0);
+  }
+
+  Store(Storage storage, Branch root, long keepFromOffset, long purseTotal) {
+    this.storage = storage;
+    this.cache = new Cache(storage);
+    this.tree = new Tree(root, cache);
+    this.cleaner = new Cleaner(storage, tree, keepFromOffset);
+    this.purseTotal = purseTotal;
+  }
+
+  /** Goes on from a saved version, whose balances add up to so much. It reads only the root. */
+  public static Store open(Storage storage, SavedRoot saved, long purseTotal) {
+    Branch root = (Branch) Node.load(storage.log(), saved.place());
+    return new Store(storage, root, saved.keepFromOffset(), purseTotal);
+  }
 
   /** The sum of all balances, kept up from the values that the tree really held. */
   public long purseTotal() {
     return purseTotal;
   }
 
-  /** How many purses have a balance. */
+  /** How many purses had a balance at the last commit. */
   public long purseCount() {
-    return purseCount;
+    return Summary.weight(tree.root().summaryOf(PURSES.ordinal())) / Entry.PURSE_BYTES;
   }
 
-  /** The memory that the tree takes, without the bytes of records. */
-  public long treeBytes() {
-    return nodes.arena.sizeBytes();
+  /** What the records weighed at the last commit: their bytes, and 82 more for each piece. */
+  public long recordBytes() {
+    return Summary.weight(tree.root().summaryOf(RECORDS.ordinal()));
+  }
+
+  /** The memory that the store takes. Unlike all else here, it differs between validators. */
+  public long cachedBytes() {
+    return cache.bytes;
   }
 
   public long balance(Hash address) {
-    return balance(tree.root(), address);
+    Hash key = StateTree.purseKey(address);
+    return balanceIn(tree.pageOf(PURSES, key), key);
   }
 
   public long[] balances(List<Hash> addresses) {
     long[] balances = new long[addresses.size()];
-    int[] level = paths.level(tree.root(), PURSES, balances.length);
-    for (int start = 0; start < balances.length; start += Paths.BATCH) {
-      int size = Math.min(Paths.BATCH, balances.length - start);
-      for (int i = 0; i < size; i++) {
-        paths.keys[i] = StateTree.purseKey(addresses.get(start + i));
-      }
-      paths.descend(level, size, false);
-      for (int i = 0; i < size; i++) {
-        int index = nodes.search(paths.leaves[i], PURSES, paths.keys[i]);
-        balances[start + i] =
-            index < 0
-                ? 0
-                : nodes.arena.word(Nodes.entry(paths.leaves[i], PURSES, index) + KEY_WORDS);
-      }
-    }
+    Arrays.setAll(balances, i -> balance(addresses.get(i)));
     return balances;
   }
 
@@ -73,159 +88,161 @@ public final class Store {
     moveAt(StateTree.purseKey(address), debit, credit);
   }
 
-  /** {@link #move} for each address, faster. */
+  /** {@link #move} for each address. */
   public void moveAll(List<Hash> addresses, long[] debits, long[] credits) {
-    Hash[] keys = new Hash[addresses.size()];
-    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
-    writeInBatches(PURSES, keys, i -> moveAt(keys[i], debits[i], credits[i]));
-  }
-
-  /** Credits very many purses. In the order of their keys, that is all done in the cache. */
-  public void creditAll(List<Amount> amounts) {
-    for (int index : inTreeOrder(amounts.size(), i -> StateTree.purseKey(amounts.get(i).purse()))) {
-      Amount amount = amounts.get(index);
-      move(amount.purse(), 0, amount.tokens());
+    for (int i = 0; i < debits.length; i++) {
+      move(addresses.get(i), debits[i], credits[i]);
     }
   }
 
+  /** Credits any number of purses, in bounded memory and a few passes over the disk. */
+  public void creditAll(Iterable<Amount> amounts) {
+    if (storage.log() == NodeLog.NONE) {
+      amounts.forEach(amount -> move(amount.purse(), 0, amount.tokens()));
+      return;
+    }
+    PurseSorter sorter = new PurseSorter(storage.log());
+    amounts.forEach(amount -> sorter.add(StateTree.purseKey(amount.purse()), amount.tokens()));
+    for (int group = 0; group < PurseSorter.GROUPS; group++) {
+      sorter.forEachIn(group, (key, tokens) -> moveAt(key, 0, tokens));
+      tree.commit(height);
+      cache.trim(tree.root());
+    }
+    committedChangedBytes = tree.changedBytes();
+  }
+
+  /** The record, as last put, whether or not that was committed. */
+  public byte @Nullable [] get(RecordKind kind, Hash key) {
+    Part part = new Part(kind, key, 0);
+    byte[] blob = blob(part);
+    if (blob == null || !Part.isFollowed(blob, 0)) {
+      return blob == null ? null : Arrays.copyOfRange(blob, Part.HEADER_BYTES, blob.length);
+    }
+    Encoder value = new Encoder(2 * blob.length);
+    for (; ; blob = Objects.requireNonNull(blob(part = part.next()))) {
+      value.raw(blob, Part.HEADER_BYTES, blob.length - Part.HEADER_BYTES);
+      if (!Part.isFollowed(blob, 0)) {
+        return value.toArray();
+      }
+    }
+  }
+
+  /** All records of a kind, in the order of their keys. It reads only the pages that have some. */
+  public List<byte[]> records(RecordKind kind) {
+    List<Hash> keys = new ArrayList<>();
+    collect(tree.root(), RECORDS.ordinal(), kind, keys);
+    return keys.stream().sorted().map(key -> Objects.requireNonNull(get(kind, key))).toList();
+  }
+
   public void put(RecordKind kind, Hash key, byte[] value) {
-    Part first = new Part(kind, key, 0);
-    putFrom(first, first.treeKey(), value);
+    write(Write.of(new Part(kind, key, 0), value));
   }
 
   /** Does nothing if there is no such record. */
   public void remove(RecordKind kind, Hash key) {
-    Part first = new Part(kind, key, 0);
-    removeFrom(first, first.treeKey());
+    write(Write.of(new Part(kind, key, 0), null));
   }
 
-  /** {@link #put} or {@link #remove} for each key, faster. */
+  /** {@link #put} or {@link #remove} for each key. */
   public void writeAll(RecordWrites all) {
-    writeInBatches(
-        RECORDS,
-        all.treeKeys,
-        i -> {
-          RecordWrites.Write write = all.writes[i];
-          if (write.value() == null || write.blob() == null) {
-            removeFrom(write.first(), all.treeKeys[i]);
-          } else {
-            boolean wasFollowed = putBlob(all.treeKeys[i], write.blobHash(), write.blob());
-            putAfter(write.first(), write.value(), wasFollowed);
-          }
-        });
+    for (Write write : all.writes) {
+      write(write);
+    }
+  }
+
+  /** Dates the changes that follow, so that a peer can be sent only what it lacks. */
+  public void beginHeight(long next) {
+    height = next;
   }
 
   /** Hashes what has changed, and returns the state root. */
   public Hash commit() {
-    reclaim();
-    return rehasher.rehash(tree.root());
+    tree.commit(height);
+    cleaner.clean(tree.changedBytes() - committedChangedBytes);
+    committedChangedBytes = tree.changedBytes();
+    cache.trim(tree.root());
+    return tree.root().hash();
   }
 
   /** The contents as they are now, until the view is closed. */
   public StoreView view() {
-    Invariant.check(nodes.staleChildren(tree.root()) == 0, "a view is of committed state");
-    long pin = nodes.reclaimer.pin();
-    Invariant.check(blobs.reclaimer.pin() == pin, "nodes and blobs are pinned together");
-    return new StoreView(this, tree.root(), () -> closedPins.add(pin));
+    Invariant.check(tree.root().staleChildren == 0, "a view is of committed state");
+    return new StoreView(storage.log(), tree.root(), tree.freeze());
   }
 
-  long balance(int root, Hash address) {
-    int entry = Tree.find(nodes, root, PURSES, StateTree.purseKey(address));
-    return entry == Tree.ABSENT ? 0 : nodes.arena.word(entry + KEY_WORDS);
+  static long balanceIn(@Nullable Page page, Hash key) {
+    int at = page == null ? -1 : page.find(key);
+    return page == null || at < 0 ? 0 : page.balanceAt(at);
   }
 
-  void moveAt(Hash key, long debit, long credit) {
-    int value = tree.open(PURSES, key) + KEY_WORDS;
-    long before = nodes.arena.word(value);
-    Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
-    nodes.arena.setWord(value, Math.addExact(before - debit, credit));
-    long after = nodes.arena.word(value);
-    purseTotal = Math.addExact(purseTotal, after - before);
-    purseCount += Long.signum(after) - Long.signum(before);
-    if (after == 0) {
-      tree.remove(PURSES, key);
+  Branch root() {
+    return tree.root();
+  }
+
+  private void moveAt(Hash key, long debit, long credit) {
+    tree.change(
+        PURSES,
+        key,
+        page -> {
+          int at = page.find(key);
+          long before = at < 0 ? 0 : page.balanceAt(at);
+          Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
+          long after = Math.addExact(before - debit, credit);
+          purseTotal = Math.addExact(purseTotal, after - before);
+          if (before > 0 && after > 0) {
+            page.setBalance(at, after);
+          } else if (before > 0) {
+            page.remove(at);
+          } else if (after > 0) {
+            page.insert(-1 - at, Entry.ofPurse(key, after));
+          }
+        });
+  }
+
+  private byte @Nullable [] blob(Part part) {
+    Hash key = part.treeKey();
+    Page page = tree.pageOf(RECORDS, key);
+    int at = page == null ? -1 : page.find(key);
+    return page == null || at < 0 ? null : page.blobAt(at, storage.log());
+  }
+
+  /** Replaces one piece, and then those after it. */
+  private void write(Write write) {
+    boolean[] wasFollowed = {false};
+    tree.change(
+        RECORDS,
+        write.treeKey(),
+        page -> {
+          int at = page.find(write.treeKey());
+          if (at >= 0) {
+            wasFollowed[0] = page.isFollowedAt(at);
+            page.remove(at);
+          }
+          if (write.entry() != null) {
+            page.insert(at >= 0 ? at : -1 - at, write.entry());
+          }
+        });
+    boolean isFollowed = write.value() != null && write.first().isFollowedIn(write.value());
+    if (isFollowed || wasFollowed[0]) {
+      write(Write.of(write.first().next(), isFollowed ? write.value() : null));
     }
   }
 
-  /** Returns whether this replaced a piece that had more after it. */
-  boolean putBlob(Hash treeKey, Hash blobHash, byte[] blob) {
-    int entry = tree.open(RECORDS, treeKey);
-    boolean wasFollowed = retireBlob(entry);
-    nodes.arena.setHash(entry + KEY_WORDS, blobHash);
-    nodes.arena.setWord(entry + BLOB_WORD, blobs.add(blob));
-    return wasFollowed;
-  }
-
-  private void putFrom(Part part, Hash treeKey, byte[] value) {
-    byte[] blob = part.blob(value);
-    putAfter(part, value, putBlob(treeKey, Hash.of(blob), blob));
-  }
-
-  private void putAfter(Part part, byte[] value, boolean wasFollowed) {
-    if (part.isFollowedIn(value)) {
-      putFrom(part.next(), part.next().treeKey(), value);
-    } else if (wasFollowed) {
-      removeFrom(part.next(), part.next().treeKey());
-    }
-  }
-
-  private void removeFrom(Part part, Hash treeKey) {
-    int entry = Tree.find(nodes, tree.root(), RECORDS, treeKey);
-    if (entry != Tree.ABSENT) {
-      boolean wasFollowed = retireBlob(entry);
-      tree.remove(RECORDS, treeKey);
-      if (wasFollowed) {
-        removeFrom(part.next(), part.next().treeKey());
+  private void collect(Branch parent, int digit, RecordKind kind, List<Hash> keys) {
+    boolean isStale = (parent.staleChildren & 1 << digit) != 0;
+    Node node =
+        isStale || Summary.has(parent.summaryOf(digit), kind) ? cache.child(parent, digit) : null;
+    if (node instanceof Branch branch) {
+      for (int next = 0; next < FAN_OUT; next++) {
+        collect(branch, next, kind, keys);
       }
-    }
-  }
-
-  private boolean retireBlob(int entry) {
-    long reference = nodes.arena.word(entry + BLOB_WORD);
-    if (reference == Blobs.NONE) {
-      return false;
-    }
-    // Only a full piece can have more after it, and the length is known without a cache miss.
-    boolean wasFollowed =
-        Blobs.length(reference) > Part.PAYLOAD_BYTES_MAX && Part.isFollowed(blobs.get(reference));
-    blobs.retire(reference);
-    return wasFollowed;
-  }
-
-  /**
-   * Writes distinct keys in the tree's order, a batch at a time: fetch the paths, change them, and
-   * hash them while they are still in the cache. Only the few nodes between batches hash twice.
-   */
-  private void writeInBatches(Section section, Hash[] keys, IntConsumer write) {
-    reclaim();
-    int[] order = inTreeOrder(keys.length, i -> keys[i]);
-    for (int start = 0; start < keys.length; start += Paths.BATCH) {
-      int size = Math.min(Paths.BATCH, keys.length - start);
-      for (int i = 0; i < size; i++) {
-        paths.keys[i] = keys[order[start + i]];
+    } else if (node instanceof Page page) {
+      for (int at = 0; at < page.length; at = page.next(at)) {
+        Part part = page.kindAt(at) == kind.ordinal() ? page.partAt(at) : null;
+        if (part != null && part.number() == 0) {
+          keys.add(part.key());
+        }
       }
-      paths.descend(paths.level(tree.root(), section, size), size, true);
-      for (int i = 0; i < size; i++) {
-        write.accept(order[start + i]);
-      }
-      rehasher.refresh(tree.root());
-    }
-  }
-
-  /** Indexes ordered by their keys' first 31 bits, which is all that locality needs. */
-  private static int[] inTreeOrder(int count, IntFunction<Hash> keyAt) {
-    long[] items = new long[count];
-    Arrays.setAll(items, i -> keyAt.apply(i).w0() >>> 33 << 32 | i);
-    Arrays.sort(items);
-    int[] order = new int[count];
-    Arrays.setAll(order, i -> (int) items[i]);
-    return order;
-  }
-
-  private void reclaim() {
-    for (Long pin = closedPins.poll(); pin != null; pin = closedPins.poll()) {
-      nodes.reclaimer.unpin(pin);
-      blobs.reclaimer.unpin(pin);
     }
   }
 }

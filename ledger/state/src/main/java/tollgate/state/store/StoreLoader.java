@@ -1,28 +1,68 @@
 package tollgate.state.store;
 
+import static tollgate.protocol.StateTree.FAN_OUT;
+
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import tollgate.codec.Encoder;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.StateTree;
 
-/** Rebuilds a store from a manifest and chunks, trusting nothing but the state root. */
+/**
+ * Rebuilds a store from a manifest and chunks, trusting nothing but the state root. Each chunk goes
+ * to the log as it comes. What has not changed since a saved version, the <i>base</i>, is linked to
+ * where it lies.
+ */
 public final class StoreLoader {
-  private final Hash stateRoot;
-  private final List<Manifest.Expected> chunks;
-  private final BitSet added = new BitSet();
-  private final Store store = new Store();
-  private final List<Chunk.Piece> pieces = new ArrayList<>();
+  private static final Chunk.Shape[] SHAPES = Chunk.Shape.values();
 
+  /** A child of a branch, and the base's branch at the same position. */
+  private record Slot(Branch parent, Branch base, int digit, Section section, int depth) {
+    Slot below(Branch branch, Branch baseBranch, int next) {
+      return new Slot(branch, baseBranch, next, section, depth + 1);
+    }
+  }
+
+  private final Storage storage;
+  private final Hash stateRoot;
+  private final long height;
+  private final long keepFromOffset;
+  private final Branch root;
+  private final Hasher hasher = new Hasher();
+  private final List<Slot> chunks = new ArrayList<>();
+  private final BitSet added = new BitSet();
+  private int shapesLeft;
+
+  /** Into memory, from nothing. */
   public StoreLoader(Hash stateRoot, byte[] manifest) {
+    this(Storage.MEMORY, null, 0, stateRoot, manifest);
+  }
+
+  public StoreLoader(
+      Storage storage, @Nullable SavedRoot base, long height, Hash stateRoot, byte[] manifest) {
+    this.storage = storage;
     this.stateRoot = stateRoot;
-    this.chunks = Manifest.read(manifest, stateRoot);
+    this.height = height;
+    this.keepFromOffset = base == null ? storage.log().end() : base.keepFromOffset();
+    this.root = Manifest.read(manifest, stateRoot);
+    Branch baseRoot = base == null ? new Branch() : (Branch) Node.load(storage.log(), base.place());
+    for (Section section : Section.values()) {
+      collect(new Slot(root, baseRoot, section.ordinal(), section, 0));
+    }
   }
 
   public int chunkCount() {
     return chunks.size();
+  }
+
+  /** Whether a chunk has neither been added, nor is the same in the base. */
+  public boolean lacks(int index) {
+    return !added.get(index);
   }
 
   public boolean isComplete() {
@@ -31,47 +71,92 @@ public final class StoreLoader {
 
   /** A wrong chunk is refused as malformed and changes nothing. A repeated one is ignored. */
   public void add(int index, byte[] chunk) {
-    List<Chunk.Entry> entries = Chunk.read(chunk, chunks.get(index));
-    if (added.get(index)) {
-      return;
+    if (chunk.length > 1 + Chunk.WEIGHT_MAX) {
+      throw new MalformedException("the chunk is too large");
     }
-    added.set(index);
-    for (Chunk.Entry entry : entries) {
-      switch (entry) {
-        case Chunk.Balance balance -> store.moveAt(balance.key(), 0, balance.tokens());
-        case Chunk.Piece piece -> {
-          store.putBlob(piece.key(), piece.blobHash(), piece.blob().array());
-          pieces.add(piece);
+    Slot slot = chunks.get(index);
+    Slot trial = new Slot(new Branch(), slot.base, slot.digit, slot.section, slot.depth);
+    read(new Decoder(chunk), trial);
+    hasher.refresh(trial.parent, slot.depth, height);
+    if (!trial.parent.hashOf(slot.digit).equals(slot.parent.hashOf(slot.digit))) {
+      throw new MalformedException("the chunk is not the one that the manifest names");
+    }
+    if (lacks(index)) {
+      Node subtree = trial.parent.loaded(slot.digit);
+      if (subtree != null && storage.log() != NodeLog.NONE) {
+        new Saver(storage.log()).save(subtree, Long.MAX_VALUE);
+        trial.parent.unload(slot.digit);
+      }
+      slot.parent.share(slot.digit, trial.parent);
+      added.set(index);
+    }
+  }
+
+  /** The store, whose balances are known to add up to so much. */
+  public Store finish(long purseTotal) {
+    Invariant.check(isComplete(), "every chunk was added");
+    hasher.refresh(root, 0, height);
+    Invariant.check(root.hash().equals(stateRoot), "verified chunks rebuild their root");
+    return new Store(storage, root, keepFromOffset, purseTotal);
+  }
+
+  private void collect(Slot slot) {
+    Hash hash = slot.parent.hashOf(slot.digit);
+    if (slot.parent.loaded(slot.digit) instanceof Branch branch) {
+      Branch base = baseBelow(slot);
+      for (int digit = 0; digit < FAN_OUT; digit++) {
+        collect(slot.below(branch, base, digit));
+      }
+    } else if (hash.equals(Hash.ZERO)) {
+      slot.parent.note(slot.digit, Summary.EMPTY, height);
+    } else {
+      if (hash.equals(slot.base.hashOf(slot.digit))) {
+        slot.parent.share(slot.digit, slot.base);
+        added.set(chunks.size());
+      }
+      chunks.add(slot);
+    }
+  }
+
+  private void read(Decoder in, Slot slot) {
+    switch (in.u8()) {
+      case Chunk.WHOLE -> readEntries(in, slot);
+      case Chunk.CHANGES -> {
+        shapesLeft = Chunk.SHAPES_MAX;
+        readChanges(in, slot);
+        in.finish();
+      }
+      default -> throw new MalformedException("the chunk was written by a later release");
+    }
+  }
+
+  private void readChanges(Decoder in, Slot slot) {
+    if (--shapesLeft < 0 || slot.depth >= StateTree.DEPTH_MAX) {
+      throw new MalformedException("the chunk has too many branches");
+    }
+    switch (in.tag(SHAPES)) {
+      case KEPT -> slot.parent.share(slot.digit, slot.base);
+      case ENTRIES -> readEntries(new Decoder(in.bytes(Chunk.WEIGHT_MAX)), slot);
+      case BRANCH -> {
+        Branch branch = new Branch();
+        Branch base = baseBelow(slot);
+        slot.parent.put(slot.digit, branch);
+        for (int digit = 0; digit < FAN_OUT; digit++) {
+          readChanges(in, slot.below(branch, base, digit));
         }
       }
     }
-    // Hashing now, while the nodes are in the cache, also keeps the last step short.
-    store.commit();
   }
 
-  public Store finish() {
-    Invariant.check(isComplete(), "every chunk was added");
-    Invariant.check(store.commit().equals(stateRoot), "verified chunks rebuild their root");
-    return store;
+  private static void readEntries(Decoder in, Slot slot) {
+    slot.parent.put(slot.digit, Chunk.readEntries(in, slot.section, slot.depth).fitted(slot.depth));
   }
 
-  /** The whole records of one kind, in the order of their keys. */
-  public List<byte[]> records(RecordKind kind) {
-    List<Chunk.Piece> wanted =
-        pieces.stream()
-            .filter(piece -> piece.part().kind() == kind)
-            .sorted(Comparator.comparing(Chunk.Piece::part))
-            .toList();
-    List<byte[]> values = new ArrayList<>();
-    Encoder value = new Encoder();
-    for (Chunk.Piece piece : wanted) {
-      byte[] blob = piece.blob().array();
-      value.raw(blob, Part.HEADER_BYTES, blob.length - Part.HEADER_BYTES);
-      if (!Part.isFollowed(blob)) {
-        values.add(value.toArray());
-        value.reset();
-      }
-    }
-    return values;
+  /** The base's subtree in a slot, as a branch however few entries it has. */
+  private Branch baseBelow(Slot slot) {
+    Node node = slot.base.peek(slot.digit, storage.log());
+    return node instanceof Page page
+        ? hasher.branchOf(page, slot.depth, height)
+        : (Branch) Objects.requireNonNullElseGet(node, Branch::new);
   }
 }

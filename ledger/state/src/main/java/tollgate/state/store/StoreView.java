@@ -4,34 +4,47 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.Optional;
 import java.util.function.Supplier;
-import tollgate.codec.Encoder;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.StateTree;
 
-/** The store as it was at one commit. Any threads may read it while the writer goes on. */
+/**
+ * The store as it was at one commit. Any threads may read it while the writer goes on. What they
+ * read from the disk is not cached.
+ */
 public final class StoreView implements AutoCloseable {
-  private final Store store;
-  private final Nodes nodes;
-  private final int root;
+  private final NodeLog log;
+  private final Branch root;
   private final Runnable release;
-  // Closing waits for readers, since the nodes that they walk are then reused.
-  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private final Saver saver;
+  private final long takenAtOffset;
+  private @Nullable Manifest manifest;
   private boolean isClosed;
 
-  StoreView(Store store, int root, Runnable release) {
-    this.store = store;
-    this.nodes = store.nodes;
+  StoreView(NodeLog log, Branch root, Runnable release) {
+    this.log = log;
     this.root = root;
     this.release = release;
+    this.saver = new Saver(log);
+    this.takenAtOffset = log.end();
+  }
+
+  /** A version that was saved. It needs no store. */
+  public static StoreView of(NodeLog log, SavedRoot saved) {
+    return new StoreView(log, (Branch) Node.load(log, saved.place()), () -> {});
+  }
+
+  public Hash stateRoot() {
+    return read(root::hash);
   }
 
   public long balance(Hash address) {
-    return read(() -> store.balance(root, address));
+    Hash key = StateTree.purseKey(address);
+    Tree.Descent pastCache = (parent, index) -> parent.peek(index, log);
+    return read(() -> Store.balanceIn(Tree.pageOf(root, Section.PURSES, key, pastCache), key));
   }
 
   public BalanceProof prove(Hash address) {
@@ -39,69 +52,76 @@ public final class StoreView implements AutoCloseable {
   }
 
   public byte[] manifest() {
-    return read(
-        () -> {
-          Encoder out = new Encoder().u8(Manifest.VERSION);
-          Manifest.write(nodes, root, out);
-          return out.toArray();
-        });
+    return top().toBytes();
   }
 
   public int chunkCount() {
-    return read(() -> Manifest.subtrees(nodes, root).size());
+    return top().chunks.size();
   }
 
   public byte[] chunk(int index) {
-    return read(() -> Chunk.write(store, Manifest.subtrees(nodes, root).get(index)));
+    Manifest.Slot slot = top().chunks.get(index);
+    return read(() -> Chunk.whole(slot.parent(), slot.digit(), log));
   }
 
+  /** The chunk for a reader who has the version of an earlier height. */
+  public byte[] chunkSince(int index, long height) {
+    Manifest.Slot slot = top().chunks.get(index);
+    return read(() -> Chunk.changes(slot.parent(), slot.digit(), height, log));
+  }
+
+  /**
+   * Appends about so much of what the log lacks of this version, and returns the root once that is
+   * all. Only the store's writer may call this.
+   */
+  public Optional<SavedRoot> save(long bytesMax) {
+    if (!saver.save(root, bytesMax)) {
+      return Optional.empty();
+    }
+    long keepFromOffset = Math.min(takenAtOffset, Frames.offset(root.oldestPlace));
+    return Optional.of(new SavedRoot(root.place, keepFromOffset));
+  }
+
+  /** It waits for a reader, since the nodes may then change. */
   @Override
-  public void close() {
-    lock.writeLock().lock();
-    try {
-      if (!isClosed) {
-        isClosed = true;
-        release.run();
-      }
-    } finally {
-      lock.writeLock().unlock();
-    }
+  public synchronized void close() {
+    isClosed = true;
+    release.run();
   }
 
-  private <T> T read(Supplier<T> reader) {
-    Lock readLock = lock.readLock();
-    readLock.lock();
-    try {
-      if (isClosed) {
-        throw new IllegalStateException("the view is closed");
-      }
-      return reader.get();
-    } finally {
-      readLock.unlock();
+  private synchronized <T> T read(Supplier<T> reader) {
+    if (isClosed) {
+      throw new IllegalStateException("the view is closed");
     }
+    return reader.get();
+  }
+
+  private Manifest top() {
+    return read(() -> manifest != null ? manifest : (manifest = new Manifest(root, log)));
   }
 
   private BalanceProof proofOf(Hash address) {
     Hash key = StateTree.purseKey(address);
     List<BalanceProof.Branch> branches = new ArrayList<>();
-    int node = root;
-    while (Nodes.isBranch(node)) {
-      int taken = branches.isEmpty() ? StateTree.PURSES : StateTree.digit(key, branches.size() - 1);
+    Node node = root;
+    while (node instanceof Branch branch) {
+      int depth = branches.size();
+      int taken = depth == 0 ? StateTree.PURSES : StateTree.digit(key, depth - 1);
       List<Hash> siblings = new ArrayList<>();
       for (int digit = 0; digit < FAN_OUT; digit++) {
         if (digit != taken) {
-          siblings.add(nodes.childHash(node, digit));
+          siblings.add(branch.hashOf(digit));
         }
       }
-      branches.add(new BalanceProof.Branch(nodes.largeChildren(node), siblings));
-      node = nodes.child(node, taken);
+      branches.add(new BalanceProof.Branch(branch.largeChildren(), siblings));
+      node = branch.peek(taken, log);
+      if (node instanceof Page page && !Summary.isLeaf(branch.summaryOf(taken))) {
+        node = new Hasher().branchOf(page, depth, 0);
+      }
     }
     List<BalanceProof.Entry> leaf = new ArrayList<>();
-    for (int index = 0; index < nodes.entryCount(node); index++) {
-      int entry = Nodes.entry(node, Section.PURSES, index);
-      leaf.add(
-          new BalanceProof.Entry(
-              nodes.arena.hash(entry), nodes.arena.word(entry + Section.KEY_WORDS)));
+    for (int at = 0; node instanceof Page page && at < page.length; at = page.next(at)) {
+      leaf.add(new BalanceProof.Entry(page.keyAt(at), page.balanceAt(at)));
     }
     return new BalanceProof(address, branches, leaf);
   }

@@ -1,140 +1,173 @@
 package tollgate.state.store;
 
 import static tollgate.protocol.StateTree.FAN_OUT;
-import static tollgate.protocol.StateTree.LEAF_ENTRIES_MAX;
 import static tollgate.protocol.StateTree.digit;
-import static tollgate.state.store.Nodes.entry;
-import static tollgate.state.store.Nodes.isBranch;
 
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
-/** The writer's version of the tree. It keeps the canonical shape, and leaves hashing for later. */
+/** The writer's version of the tree. It leaves hashing for the commit. */
 final class Tree {
-  /** In place of an entry's address. */
-  static final int ABSENT = 0;
+  private static final long NO_VIEW = -1;
 
-  private final Nodes nodes;
-  private int root;
-
-  Tree(Nodes nodes) {
-    this.nodes = nodes;
-    this.root = nodes.newBranch();
+  /** A way down the tree: through the cache, or past it. */
+  interface Descent {
+    @Nullable Node child(Node parent, int index);
   }
 
-  /** The address of a key's entry under any root, old or current. */
-  static int find(Nodes nodes, int root, Section section, Hash key) {
-    int node = nodes.child(root, section.ordinal());
-    for (int depth = 0; isBranch(node); depth++) {
-      node = nodes.child(node, digit(key, depth));
+  private final Cache cache;
+  private final Descent throughCache;
+  private final Hasher hasher = new Hasher();
+
+  /** Views are closed on any thread. */
+  private final ConcurrentSkipListSet<Long> viewedGenerations = new ConcurrentSkipListSet<>();
+
+  private Branch root;
+  private long generation;
+  private long newestViewed = NO_VIEW;
+  private long changedBytes;
+
+  Tree(Branch root, Cache cache) {
+    this.root = root;
+    this.cache = cache;
+    this.throughCache = cache::child;
+    cache.bytes = Cache.loadedBytes(root) - root.heapBytes();
+  }
+
+  /** The page where a key belongs, under any root. */
+  static @Nullable Page pageOf(Branch root, Section section, Hash key, Descent descent) {
+    Node node = descent.child(root, section.ordinal());
+    for (int depth = 0; node instanceof Branch; depth++) {
+      node = descent.child(node, digit(key, depth));
     }
-    int index = nodes.search(node, section, key);
-    return index < 0 ? ABSENT : entry(node, section, index);
+    return (Page) node;
   }
 
-  int root() {
+  Branch root() {
     return root;
   }
 
-  /** The address of the key's entry, to write until the next change. A new one's value is zero. */
-  int open(Section section, Hash key) {
-    root = nodes.writable(root);
-    int parent = root;
+  /** How much has ever been left to be saved anew. */
+  long changedBytes() {
+    return changedBytes;
+  }
+
+  @Nullable Page pageOf(Section section, Hash key) {
+    return pageOf(root, section, key, throughCache);
+  }
+
+  /** Lets a caller change the page where a key belongs. */
+  void change(Section section, Hash key, Consumer<Page> change) {
+    Branch parent = writableRoot();
     int slot = section.ordinal();
-    for (int depth = 0; ; depth++) {
-      int node = nodes.child(parent, slot);
-      if (isBranch(node)) {
-        node = nodes.writable(node);
-      } else {
-        int index = nodes.search(node, section, key);
-        if (index >= 0 || nodes.entryCount(node) < LEAF_ENTRIES_MAX) {
-          int leaf = index >= 0 ? nodes.writable(node) : with(node, section, -1 - index, key);
-          nodes.setChild(parent, slot, leaf);
-          return entry(leaf, section, index >= 0 ? index : -1 - index);
-        }
-        node = split(node, section, depth);
-      }
-      nodes.setChild(parent, slot, node);
-      parent = node;
-      slot = digit(key, depth);
+    int depth = 0;
+    Node node;
+    while ((node = open(parent, slot, section)) instanceof Branch branch) {
+      parent = branch;
+      slot = digit(key, depth++);
     }
+    Page page = (Page) node;
+    int bytesBefore = page.loadedBytes();
+    change.accept(page);
+    Node fitted = page.fitted(depth);
+    parent.attach(slot, fitted);
+    long grownBytes = Cache.loadedBytes(fitted) - bytesBefore;
+    cache.bytes += grownBytes;
+    changedBytes += Math.max(0, grownBytes);
   }
 
-  /** Removes a key that is present. */
-  void remove(Section section, Hash key) {
-    root = nodes.writable(root);
-    int top = nodes.child(root, section.ordinal());
-    nodes.setChild(root, section.ordinal(), without(top, section, key, 0));
+  /** Hashes what has changed. */
+  void commit(long height) {
+    refresh(root, 0, height);
   }
 
-  private int with(int leaf, Section section, int index, Hash key) {
-    int count = nodes.entryCount(leaf);
-    int grown = nodes.newLeaf(section, count + 1);
-    copyEntries(leaf, 0, grown, 0, index, section);
-    copyEntries(leaf, index, grown, index + 1, count - index, section);
-    nodes.arena.clear(entry(grown, section, index), section.entryWords);
-    nodes.arena.setHash(entry(grown, section, index), key);
-    nodes.retire(leaf);
-    return grown;
+  /** Keeps the present nodes as they are, until what this returns is run. */
+  Runnable freeze() {
+    long frozen = generation++;
+    newestViewed = frozen;
+    viewedGenerations.add(frozen);
+    return () -> viewedGenerations.remove(frozen);
   }
 
-  private int split(int leaf, Section section, int depth) {
-    int branch = nodes.newBranch();
-    int count = nodes.entryCount(leaf);
-    int start = 0;
+  Branch writableRoot() {
+    if (newestViewed != NO_VIEW && root.staleChildren == 0) {
+      newestViewed = Objects.requireNonNullElse(viewedGenerations.floor(newestViewed), NO_VIEW);
+    }
+    root = (Branch) writable(root);
+    return root;
+  }
+
+  /** Makes the child of a writable node writable, and unsaved. */
+  Node rewrite(Node parent, int index) {
+    Node child = Objects.requireNonNull(cache.load(parent, index));
+    Node written = writable(child);
+    if (written != child) {
+      parent.attach(index, written);
+      cache.bytes += written.heapBytes() - child.heapBytes();
+    }
+    return written;
+  }
+
+  private Node open(Branch parent, int slot, Section section) {
+    if (cache.child(parent, slot) == null) {
+      Page empty = new Page(section);
+      empty.generation = generation;
+      cache.bytes += empty.heapBytes();
+      parent.attach(slot, empty);
+    }
+    parent.staleChildren |= 1 << slot;
+    return rewrite(parent, slot);
+  }
+
+  private Node writable(Node node) {
+    changedBytes += node.isSaved() ? node.length : 0;
+    if (node.generation > newestViewed) {
+      node.place = Node.NOWHERE;
+      return node;
+    }
+    Node copy = node.copy();
+    copy.generation = generation;
+    copy.credit = node.credit;
+    return copy;
+  }
+
+  private void refresh(Branch branch, int childDepth, long height) {
     for (int digit = 0; digit < FAN_OUT; digit++) {
-      int end = start;
-      while (end < count && digit(nodes.arena.hash(entry(leaf, section, end)), depth) == digit) {
-        end++;
+      if ((branch.staleChildren & 1 << digit) == 0) {
+        continue;
       }
-      int part = nodes.newLeaf(section, end - start);
-      copyEntries(leaf, start, part, 0, end - start, section);
-      nodes.setChild(branch, digit, part);
-      start = end;
+      Node child = Objects.requireNonNull(branch.loaded(digit));
+      if (child instanceof Branch below) {
+        refresh(below, childDepth + 1, height);
+        child = Page.shouldAbsorb(below.summary()) ? merge(below) : below;
+        branch.attach(digit, child);
+      }
+      hasher.describe(branch, digit, childDepth, height);
+      cache.bytes -= branch.loaded(digit) == null ? child.heapBytes() : 0;
     }
-    nodes.retire(leaf);
-    return branch;
   }
 
-  private int without(int node, Section section, Hash key, int depth) {
-    if (isBranch(node)) {
-      int branch = nodes.writable(node);
-      int digit = digit(key, depth);
-      nodes.setChild(branch, digit, without(nodes.child(branch, digit), section, key, depth + 1));
-      return collapsed(branch, section);
-    }
-    int index = nodes.search(node, section, key);
-    int count = nodes.entryCount(node);
-    int shrunk = nodes.newLeaf(section, count - 1);
-    copyEntries(node, 0, shrunk, 0, index, section);
-    copyEntries(node, index + 1, shrunk, index, count - 1 - index, section);
-    nodes.retire(node);
-    return shrunk;
+  /** One page in place of a branch. Its section does not matter if it is empty. */
+  private Page merge(Branch branch) {
+    boolean hasRecords = Summary.hasRecords(branch.summary());
+    Page merged = new Page(hasRecords ? Section.RECORDS : Section.PURSES);
+    merged.generation = generation;
+    gather(branch, merged);
+    cache.bytes += merged.loadedBytes() - Cache.loadedBytes(branch);
+    return merged;
   }
 
-  /** One leaf in place of the branch, if its entries now fit in one. */
-  private int collapsed(int branch, Section section) {
-    int count = 0;
+  private void gather(Branch branch, Page into) {
     for (int digit = 0; digit < FAN_OUT; digit++) {
-      int child = nodes.child(branch, digit);
-      count += isBranch(child) ? LEAF_ENTRIES_MAX + 1 : nodes.entryCount(child);
-      if (count > LEAF_ENTRIES_MAX) {
-        return branch;
+      Node child = cache.load(branch, digit);
+      if (child instanceof Branch below) {
+        gather(below, into);
+      } else if (child instanceof Page page) {
+        into.append(page, 0, page.length);
       }
     }
-    int leaf = nodes.newLeaf(section, count);
-    int filled = 0;
-    for (int digit = 0; digit < FAN_OUT; digit++) {
-      int child = nodes.child(branch, digit);
-      copyEntries(child, 0, leaf, filled, nodes.entryCount(child), section);
-      filled += nodes.entryCount(child);
-      nodes.retire(child);
-    }
-    nodes.retire(branch);
-    return leaf;
-  }
-
-  private void copyEntries(int from, int start, int to, int at, int count, Section section) {
-    nodes.arena.copy(
-        entry(from, section, start), entry(to, section, at), count * section.entryWords);
   }
 }

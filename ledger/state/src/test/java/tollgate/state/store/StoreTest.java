@@ -7,15 +7,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Amount;
@@ -43,45 +43,11 @@ class StoreTest {
     return loader;
   }
 
-  /** What a store should hold. */
-  private record Model(Map<Hash, Long> balances, Map<Hash, byte[]> records) {
-    Model copy() {
-      return new Model(new HashMap<>(balances), new HashMap<>(records));
-    }
-
-    void changeAtRandom(Store store, Random random, int keys, boolean isShrinking) {
-      Hash key = address(random.nextInt(keys));
-      boolean isRemoval = random.nextInt(10) < (isShrinking ? 9 : 2);
-      if (random.nextBoolean()) {
-        long before = balances.getOrDefault(key, 0L);
-        long after = isRemoval ? 0 : 1 + random.nextInt(1000);
-        store.move(key, before, after);
-        balances.put(key, after);
-      } else if (isRemoval) {
-        store.remove(RecordKind.MACHINE, key);
-        records.remove(key);
-      } else {
-        byte[] value = new byte[random.nextInt(random.nextInt(30) == 0 ? 100_000 : 100)];
-        random.nextBytes(value);
-        store.put(RecordKind.MACHINE, key, value);
-        records.put(key, value);
-      }
-    }
-
-    Hash freshRoot() {
-      Store fresh = new Store();
-      balances.forEach((key, tokens) -> fresh.move(key, 0, tokens));
-      records.forEach((key, value) -> fresh.put(RecordKind.MACHINE, key, value));
-      return fresh.commit();
-    }
-  }
-
   private record Pinned(StoreView view, Hash root, Model model) {
     void checkAndClose() {
       model.balances().forEach((key, tokens) -> assertThat(view.balance(key)).isEqualTo(tokens));
       StoreLoader loader = load(view, root);
-      loader.finish();
-      assertThat(loader.records(RecordKind.MACHINE))
+      assertThat(loader.finish(0).records(RecordKind.MACHINE))
           .containsExactlyElementsOf(
               model.records().keySet().stream().sorted().map(model.records()::get).toList());
       view.close();
@@ -93,7 +59,7 @@ class StoreTest {
   void rootsDependOnContentsAloneAndViewsKeepTheirs(int keys) {
     Random random = new Random(keys);
     Store store = new Store();
-    Model model = new Model(new HashMap<>(), new HashMap<>());
+    Model model = new Model();
     List<Pinned> pinned = new ArrayList<>();
     for (int round = 0; round < 120; round++) {
       for (int i = random.nextInt(keys / 2); i > 0; i--) {
@@ -123,7 +89,7 @@ class StoreTest {
     store.put(RecordKind.DELAYED, Hash.ZERO, value);
     Hash root = store.commit();
     try (StoreView view = store.view()) {
-      assertThat(load(view, root).records(RecordKind.DELAYED)).containsExactly(value);
+      assertThat(load(view, root).finish(0).records(RecordKind.DELAYED)).containsExactly(value);
       for (int i = 0; i < view.chunkCount(); i++) {
         assertThat(view.chunk(i).length).isLessThanOrEqualTo(1 + Chunk.WEIGHT_MAX);
       }
@@ -185,19 +151,35 @@ class StoreTest {
       List<Integer> order = new ArrayList<>(List.of(0, 1, 1, 2, 3, 4));
       Collections.shuffle(order, random);
       order.forEach(index -> loader.add(index, view.chunk(index)));
-      assertThat(loader.finish().purseTotal()).isEqualTo(store.purseTotal());
+      Store loaded = loader.finish(store.purseTotal());
+      assertThat(loaded.purseCount()).isEqualTo(30_000);
+      assertThat(IntStream.range(0, 30_000).mapToLong(i -> loaded.balance(address(i))).sum())
+          .isEqualTo(store.purseTotal());
+    }
+  }
+
+  @Test
+  void refusesKeysThatCouldNeverSplitIntoLeaves() {
+    Store store = funded(100_000);
+    try (StoreView view = store.view()) {
+      Encoder chunk = new Encoder().u8(Chunk.WHOLE);
+      LongStream.range(0, 13).forEach(i -> chunk.hash(new Hash(i << 60, 0, 0, 0)).fixed64(1));
+      StoreLoader loader = new StoreLoader(store.commit(), view.manifest());
+      assertThatThrownBy(() -> loader.add(0, chunk.toArray()))
+          .isInstanceOf(MalformedException.class)
+          .hasMessageContaining("outside its subtree");
     }
   }
 
   @Test
   void anOldViewCostsAtMostOneCopyAndStaysReadableMeanwhile() {
     Store store = funded(20_000);
-    long atRest = store.treeBytes();
+    long atRest = store.cachedBytes();
     Hash root = store.commit();
     StoreView old = store.view();
     CompletableFuture<Void> reader =
         CompletableFuture.runAsync(
-            () -> IntStream.range(0, 20).forEach(_ -> load(old, root).finish()));
+            () -> IntStream.range(0, 20).forEach(_ -> load(old, root).finish(0)));
     Deque<StoreView> recent = new ArrayDeque<>();
     Random random = new Random(2);
     for (int cut = 0; cut < 4000; cut++) {
@@ -209,7 +191,7 @@ class StoreTest {
       }
     }
     reader.join();
-    assertThat(store.treeBytes()).isLessThan(atRest * 5 / 2);
+    assertThat(store.cachedBytes()).isLessThan(atRest * 5 / 2);
     old.close();
     assertThatThrownBy(() -> old.balance(address(1))).hasMessageContaining("closed");
   }

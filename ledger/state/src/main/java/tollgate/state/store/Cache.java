@@ -1,0 +1,82 @@
+package tollgate.state.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** Loads the writer's nodes, and evicts those not used lately, by a clock that goes round. */
+final class Cache extends Sweep {
+  /** A branch is small and saves a read to many keys, so it outlasts a page. */
+  private static final int BRANCH_CREDIT = 12;
+
+  private final Storage storage;
+
+  /** The memory of all loaded nodes below the writer's root. */
+  long bytes;
+
+  Cache(Storage storage) {
+    this.storage = storage;
+  }
+
+  /** The memory of a node and all that is loaded below it. */
+  static long loadedBytes(Node node) {
+    long total = node.heapBytes();
+    for (int i = 0; i < node.childCount(); i++) {
+      Node child = node.loaded(i);
+      total += child == null ? 0 : loadedBytes(child);
+    }
+    return total;
+  }
+
+  /** The child, if there is one, which counts as used. */
+  @Nullable Node child(Node parent, int index) {
+    Node child = load(parent, index);
+    if (child != null) {
+      child.credit = child instanceof Branch ? BRANCH_CREDIT : 1;
+    }
+    return child;
+  }
+
+  @Nullable Node load(Node parent, int index) {
+    Node child = parent.loaded(index);
+    if (child == null && (child = parent.peek(index, storage.log())) != null) {
+      child.generation = parent.generation;
+      parent.attach(index, child);
+      bytes += child.heapBytes();
+    }
+    return child;
+  }
+
+  /** Evicts down to the limit. No hash may be stale. */
+  void trim(Branch root) {
+    while (!shouldStop()) {
+      resume(root);
+    }
+  }
+
+  @Override
+  boolean shouldStop() {
+    return bytes <= storage.cacheBytes();
+  }
+
+  @Override
+  @Nullable Node enter(Node parent, int index) {
+    return parent.loaded(index);
+  }
+
+  @Override
+  void leave(Node parent, int index, Node child) {
+    if (child.credit > 0) {
+      child.credit--;
+      return;
+    }
+    for (int i = 0; i < child.childCount(); i++) {
+      if (child.loaded(i) != null) {
+        return;
+      }
+    }
+    if (!child.isSaved()) {
+      child.save(storage.log());
+    }
+    parent.unload(index);
+    bytes -= child.heapBytes();
+  }
+}

@@ -1,0 +1,58 @@
+package tollgate.state.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+
+/**
+ * One entry, as it lies in a page. A purse's is its key and its balance. A record's piece is its
+ * key, its blob's hash, the blob's length in two bytes, and the blob; or, if that is long, only the
+ * blob's {@linkplain Part header}, with the whole in a child of the page.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Entry(byte[] bytes, @Nullable Payload payload) {
+  static final int PURSE_BYTES = Section.PURSES.hashedBytes;
+
+  private static final int LENGTH_AT = Section.RECORDS.hashedBytes;
+  static final int BLOB_AT = LENGTH_AT + Character.BYTES;
+
+  private static final int INLINE_BYTES_MAX = 1024;
+
+  static Entry ofPurse(Hash key, long balance) {
+    byte[] bytes = new byte[PURSE_BYTES];
+    key.write(bytes, 0);
+    Words.set(bytes, Hash.BYTES, balance);
+    return new Entry(bytes, null);
+  }
+
+  static Entry ofPiece(Hash key, byte[] blob) {
+    byte[] bytes = new byte[BLOB_AT + inlineBytes(blob.length)];
+    key.write(bytes, 0);
+    Hash.of(blob).write(bytes, Hash.BYTES);
+    bytes[LENGTH_AT] = (byte) (blob.length >>> Byte.SIZE);
+    bytes[LENGTH_AT + 1] = (byte) blob.length;
+    System.arraycopy(blob, 0, bytes, BLOB_AT, bytes.length - BLOB_AT);
+    return new Entry(bytes, isInline(blob.length) ? null : new Payload(blob));
+  }
+
+  /** Of the piece at an offset. */
+  static int blobBytes(byte[] page, int at) {
+    return (page[at + LENGTH_AT] & 0xFF) << Byte.SIZE | (page[at + LENGTH_AT + 1] & 0xFF);
+  }
+
+  static boolean isInline(int blobBytes) {
+    return blobBytes <= INLINE_BYTES_MAX;
+  }
+
+  static int inlineBytes(int blobBytes) {
+    return isInline(blobBytes) ? blobBytes : Part.HEADER_BYTES;
+  }
+
+  static byte[] inlineBlob(byte[] page, int at) {
+    return Arrays.copyOfRange(page, at + BLOB_AT, at + BLOB_AT + blobBytes(page, at));
+  }
+
+  Hash key() {
+    return Hash.read(bytes, 0);
+  }
+}

@@ -1,0 +1,52 @@
+package tollgate.state.store;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Checksummed frames in the log. A frame's <i>place</i> is its offset and its length in one number,
+ * so that one read fetches it. Places rise, and are never 0.
+ */
+final class Frames {
+  private static final int UNIT_BYTES = 16;
+  private static final int LENGTH_BITS = 12;
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private Frames() {}
+
+  static long offset(long place) {
+    return place >>> LENGTH_BITS;
+  }
+
+  static int length(long place) {
+    return UNIT_BYTES * (int) (place & ((1 << LENGTH_BITS) - 1));
+  }
+
+  /** A frame for the caller to put its content in. */
+  static ByteBuffer begin(int contentBytes) {
+    int units = Math.ceilDiv(CHECKSUM_BYTES + contentBytes, UNIT_BYTES);
+    return ByteBuffer.allocate(units * UNIT_BYTES).position(CHECKSUM_BYTES);
+  }
+
+  static long append(NodeLog log, ByteBuffer frame) {
+    long place = log.end() << LENGTH_BITS | frame.capacity() / UNIT_BYTES;
+    log.append(frame.putInt(0, checksum(place, frame.array())).array());
+    return place;
+  }
+
+  /** The content, followed by some padding. */
+  static ByteBuffer read(NodeLog log, long place) {
+    ByteBuffer frame = ByteBuffer.wrap(log.read(offset(place), length(place)));
+    if (frame.getInt() != checksum(place, frame.array())) {
+      throw new DamagedStateException(offset(place));
+    }
+    return frame;
+  }
+
+  /** It covers the place, so a frame that has strayed does not pass. Zeros never do. */
+  private static int checksum(long place, byte[] frame) {
+    CRC32C crc = new CRC32C();
+    crc.update(frame, CHECKSUM_BYTES, frame.length - CHECKSUM_BYTES);
+    return ((int) crc.getValue() ^ Long.hashCode(place)) | 1;
+  }
+}

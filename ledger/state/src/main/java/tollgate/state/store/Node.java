@@ -1,0 +1,177 @@
+package tollgate.state.store;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Invariant;
+
+/**
+ * What is loaded and saved as one piece: a body, and links to children. Each child is in memory, or
+ * at a place in the log, or both. Saving, evicting and cleaning need to know no more than this.
+ */
+abstract sealed class Node permits Branch, Page, Payload {
+  /** The place of a node that has changed since it was saved, and of a child that is not there. */
+  static final long NOWHERE = 0;
+
+  static final int BRANCH = 0;
+  static final int PAYLOAD = 1;
+  static final int FIRST_PAGE = 2;
+
+  private static final @Nullable Node[] NO_CHILDREN = {};
+  private static final long[] NO_LINKS = {};
+  private static final Section[] SECTIONS = Section.values();
+  private static final VarHandle CHILD = MethodHandles.arrayElementVarHandle(Node[].class);
+  private static final int OBJECT_BYTES = 72;
+  private static final int LINK_HEAP_BYTES = 28;
+
+  byte[] body;
+  int length;
+
+  /** Where it is saved. */
+  long place = NOWHERE;
+
+  /** If it is saved: the lowest place of it and all below it. */
+  long oldestPlace;
+
+  /** Views of this generation or a later one may see it. */
+  long generation;
+
+  /** How many more turns of the cache's clock it outlasts unused. */
+  int credit;
+
+  private @Nullable Node[] children = NO_CHILDREN;
+
+  /** Each child's place and oldest place. They count only while the child is not in memory. */
+  private long[] links = NO_LINKS;
+
+  Node(byte[] body, int length, int childCount) {
+    this.body = body;
+    this.length = length;
+    resize(childCount);
+  }
+
+  static Node load(NodeLog log, long place) {
+    ByteBuffer in = Frames.read(log, place);
+    int type = in.get();
+    int childCount = in.get();
+    byte[] body = new byte[in.getChar()];
+    in.get(body);
+    Node node =
+        switch (type) {
+          case BRANCH -> new Branch(body);
+          case PAYLOAD -> new Payload(body);
+          default -> new Page(SECTIONS[type - FIRST_PAGE], body, childCount);
+        };
+    for (int i = 0; i < node.links.length; i++) {
+      node.links[i] = in.getLong();
+    }
+    node.settleAt(place);
+    return node;
+  }
+
+  /** Appends it to the log. Its children must be saved. */
+  final void save(NodeLog log) {
+    ByteBuffer out = Frames.begin(4 + length + links.length * Long.BYTES);
+    out.put((byte) type()).put((byte) childCount()).putChar((char) length).put(body, 0, length);
+    for (int i = 0; i < childCount(); i++) {
+      Invariant.check(loaded(i) == null || placeOf(i) != NOWHERE, "children are saved first");
+      out.putLong(placeOf(i)).putLong(oldestPlaceOf(i));
+    }
+    settleAt(Frames.append(log, out));
+  }
+
+  abstract int type();
+
+  /** An unsaved twin, with the same children. */
+  abstract Node copy();
+
+  final boolean isSaved() {
+    return place != NOWHERE;
+  }
+
+  /** Its own memory, without its children's. */
+  final int heapBytes() {
+    return OBJECT_BYTES + body.length + LINK_HEAP_BYTES * children.length;
+  }
+
+  final int childCount() {
+    return children.length;
+  }
+
+  /** The child, if it is in memory. */
+  final @Nullable Node loaded(int index) {
+    return (Node) CHILD.getAcquire(children, index);
+  }
+
+  /** The child, if there is one. Any thread may ask a node that no longer changes. */
+  final @Nullable Node peek(int index, NodeLog log) {
+    Node child = loaded(index);
+    return child != null || links[2 * index] == NOWHERE ? child : load(log, links[2 * index]);
+  }
+
+  final long placeOf(int index) {
+    Node child = loaded(index);
+    return child != null ? child.place : links[2 * index];
+  }
+
+  final long oldestPlaceOf(int index) {
+    Node child = loaded(index);
+    return child != null ? child.oldestPlace : links[2 * index + 1];
+  }
+
+  final void attach(int index, Node child) {
+    CHILD.setRelease(children, index, child);
+  }
+
+  /** Lets go of a saved child. Whoever then finds it gone, finds its place. */
+  final void unload(int index) {
+    links[2 * index] = placeOf(index);
+    links[2 * index + 1] = oldestPlaceOf(index);
+    CHILD.setRelease(children, index, (Node) null);
+  }
+
+  final void detach(int index) {
+    children[index] = null;
+    links[2 * index] = NOWHERE;
+  }
+
+  /** Shares another node's child, without loading it. */
+  final void copyLink(int index, Node from, int fromIndex) {
+    children[index] = from.loaded(fromIndex);
+    System.arraycopy(from.links, 2 * fromIndex, links, 2 * index, 2);
+  }
+
+  final <N extends Node> N withLinksCopiedTo(N twin) {
+    for (int i = 0; i < childCount(); i++) {
+      twin.copyLink(i, this, i);
+    }
+    return twin;
+  }
+
+  /** Replaces some links, from an index on, by some empty ones. */
+  final void spliceLinks(int index, int removed, int added) {
+    @Nullable Node[] oldChildren = children;
+    long[] oldLinks = links;
+    int after = oldChildren.length - index - removed;
+    resize(index + added + after);
+    System.arraycopy(oldChildren, 0, children, 0, index);
+    System.arraycopy(oldChildren, index + removed, children, index + added, after);
+    System.arraycopy(oldLinks, 0, links, 0, 2 * index);
+    System.arraycopy(oldLinks, 2 * (index + removed), links, 2 * (index + added), 2 * after);
+  }
+
+  private void resize(int childCount) {
+    children = childCount == 0 ? NO_CHILDREN : new Node[childCount];
+    links = childCount == 0 ? NO_LINKS : new long[2 * childCount];
+  }
+
+  private void settleAt(long savedPlace) {
+    long oldest = savedPlace;
+    for (int i = 0; i < childCount(); i++) {
+      oldest = placeOf(i) == NOWHERE ? oldest : Math.min(oldest, oldestPlaceOf(i));
+    }
+    oldestPlace = oldest;
+    place = savedPlace;
+  }
+}

@@ -1,0 +1,34 @@
+package tollgate.state.store;
+
+/** An endless string of bytes that only grows. One thread appends, and any may read. */
+public interface NodeLog {
+  /** For a store that stays in memory, and is never saved. */
+  NodeLog NONE =
+      new NodeLog() {
+        @Override
+        public long end() {
+          return 0;
+        }
+
+        @Override
+        public void append(byte[] bytes) {
+          throw new IllegalStateException("this store has no disk");
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+          throw new DamagedStateException(offset);
+        }
+      };
+
+  /** The offset that the next bytes get. */
+  long end();
+
+  void append(byte[] bytes);
+
+  /** Throws {@link DamagedStateException} if the bytes are not there. */
+  byte[] read(long offset, int length);
+
+  /** Says that much of a range will soon be read. */
+  default void expect(long fromOffset, long toOffset) {}
+}

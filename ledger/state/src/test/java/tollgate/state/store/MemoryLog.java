@@ -1,0 +1,36 @@
+package tollgate.state.store;
+
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** A log that counts its reads, and can forget or damage what it holds. */
+public final class MemoryLog implements NodeLog {
+  final NavigableMap<Long, byte[]> frames = new ConcurrentSkipListMap<>();
+  int reads;
+  private long end;
+
+  @Override
+  public long end() {
+    return end;
+  }
+
+  @Override
+  public void append(byte[] bytes) {
+    frames.put(end, bytes.clone());
+    end += bytes.length;
+  }
+
+  @Override
+  public byte[] read(long offset, int length) {
+    reads++;
+    byte[] frame = frames.get(offset);
+    if (frame == null) {
+      throw new DamagedStateException(offset);
+    }
+    return frame.clone();
+  }
+
+  void forgetBelow(long offset) {
+    frames.headMap(offset).clear();
+  }
+}
