@@ -56,7 +56,8 @@ export class Program {
   ) {
     const from = new Decoder(bytes);
     const sorts = Object.keys(SORTS) as Sort[];
-    from.version(1, "the program");
+    // The second version differs only after the part that is read here.
+    from.version(bytes[0] === 1 ? 1 : 2, "the program");
     this.parameters = from.list(() => ({ name: from.text(), sort: from.tag(sorts) }));
     this.purses = from.list(() => from.text());
     demand(from.nat() === imports.length, "the file lists other imports than its program has");

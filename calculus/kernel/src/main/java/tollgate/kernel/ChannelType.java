@@ -33,6 +33,6 @@ public record ChannelType(List<Shape> shapes) {
   }
 
   public static ChannelType read(Decoder in) {
-    return TypeCodec.readType(in);
+    return new TypeCodec(in, ProgramCodec.VERSION_MAX).readType();
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
  * slot for each entry, list by list in this order.
  *
  * @param parameters their slots hold the arguments
+ * @param formulas their slots hold their values. They and the parameters are the <b>inputs</b>
  * @param purses the names of the purses that it may draw on, such as {@code "a (*) b"}; their slots
  *     hold the addresses. The first is the payer. Who may spend a purse is the ledger's affair
  * @param imports their slots hold the published names, send-only
@@ -16,6 +17,7 @@ import java.util.List;
  */
 public record Header(
     List<Parameter> parameters,
+    List<Formula> formulas,
     List<String> purses,
     List<Import> imports,
     List<Publication> publications,
@@ -24,6 +26,17 @@ public record Header(
   /** The header of a plain Rholang program. */
   public static final Header PLAIN =
       new Header(List.of(), List.of("payer"), List.of(), List.of(), List.of(), List.of());
+
+  /** A header with no formulas. */
+  public Header(
+      List<Parameter> parameters,
+      List<String> purses,
+      List<Import> imports,
+      List<Publication> publications,
+      List<Open> opens,
+      List<Draw> draws) {
+    this(parameters, List.of(), purses, imports, publications, opens, draws);
+  }
 
   /** A parameter of any sort but {@code STACK}. */
   public record Parameter(String name, Sort.Basic sort) {}
@@ -49,7 +62,7 @@ public record Header(
 
   /** How many tokens a draw takes. It depends on nothing but literals and arguments. */
   public sealed interface Amount {
-    /** Money, as a form over the parameters. */
+    /** Money, as a form over the inputs. */
     record Money(Linear form) implements Amount {}
 
     /** The fuel of a {@code {% P %}[purse]}, which counts toward the bound. */
@@ -60,9 +73,13 @@ public record Header(
      *
      * @param column an index into each row, or {@link #WHOLE_ROW}
      */
-    record Sum(int parameter, int column) implements Amount {
+    record Sum(int parameter, int column) implements Amount, Formula {
       public static final int WHOLE_ROW = -1;
     }
+  }
+
+  public int inputs() {
+    return parameters.size() + formulas.size();
   }
 
   /** The slots that the root frame starts with. */
@@ -71,6 +88,6 @@ public record Header(
   }
 
   public int firstDrawSlot() {
-    return parameters.size() + purses.size() + imports.size() + publications.size() + opens.size();
+    return inputs() + purses.size() + imports.size() + publications.size() + opens.size();
   }
 }

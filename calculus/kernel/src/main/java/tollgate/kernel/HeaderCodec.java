@@ -23,8 +23,9 @@ final class HeaderCodec {
 
   private HeaderCodec() {}
 
-  static void write(Header header, Encoder out) {
+  static void write(Header header, int version, Encoder out) {
     out.list(header.parameters(), (each, to) -> to.text(each.name()).tag(each.sort()));
+
     out.list(header.purses(), (name, to) -> to.text(name));
     out.list(header.imports(), (each, to) -> each.type().write(to.text(each.name())));
     out.list(
@@ -36,41 +37,52 @@ final class HeaderCodec {
           each.name().write(to);
           each.type().write(to);
         });
+    if (version >= ProgramCodec.NONLINEAR_VERSION) {
+      out.list(header.formulas(), FormulaCodec::write);
+    }
     out.list(header.draws(), (each, to) -> write(each.amount(), to.nat(each.purse())));
   }
 
-  static Header read(Decoder in) {
+  static Header read(Decoder in, int version) {
     List<Header.Parameter> parameters =
         in.list(HEADER_ENTRIES_MAX, _ -> new Header.Parameter(label(in), in.tag(SORTS)));
+    int count = parameters.size();
     List<String> purses = in.list(HEADER_ENTRIES_MAX, HeaderCodec::label);
     if (purses.isEmpty()) {
       throw new MalformedException("the program names no purse to pay its fuel");
     }
-    int count = parameters.size();
-    return new Header(
-        parameters,
-        purses,
-        in.list(HEADER_ENTRIES_MAX, _ -> new Header.Import(label(in), ChannelType.read(in))),
+    TypeCodec types = new TypeCodec(in, version);
+    List<Header.Import> imports =
+        in.list(HEADER_ENTRIES_MAX, _ -> new Header.Import(label(in), types.readType()));
+    List<Header.Publication> publications =
         in.list(
             HEADER_ENTRIES_MAX,
-            _ -> new Header.Publication(label(in), in.natUpTo(count) - 1, ChannelType.read(in))),
-        in.list(HEADER_ENTRIES_MAX, _ -> new Header.Open(Data.read(in), ChannelType.read(in))),
-        in.list(DRAWS_MAX, _ -> new Header.Draw(in.natUpTo(purses.size() - 1), amount(in, count))));
+            _ -> new Header.Publication(label(in), in.natUpTo(count) - 1, types.readType()));
+    List<Header.Open> opens =
+        in.list(HEADER_ENTRIES_MAX, _ -> new Header.Open(Data.read(in), types.readType()));
+    List<Formula> formulas =
+        version >= ProgramCodec.NONLINEAR_VERSION ? FormulaCodec.read(in, count) : List.of();
+    int inputs = count + formulas.size();
+    List<Header.Draw> draws =
+        in.list(
+            DRAWS_MAX,
+            _ -> new Header.Draw(in.natUpTo(purses.size() - 1), amount(in, types, count, inputs)));
+    return new Header(parameters, formulas, purses, imports, publications, opens, draws);
   }
 
   private static void write(Amount amount, Encoder out) {
     switch (amount) {
       case Amount.Money money -> TypeCodec.write(money.form(), out.tag(AmountKind.MONEY));
       case Amount.Fuel fuel -> TypeCodec.write(fuel.form(), out.tag(AmountKind.FUEL));
-      case Amount.Sum sum -> out.tag(AmountKind.SUM).nat(sum.parameter()).nat(sum.column() + 1L);
+      case Amount.Sum sum -> FormulaCodec.write(sum, out.tag(AmountKind.SUM));
     }
   }
 
-  private static Amount amount(Decoder in, int parameters) {
+  private static Amount amount(Decoder in, TypeCodec types, int parameters, int inputs) {
     return switch (in.tag(AMOUNT_KINDS)) {
-      case MONEY -> new Amount.Money(TypeCodec.readLinear(in, parameters));
-      case FUEL -> new Amount.Fuel(TypeCodec.readLinear(in, parameters));
-      case SUM -> new Amount.Sum(in.natUpTo(parameters - 1), in.natUpTo(Limits.OPERANDS_MAX) - 1);
+      case MONEY -> new Amount.Money(types.readLinear(inputs));
+      case FUEL -> new Amount.Fuel(types.readLinear(inputs));
+      case SUM -> FormulaCodec.readSum(in, parameters);
     };
   }
 

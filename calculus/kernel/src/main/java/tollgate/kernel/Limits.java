@@ -35,6 +35,12 @@ public final class Limits {
   /** The draws of a program. Each may walk an argument, so there are few. */
   public static final int DRAWS_MAX = 16;
 
+  /** The formulas of a program. Each may walk an argument too. */
+  public static final int FORMULAS_MAX = 16;
+
+  /** The operators and operands of one formula. */
+  public static final int FORMULA_NODES_MAX = 31;
+
   /** A name or label in a program's header, in UTF-8. */
   public static final int LABEL_BYTES_MAX = 128;
 

@@ -6,7 +6,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * A number of tokens, {@code constant + Σ coefficient · measure}. The constant is natural and the
- * coefficients positive. No two terms have the same pair of variables.
+ * coefficients positive. No two terms have the same pair of variables and the same factor.
  */
 public record Linear(long constant, List<Term> terms) {
   public static final Linear ZERO = new Linear(0, List.of());
@@ -33,9 +33,11 @@ public record Linear(long constant, List<Term> terms) {
       if (difference < 0 && term.measure().natural()) {
         return NOT_NATURAL;
       }
-      if (difference > 0) {
-        boolean fits = difference <= (Long.MAX_VALUE - total) / term.coefficient();
-        total = fits ? total + difference * term.coefficient() : Long.MAX_VALUE;
+      Measure times = term.measure().times();
+      long factor = times == null ? 1 : difference(times, sizeOf);
+      if (difference > 0 && factor > 0) {
+        boolean fits = difference <= (Long.MAX_VALUE - total) / term.coefficient() / factor;
+        total = fits ? total + difference * factor * term.coefficient() : Long.MAX_VALUE;
       }
     }
     return total;

@@ -67,7 +67,53 @@ public final class Notation {
     return String.join(" + ", parts);
   }
 
+  /** A parameter's name, or a formula as it would be written. */
+  public static String input(Header header, int index) {
+    int parameters = header.parameters().size();
+    return index < parameters
+        ? header.parameters().get(index).name()
+        : of(header.formulas().get(index - parameters), it -> operand(header, it));
+  }
+
+  /** Formulas can share earlier ones, so spelling all of them out could take exponential room. */
+  private static String operand(Header header, int index) {
+    int formula = index - header.parameters().size();
+    return formula < 0 || header.formulas().get(formula) instanceof Header.Amount.Sum
+        ? input(header, index)
+        : "formula " + (formula + 1);
+  }
+
+  /** A form over a header's inputs. */
+  public static String of(Linear form, Header header) {
+    return of(form, index -> input(header, index));
+  }
+
+  public static String of(Formula formula, IntFunction<String> names) {
+    return switch (formula) {
+      case Formula.Input input -> names.apply(input.index());
+      case Formula.Literal literal -> String.valueOf(literal.value());
+      case Formula.Start _ -> "now()";
+      case Header.Amount.Sum(int list, int column) ->
+          "sum(" + names.apply(list) + (column < 0 ? "" : ", " + column) + ")";
+      case Formula.Binary(Formula.Operator operator, Formula left, Formula right) ->
+          (switch (operator) {
+                case ADD -> "(%s + %s)";
+                case SUBTRACT -> "(%s - %s)";
+                case MULTIPLY -> "(%s * %s)";
+                case DIVIDE -> "(%s / %s)";
+                case REMAINDER -> "(%s %% %s)";
+                case MAX -> "max(%s, %s)";
+                case TURNS -> "turns(%s by %s)";
+              })
+              .formatted(of(left, names), of(right, names));
+    };
+  }
+
   private static String of(Measure measure, IntFunction<String> names) {
+    Measure times = measure.times();
+    if (times != null) {
+      return of(measure.times(null), names) + "*" + of(times, names);
+    }
     long offset = measure.offset();
     String low = measure.low() == Measure.NONE ? "" : " - |" + names.apply(measure.low()) + "|";
     if (measure.high() == Measure.NONE) {

@@ -11,14 +11,20 @@ import tollgate.codec.MalformedException;
  * stack. Nothing is shared or referred to by index, so a program is never larger than its bytes.
  */
 public final class ProgramCodec {
-  public static final int VERSION = 1;
+  /** Costs and draws are linear in the arguments. Every network takes these programs. */
+  public static final int LINEAR_VERSION = 1;
+
+  /** Adds {@link Formula}s and products of measures. A network takes these from its rules 4 on. */
+  public static final int NONLINEAR_VERSION = 2;
+
+  public static final int VERSION_MAX = NONLINEAR_VERSION;
 
   private ProgramCodec() {}
 
   /** Encodes a program. Whether it is within the limits shows when it is decoded. */
   public static byte[] encode(Program program) {
-    Encoder out = new Encoder().u8(VERSION);
-    HeaderCodec.write(program.header(), out);
+    Encoder out = new Encoder().u8(program.version());
+    HeaderCodec.write(program.header(), program.version(), out);
     TypeCodec.write(program.fuel(), out);
     new TermWriter(out, true).write(program.body());
     return out.u8(Tag.END).text(program.source()).toArray();
@@ -33,6 +39,11 @@ public final class ProgramCodec {
 
   /** Decodes a program, or throws {@link MalformedException}. */
   public static Program decode(byte[] bytes) {
+    return decode(bytes, VERSION_MAX);
+  }
+
+  /** The same, as a release that knows no version above this one. */
+  public static Program decode(byte[] bytes, int versionMax) {
     if (bytes.length > Limits.PROGRAM_BYTES_MAX) {
       throw new MalformedException(
           "the program has "
@@ -40,14 +51,16 @@ public final class ProgramCodec {
               + " bytes, over the limit of "
               + Limits.PROGRAM_BYTES_MAX);
     }
-    return Decoder.whole(bytes, ProgramCodec::read);
+    int version = bytes.length == 0 ? versionMax : Math.clamp(bytes[0], LINEAR_VERSION, versionMax);
+    return Decoder.whole(bytes, in -> read(in, version));
   }
 
-  private static Program read(Decoder in) {
-    in.version(VERSION, "the program");
-    Header header = HeaderCodec.read(in);
-    Linear fuel = TypeCodec.readLinear(in, header.parameters().size());
-    Proc body = new TermReader(in).read();
-    return new Program(header, fuel, body, in.text(Limits.PROGRAM_BYTES_MAX));
+  private static Program read(Decoder in, int version) {
+    in.version(version, "the program");
+    Header header = HeaderCodec.read(in, version);
+    TypeCodec types = new TypeCodec(in, version);
+    Linear fuel = types.readLinear(header.inputs());
+    Proc body = new TermReader(in, types).read();
+    return new Program(header, fuel, body, in.text(Limits.PROGRAM_BYTES_MAX), version);
   }
 }

@@ -15,6 +15,7 @@ final class TermReader {
   private static final Pattern.Form[] FORMS = Pattern.Form.values();
 
   private final Decoder in;
+  private final TypeCodec types;
   // Storing into an array of an interface would test each node's type once more.
   private Object[] nodes = new Object[32];
   private int[] depths = new int[32];
@@ -23,8 +24,9 @@ final class TermReader {
   /** The depth of the deepest child that the node being read has taken. */
   private int childDepth;
 
-  TermReader(Decoder in) {
+  TermReader(Decoder in, TypeCodec types) {
     this.in = in;
+    this.types = types;
   }
 
   Proc read() {
@@ -41,7 +43,8 @@ final class TermReader {
   private Node node(int tag) {
     return switch (tag) {
       case Tag.PAR -> par();
-      case Tag.NEW -> new Proc.New(slot(), in.list(Limits.SLOTS_MAX, ChannelType::read), proc());
+      case Tag.NEW ->
+          new Proc.New(slot(), in.list(Limits.SLOTS_MAX, _ -> types.readType()), proc());
       case Tag.SEND -> send(at());
       case Tag.RECEIVE -> receive(at());
       case Tag.IF -> conditional(at(), proc(), proc());
@@ -82,7 +85,7 @@ final class TermReader {
   private Proc send(int at) {
     boolean persistent = in.bool();
     Expr timeMs = in.bool() ? expr() : null;
-    Shape shape = TypeCodec.readShape(in);
+    Shape shape = types.readShape();
     List<Expr> arguments = exprs(shape.arity());
     return new Proc.Send(at, expr(), shape, arguments, persistent, timeMs);
   }
@@ -95,14 +98,14 @@ final class TermReader {
       deadline = new Proc.Deadline(expr(), otherwise);
     }
     Body body = body();
-    Linear reserve = TypeCodec.readLinear(in, body.captures().size());
+    Linear reserve = types.readLinear(body.captures().size());
     Proc.Bind[] binds = new Proc.Bind[in.count(Limits.JOIN_MAX)];
     if (binds.length == 0) {
       throw new MalformedException("a receive has no channel");
     }
     for (int i = binds.length - 1; i >= 0; i--) {
       boolean peek = in.bool();
-      Shape shape = TypeCodec.readShape(in);
+      Shape shape = types.readShape();
       List<Pattern> patterns = patterns(shape.arity());
       binds[i] = new Proc.Bind(expr(), shape, patterns, peek);
     }
@@ -124,7 +127,7 @@ final class TermReader {
 
   private Proc fund(int at, int stack, Proc otherwise) {
     Body body = body();
-    Linear need = TypeCodec.readLinear(in, body.captures().size());
+    Linear need = types.readLinear(body.captures().size());
     return new Proc.Fund(at, stack, need, body, otherwise);
   }
 

@@ -1,5 +1,6 @@
 package tollgate.kernel;
 
+import java.util.Objects;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -13,7 +14,19 @@ final class TypeCodec {
   private static final int CODE = 0x20;
   private static final int CHAN = 0x21;
 
-  private TypeCodec() {}
+  /** The bits of a measure's last byte. */
+  private static final int NATURAL = 1;
+
+  private static final int HAS_FACTOR = 2;
+
+  private final Decoder in;
+  private final boolean readsProducts;
+
+  /** A reader of the types in a program of this version. */
+  TypeCodec(Decoder in, int version) {
+    this.in = in;
+    this.readsProducts = version >= ProgramCodec.NONLINEAR_VERSION;
+  }
 
   static void write(ChannelType type, Encoder out) {
     out.list(type.shapes(), TypeCodec::write);
@@ -34,20 +47,27 @@ final class TypeCodec {
   static void write(Linear form, Encoder out) {
     out.nat(form.constant()).nat(form.terms().size());
     for (Linear.Term term : form.terms()) {
-      Measure measure = term.measure();
-      out.nat(term.coefficient()).nat(measure.high() + 1L).nat(measure.low() + 1L);
-      out.signed(measure.offset()).bool(measure.natural());
+      write(term.measure(), out.nat(term.coefficient()));
     }
   }
 
-  static ChannelType readType(Decoder in) {
+  private static void write(Measure measure, Encoder out) {
+    Measure times = measure.times();
+    out.nat(measure.high() + 1L).nat(measure.low() + 1L).signed(measure.offset());
+    out.u8((measure.natural() ? NATURAL : 0) | (times == null ? 0 : HAS_FACTOR));
+    if (times != null) {
+      write(times, out);
+    }
+  }
+
+  ChannelType readType() {
     int count = in.count(Limits.ARITY_MAX + 1);
     if (count == 0) {
       return ChannelType.PLAIN;
     }
     Shape[] shapes = new Shape[count];
     for (int i = 0; i < count; i++) {
-      shapes[i] = readShape(in);
+      shapes[i] = readShape();
       if (i > 0 && shapes[i].arity() <= shapes[i - 1].arity()) {
         throw new MalformedException("a type's shapes are not in ascending order of arity");
       }
@@ -55,12 +75,12 @@ final class TypeCodec {
     return new ChannelType(Frozen.of(shapes));
   }
 
-  static Shape readShape(Decoder in) {
-    return readShape(in, true);
+  Shape readShape() {
+    return readShape(true);
   }
 
   /** Reads a form over variables below a bound. */
-  static Linear readLinear(Decoder in, int variables) {
+  Linear readLinear(int variables) {
     long constant = in.nat();
     int count = in.count(Limits.TERMS_MAX);
     if (count == 0) {
@@ -69,22 +89,43 @@ final class TypeCodec {
     Linear.Term[] terms = new Linear.Term[count];
     for (int i = 0; i < count; i++) {
       long coefficient = in.nat();
-      int high = in.natUpTo(variables) - 1;
-      int low = in.natUpTo(variables) - 1;
-      if (coefficient == 0 || high == low) {
-        throw new MalformedException("a term of a linear form is constant");
+      Measure measure = readMeasure(variables, false);
+      if (coefficient == 0) {
+        throw constantTerm();
       }
       for (int j = 0; j < i; j++) {
-        if (terms[j].measure().high() == high && terms[j].measure().low() == low) {
+        Measure other = terms[j].measure();
+        if (other.high() == measure.high()
+            && other.low() == measure.low()
+            && Objects.equals(other.times(), measure.times())) {
           throw new MalformedException("a linear form has two terms over the same variables");
         }
       }
-      terms[i] = new Linear.Term(coefficient, new Measure(high, low, in.signed(), in.bool()));
+      terms[i] = new Linear.Term(coefficient, measure);
     }
     return new Linear(constant, Frozen.of(terms));
   }
 
-  private static Shape readShape(Decoder in, boolean mayHoldChan) {
+  private Measure readMeasure(int variables, boolean isFactor) {
+    int high = in.natUpTo(variables) - 1;
+    int low = in.natUpTo(variables) - 1;
+    if (high == low) {
+      throw constantTerm();
+    }
+    long offset = in.signed();
+    if (!readsProducts) {
+      return new Measure(high, low, offset, in.bool());
+    }
+    int bits = in.natUpTo(isFactor ? 0 : NATURAL | HAS_FACTOR);
+    Measure times = (bits & HAS_FACTOR) == 0 ? null : readMeasure(variables, true);
+    return new Measure(high, low, offset, (bits & NATURAL) != 0, times);
+  }
+
+  private static MalformedException constantTerm() {
+    return new MalformedException("a term of a linear form is constant");
+  }
+
+  private Shape readShape(boolean mayHoldChan) {
     Sort[] fields = new Sort[in.count(Limits.ARITY_MAX)];
     for (int i = 0; i < fields.length; i++) {
       int tag = in.u8();
@@ -93,11 +134,11 @@ final class TypeCodec {
       } else if (tag == CODE) {
         fields[i] = new Sort.Code(in.nat());
       } else if (tag == CHAN && mayHoldChan) {
-        fields[i] = new Sort.Chan(readShape(in, false));
+        fields[i] = new Sort.Chan(readShape(false));
       } else {
         throw new MalformedException("a field has an unknown sort, or a Chan inside a Chan");
       }
     }
-    return new Shape(Frozen.of(fields), readLinear(in, fields.length));
+    return new Shape(Frozen.of(fields), readLinear(fields.length));
   }
 }

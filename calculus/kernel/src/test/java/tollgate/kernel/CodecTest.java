@@ -59,8 +59,8 @@ class CodecTest {
   @Test
   void anotherVersionIsNamed() {
     byte[] bytes = ProgramCodec.encode(Samples.program());
-    bytes[0] = 2;
-    assertThatThrownBy(() -> ProgramCodec.decode(bytes)).hasMessageContaining("version 2");
+    bytes[0] = 3;
+    assertThatThrownBy(() -> ProgramCodec.decode(bytes)).hasMessageContaining("version 3");
   }
 
   @Test

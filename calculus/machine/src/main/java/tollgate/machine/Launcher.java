@@ -60,7 +60,7 @@ final class Launcher {
     List<Hash> purses = instance.purses();
     Value[] frame = new Value[header.slots()];
     int slot = 0;
-    for (var argument : instance.arguments()) {
+    for (var argument : instance.inputs()) {
       frame[slot++] = Value.of(argument);
     }
     for (Hash purse : purses) {

@@ -31,7 +31,7 @@ final class Plain {
   private int terms;
 
   private Plain(Header header) {
-    firstImportSlot = header.parameters().size() + header.purses().size();
+    firstImportSlot = header.inputs() + header.purses().size();
     endImportSlot = firstImportSlot + header.imports().size();
   }
 

@@ -42,8 +42,7 @@ class StoriesTest {
       case Proof proof -> {
         Program program = proof.program().program();
         StringBuilder text = new StringBuilder("fuel ");
-        text.append(
-            Notation.of(program.fuel(), it -> program.header().parameters().get(it).name()));
+        text.append(Notation.of(program.fuel(), program.header()));
         program
             .header()
             .publications()

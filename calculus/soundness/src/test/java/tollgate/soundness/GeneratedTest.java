@@ -8,11 +8,13 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Fault;
 
@@ -108,7 +110,7 @@ class GeneratedTest {
       bytes[at] = (byte) (i % 2 == 0 ? bytes[at] - 1 : random.nextInt(40));
       if (Checker.check(bytes) instanceof VerifiedProgram mutant
           && mutant.program().header().equals(programs.get(victim).header())
-          && mutant.program().fuel().at(slot -> scenario.arguments().get(slot).size()) >= 0) {
+          && mutant.instantiate(scenario.arguments(), List.of(Hash.ZERO)) instanceof Instance) {
         programs.set(victim, mutant.program());
         Scenario mutated = new Scenario(programs, scenario.arguments());
         Reference.run(mutated, i);

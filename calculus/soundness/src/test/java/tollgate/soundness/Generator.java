@@ -17,6 +17,7 @@ import tollgate.kernel.Body;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Measure;
@@ -25,6 +26,7 @@ import tollgate.kernel.Pattern;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.kernel.Sort.Basic;
@@ -38,6 +40,8 @@ import tollgate.soundness.Scope.Kind;
 final class Generator {
   static final String LABEL = "service";
   private static final int PROGRAMS_MAX = 3;
+  private static final Formula HALF_OF_N =
+      new Formula.Binary(Formula.Operator.DIVIDE, new Formula.Input(0), new Formula.Literal(2));
 
   /** A kind of message. Each has its own arity, so that one name can carry them all. */
   private record Line(List<Kind> kinds, List<Sort> sorts, Form toll) {}
@@ -47,6 +51,10 @@ final class Generator {
 
   private final Random random;
   private final Draft draft;
+
+  /** A third of the seeds have a formula, and products of measures. */
+  private final boolean isNonlinear;
+
   private final List<Line> lines = new ArrayList<>();
   private int holes;
   private int positions = PROGRAMS_MAX;
@@ -54,6 +62,7 @@ final class Generator {
   Generator(long seed, Draft draft) {
     this.random = new Random(new Random(seed).nextLong());
     this.draft = draft;
+    this.isNonlinear = seed % 3 == 2;
   }
 
   /** The position that stands for a program's root. */
@@ -102,6 +111,7 @@ final class Generator {
     Header header =
         new Header(
             List.of(new Header.Parameter("n", Basic.INT), new Header.Parameter("xs", Basic.LIST)),
+            isNonlinear ? List.of(HALF_OF_N) : List.of(),
             List.of("payer"),
             index == 0 ? List.of() : List.of(new Header.Import(LABEL, type())),
             index > 0
@@ -109,9 +119,18 @@ final class Generator {
                 : List.of(new Header.Publication(LABEL, Header.Publication.NO_SUFFIX, type())),
             List.of(),
             List.of(new Header.Draw(0, new Header.Amount.Money(Linear.of(random.nextInt(1, 40))))));
-    Form fuel = form(0, List.of(Measure.of(0), Measure.of(1)));
+    Form fuel =
+        form(
+            0,
+            isNonlinear
+                ? List.of(
+                    Measure.of(0), Measure.of(1), Measure.of(2), Measure.of(2).times(Measure.of(1)))
+                : List.of(Measure.of(0), Measure.of(1)));
     draft.hands.put(rootOf(index), new Draft.Hand(List.of(fuel), false));
-    Scope scope = empty.with(Kind.NUMBER, Kind.LIST, Kind.ADDRESS, Kind.NAME, Kind.STACK);
+    Scope arguments = empty.with(Kind.NUMBER, Kind.LIST);
+    Scope scope =
+        (isNonlinear ? arguments.with(Kind.NUMBER) : arguments)
+            .with(Kind.ADDRESS, Kind.NAME, Kind.STACK);
     List<Proc> parts = new ArrayList<>();
     for (Line line : lines) {
       parts.add(
@@ -126,7 +145,12 @@ final class Generator {
     parts.replaceAll(
         part -> scope.oneIn(4) ? part : placed(at -> new Proc.Try(at, part, Proc.NIL)));
     Proc body = new Proc.Par(parts);
-    return new Program(header, draft.fill(fuel), body, "");
+    return new Program(
+        header,
+        draft.fill(fuel),
+        body,
+        "",
+        isNonlinear ? ProgramCodec.NONLINEAR_VERSION : ProgramCodec.LINEAR_VERSION);
   }
 
   private Proc proc(Scope scope, int depth) {
@@ -350,6 +374,9 @@ final class Generator {
     }
     if (!lists.isEmpty() && !scope.oneIn(4)) {
       measures.add(Measure.of(lists.getLast()));
+    }
+    if (isNonlinear && !measures.isEmpty() && !measures.getLast().natural() && !scope.oneIn(3)) {
+      measures.add(measures.getFirst().times(measures.getLast()));
     }
     return measures;
   }

@@ -93,6 +93,8 @@ final class Reference {
   private void deploy(Program program, List<Data> arguments, List<Name> published) {
     Header header = program.header();
     List<Object> frame = new ArrayList<>(arguments.stream().map(Values::of).toList());
+    // The generator's one formula.
+    header.formulas().forEach(_ -> frame.add((Long) frame.getFirst() / 2));
     header.purses().forEach(_ -> frame.add(Values.ADDRESS));
     header.imports().forEach(_ -> frame.add(new Values.SendOnly(published.getFirst())));
     for (Header.Publication publication : header.publications()) {

@@ -99,17 +99,21 @@ final class Values {
   static long evaluate(Linear form, List<Object> values) {
     BigInteger total = BigInteger.valueOf(form.constant());
     for (Linear.Term term : form.terms()) {
-      Measure m = term.measure();
-      BigInteger difference =
-          size(values, m.high())
-              .subtract(size(values, m.low()))
-              .add(BigInteger.valueOf(m.offset()));
-      require(!m.natural() || difference.signum() >= 0);
       total =
           total.add(
-              difference.max(BigInteger.ZERO).multiply(BigInteger.valueOf(term.coefficient())));
+              evaluate(term.measure(), values).multiply(BigInteger.valueOf(term.coefficient())));
     }
     return total.min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+  }
+
+  private static BigInteger evaluate(Measure m, List<Object> values) {
+    BigInteger difference =
+        size(values, m.high()).subtract(size(values, m.low())).add(BigInteger.valueOf(m.offset()));
+    require(!m.natural() || difference.signum() >= 0);
+    Measure times = m.times();
+    return difference
+        .max(BigInteger.ZERO)
+        .multiply(times == null ? BigInteger.ONE : evaluate(times, values));
   }
 
   static boolean hasSort(Object value, Sort sort) {

@@ -57,7 +57,16 @@ enum Weakening {
   INSERT_ADDS_NOTHING("Primitives", "Basic.SET, Size.shift(a.size(), 1)", "Basic.SET, a.size()"),
   BOUND_IS_SUBTRACTED("Size", "|| !b.exact", ""),
   REST_IS_TOO_SHORT("Patterns", "whole.size(), -items", "whole.size(), -items - 1"),
-  SIZE_SURVIVES_CAPTURE("Known", "&& size.isConstant()", "");
+  SIZE_SURVIVES_CAPTURE("Known", "&& size.isConstant()", ""),
+  PRODUCT_IS_PAID_ONCE(
+      "Account", "term.measure(), factor, values)", "term.measure(), ABSENT, values)"),
+  FACTOR_MAY_GROW("Account", "&& offset <= measures[factor].offset()", ""),
+  FACTOR_MAY_BE_A_SUM("Account", "|| times.extra() != NONE", ""),
+  FACTOR_MAY_BE_NEGATIVE("Account", "Math.max(0, offset)", "offset"),
+  ANY_FACTOR_WILL_DO("Account", "&& factors[i] == factor", ""),
+  REST_IS_NOT_MULTIPLIED("Account", "factor == ABSENT ? CONSTANT : TERMS + factor", "CONSTANT"),
+  OFFSETS_ARE_MERGED("Account", "&& measures[known].offset() == m.offset()", ""),
+  EVERY_SIZE_HAS_A_LIMIT("Account", "&& values.apply(m.high()).isCollection()", "");
 
   final String className;
   final String sound;

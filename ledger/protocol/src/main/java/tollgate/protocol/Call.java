@@ -40,7 +40,7 @@ public final class Call {
     } catch (MalformedException e) {
       return unfit("its arguments do not decode: " + e.getMessage());
     }
-    return switch (program.instantiate(arguments, parties.purses())) {
+    return switch (program.instantiate(arguments, parties.purses(), intent.window().fromMs())) {
       case Instance instance -> new Verdict.Valid<>(new Call(id, intent, parties, instance));
       case tollgate.kernel.check.Refusal refusal -> unfit(refusal.message());
     };

@@ -16,7 +16,7 @@ public final class Interfaces {
 
   public static Map<String, @Nullable Object> of(VerifiedProgram verified) {
     Header header = verified.program().header();
-    IntFunction<String> parameter = index -> header.parameters().get(index).name();
+    IntFunction<String> parameter = index -> Notation.input(header, index);
     return Json.object(
         "hash", verified.hash(),
         "bytes", verified.bytes().length,

@@ -26,6 +26,10 @@ final class Account {
   private static final int ABSENT = -1;
 
   private final Measure[] measures = new Measure[Limits.MEASURES_MAX];
+
+  /** For each measure, the place of the one that it is multiplied by, if any. */
+  private final int[] factors = new int[Limits.MEASURES_MAX];
+
   private final long[] hand = new long[TERMS + Limits.MEASURES_MAX];
   private int count;
 
@@ -46,16 +50,29 @@ final class Account {
     hand[CONSTANT] = addExact(hand[CONSTANT], form.constant());
     for (int t = 0; t < form.terms().size(); t++) {
       Linear.Term term = form.terms().get(t);
-      Refuse.unless(count < Limits.MEASURES_MAX, Cause.LIMIT, "a hand has too many measures");
-      Measure m = term.measure();
-      int high = m.high() == NONE ? NONE : first + m.high();
-      int low = m.low() == NONE ? NONE : first + m.low();
-      long floor = m.natural() ? Math.negateExact(m.offset()) : NO_FLOOR;
-      boolean isNatural = low == NONE && values[m.high()].isNeverNegative();
-      floors[count] = isNatural ? Math.max(floor, 0) : floor;
-      hand[TERMS + count] = term.coefficient();
-      measures[count++] = new Measure(high, low, m.offset(), m.natural());
+      Measure times = term.measure().times();
+      int factor = times == null ? ABSENT : hold(times, ABSENT, values, first);
+      int i = hold(term.measure(), factor, values, first);
+      hand[TERMS + i] = addExact(hand[TERMS + i], term.coefficient());
     }
+  }
+
+  /** The place of a measure in hand, which has the coefficient 0 if it is new. */
+  private int hold(Measure m, int factor, Known[] values, int first) {
+    int high = m.high() == NONE ? NONE : first + m.high();
+    int low = m.low() == NONE ? NONE : first + m.low();
+    int known = find(high, low, factor);
+    if (known != ABSENT && measures[known].offset() == m.offset()) {
+      return known;
+    }
+    Refuse.unless(count < Limits.MEASURES_MAX, Cause.LIMIT, "a hand has too many measures");
+    long floor = m.natural() ? Math.negateExact(m.offset()) : NO_FLOOR;
+    boolean isNatural = low == NONE && values[m.high()].isNeverNegative();
+    floors[count] = isNatural ? Math.max(floor, 0) : floor;
+    hand[TERMS + count] = 0;
+    factors[count] = factor;
+    measures[count] = new Measure(high, low, m.offset(), m.natural());
+    return count++;
   }
 
   /** Steps that this activation takes itself. */
@@ -75,42 +92,81 @@ final class Account {
     for (int t = 0; t < form.terms().size(); t++) {
       Linear.Term term = form.terms().get(t);
       Measure m = term.measure();
-      Known high = m.high() == NONE ? Known.ZERO : values.apply(m.high());
-      Size low = m.low() == NONE ? Size.ZERO : values.apply(m.low()).size();
+      Measure times = m.times();
       boolean paid =
-          pay(term, Size.difference(high.size(), low))
-              || (high.isCollection() && pay(term, Size.difference(Size.ITEMS_MAX, low)));
+          times == null
+              ? pay(term.coefficient(), m, ABSENT, values)
+              : payProduct(term, bound(times, values), times.offset(), values)
+                  || payProduct(term, boundByLimit(times, values), times.offset(), values);
       Refuse.unless(
           paid, Cause.UNKNOWN_SIZE, "a cost depends on a size that nothing in hand pays for");
     }
   }
 
+  /** A product's factor is charged as a constant, or as one measure in hand that is no less. */
+  private boolean payProduct(
+      Linear.Term term, @Nullable Size times, long shift, IntFunction<Known> values) {
+    if (times == null || times.extra() != NONE) {
+      return false;
+    }
+    long offset = addExact(times.offset(), shift);
+    if (times.isConstant()) {
+      return pay(
+          multiplyExact(term.coefficient(), Math.max(0, offset)), term.measure(), ABSENT, values);
+    }
+    int factor = find(times.plus(), times.minus(), ABSENT);
+    return factor != ABSENT
+        && offset <= measures[factor].offset()
+        && pay(term.coefficient(), term.measure(), factor, values);
+  }
+
+  private boolean pay(long rate, Measure m, int factor, IntFunction<Known> values) {
+    return pay(rate, bound(m, values), m.offset(), factor)
+        || pay(rate, boundByLimit(m, values), m.offset(), factor);
+  }
+
+  /** A bound on a measure's {@code high - low}. */
+  private static @Nullable Size bound(Measure m, IntFunction<Known> values) {
+    return Size.difference(size(m.high(), values), size(m.low(), values));
+  }
+
+  /** The same from the limit on a collection's length, if {@code high} is one. */
+  private static @Nullable Size boundByLimit(Measure m, IntFunction<Known> values) {
+    boolean isLimited = m.high() != NONE && values.apply(m.high()).isCollection();
+    return isLimited ? Size.difference(Size.ITEMS_MAX, size(m.low(), values)) : null;
+  }
+
+  private static @Nullable Size size(int variable, IntFunction<Known> values) {
+    return variable == NONE ? Size.ZERO : values.apply(variable).size();
+  }
+
   /**
-   * Pays for {@code max(0, bound + offset)}, if the bound's variables are measures in hand. With
-   * {@code m} their sum, it is at most {@code m + max(rest, -least)}: {@code rest} is the constant
-   * left over, and {@code least} is what {@code m} is known to reach.
+   * Pays for {@code max(0, bound + shift)} times a factor, if the bound's variables are measures in
+   * hand with that factor. With {@code m} their sum, it is at most {@code m + max(rest, -least)}:
+   * {@code rest} is the constant left over, and {@code least} is what {@code m} is known to reach.
    */
-  private boolean pay(Linear.Term term, @Nullable Size bound) {
+  private boolean pay(long rate, @Nullable Size bound, long shift, int factor) {
     if (bound == null) {
       return false;
     }
-    int first = find(bound.plus(), bound.minus());
-    int second = find(bound.extra(), NONE);
+    int first = find(bound.plus(), bound.minus(), factor);
+    int second = find(bound.extra(), NONE, factor);
     if ((first == ABSENT && !bound.isConstant()) || (second == ABSENT && bound.extra() != NONE)) {
       return false;
     }
-    long rest = addExact(bound.offset(), term.measure().offset());
+    long rest = addExact(bound.offset(), shift);
     long least = 0;
     for (int i : new int[] {first, second}) {
       if (i != ABSENT) {
         long offset = measures[i].offset();
-        need[TERMS + i] = addExact(need[TERMS + i], term.coefficient());
+        long floor = floors[find(measures[i].high(), measures[i].low())];
+        need[TERMS + i] = addExact(need[TERMS + i], rate);
         rest = subtractExact(rest, offset);
-        least =
-            addExact(least, floors[i] == NO_FLOOR ? 0 : Math.max(0, addExact(floors[i], offset)));
+        least = addExact(least, floor == NO_FLOOR ? 0 : Math.max(0, addExact(floor, offset)));
       }
     }
-    pay(multiplyExact(term.coefficient(), Math.max(rest, -least)));
+    int unit = factor == ABSENT ? CONSTANT : TERMS + factor;
+    need[unit] = addExact(need[unit], multiplyExact(rate, Math.max(rest, -least)));
     return true;
   }
 
@@ -149,6 +205,16 @@ final class Account {
     }
   }
 
+  private int find(int high, int low, int factor) {
+    for (int i = 0; i < count; i++) {
+      if (measures[i].high() == high && measures[i].low() == low && factors[i] == factor) {
+        return i;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** The first measure over two inputs, which keeps the floor for all of them. */
   private int find(int high, int low) {
     for (int i = 0; i < count; i++) {
       if (measures[i].high() == high && measures[i].low() == low) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Header;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Node;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
@@ -29,9 +30,14 @@ public final class Checker {
 
   /** Decodes and checks a program. It keeps the array, which no one may change afterwards. */
   public static Verdict check(byte[] bytes) {
+    return check(bytes, ProgramCodec.VERSION_MAX);
+  }
+
+  /** The same, as a release that knows no version of programs above this one. */
+  public static Verdict check(byte[] bytes, int versionMax) {
     Checker checker = new Checker();
     try {
-      Program program = ProgramCodec.decode(bytes);
+      Program program = ProgramCodec.decode(bytes, versionMax);
       checker.check(program);
       return new VerifiedProgram(program, checker.sites, bytes);
     } catch (MalformedException e) {
@@ -90,8 +96,11 @@ public final class Checker {
   }
 
   private static Known[] rootFrame(Header header) {
+    Refuse.unless(
+        header.slots() <= Limits.SLOTS_MAX, Cause.LIMIT, "the header has too many entries");
     List<Known> slots = new ArrayList<>(header.slots());
     header.parameters().forEach(each -> slots.add(Known.of(each.sort(), null).expect(false)));
+    header.formulas().forEach(_ -> slots.add(Known.of(Basic.INT, null)));
     header.purses().forEach(_ -> slots.add(Known.ANY));
     header.imports().forEach(each -> slots.add(Known.name(each.type())));
     for (Header.Publication each : header.publications()) {

@@ -35,8 +35,10 @@ final class Frame {
       }
     }
     for (int i = 0; i < funds.terms().size(); i++) {
-      forgetSize(funds.terms().get(i).measure().high());
-      forgetSize(funds.terms().get(i).measure().low());
+      for (Measure m = funds.terms().get(i).measure(); m != null; m = m.times()) {
+        forgetSize(m.high());
+        forgetSize(m.low());
+      }
     }
   }
 

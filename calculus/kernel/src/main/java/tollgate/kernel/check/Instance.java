@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Locale;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
 import tollgate.kernel.Header.Amount;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
 
@@ -21,6 +23,7 @@ public final class Instance implements Instantiation {
 
   private final VerifiedProgram program;
   private final List<Data> arguments;
+  private final List<Data> inputs;
   private final List<Hash> purses;
   private final long unwrapSteps;
   private final long fuel;
@@ -29,13 +32,17 @@ public final class Instance implements Instantiation {
   private final List<Claim> demand = new ArrayList<>(2);
   private final List<String> labels = new ArrayList<>(0);
 
-  Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses) {
+  Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses, long startMs) {
     this.program = program;
     this.arguments = arguments;
     this.purses = purses;
     Header header = program.program().header();
     expectCount("purses", header.purses().size(), purses.size());
     unwrapSteps = Steps.unwrap(program.bytes().length + weighArguments(header.parameters()));
+    inputs = header.formulas().isEmpty() ? arguments : new ArrayList<>(arguments);
+    for (Formula formula : header.formulas()) {
+      inputs.add(derive(formula, startMs));
+    }
     fuel = add(unwrapSteps, evaluate(program.program().fuel()));
     claim(purses.getFirst(), fuel);
 
@@ -59,6 +66,11 @@ public final class Instance implements Instantiation {
 
   public List<Data> arguments() {
     return arguments;
+  }
+
+  /** The arguments and then the values of the formulas, with which the root frame starts. */
+  public List<Data> inputs() {
+    return Collections.unmodifiableList(inputs);
   }
 
   public List<Hash> purses() {
@@ -111,6 +123,27 @@ public final class Instance implements Instantiation {
     return total;
   }
 
+  private Data derive(Formula formula, long startMs) {
+    try {
+      return new Data.Int(evaluate(formula, startMs));
+    } catch (ArithmeticException _) {
+      String written = Notation.input(program.program().header(), inputs.size());
+      throw new Refused(
+          Cause.ARGUMENTS, "the arguments make " + written + " overflow, divide by 0 or never end");
+    }
+  }
+
+  private long evaluate(Formula formula, long startMs) {
+    return switch (formula) {
+      case Formula.Input input -> inputs.get(input.index()).size();
+      case Formula.Literal literal -> literal.value();
+      case Formula.Start _ -> startMs;
+      case Formula.Binary it ->
+          it.operator().apply(evaluate(it.left(), startMs), evaluate(it.right(), startMs));
+      case Amount.Sum sum -> evaluate(sum);
+    };
+  }
+
   private long evaluate(Amount amount) {
     return switch (amount) {
       case Amount.Money money -> evaluate(money.form());
@@ -120,7 +153,7 @@ public final class Instance implements Instantiation {
   }
 
   private long evaluate(Linear form) {
-    long tokens = form.at(parameter -> arguments.get(parameter).size());
+    long tokens = form.at(input -> inputs.get(input).size());
     Refuse.unless(
         tokens != Linear.NOT_NATURAL, Cause.ARGUMENTS, "the arguments make a count negative");
     return tokens;

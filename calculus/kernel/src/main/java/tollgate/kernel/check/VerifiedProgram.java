@@ -32,6 +32,11 @@ public final class VerifiedProgram implements Verdict {
     return program;
   }
 
+  /** See {@link ProgramCodec}. */
+  public int version() {
+    return program.version();
+  }
+
   /** The encoding, which no one may change. */
   public byte[] bytes() {
     return bytes;
@@ -63,10 +68,19 @@ public final class VerifiedProgram implements Verdict {
     return Objects.requireNonNull(indexes.get(site), "not a site of this program");
   }
 
-  /** Prices one call, in time linear in its arguments and without looking at the code. */
+  /** Prices a call that is valid from the time 0. */
   public Instantiation instantiate(List<Data> arguments, List<Hash> purses) {
+    return instantiate(arguments, purses, 0);
+  }
+
+  /**
+   * Prices one call, in time linear in its arguments and without looking at the code.
+   *
+   * @param startMs the time from which it is valid
+   */
+  public Instantiation instantiate(List<Data> arguments, List<Hash> purses, long startMs) {
     try {
-      return new Instance(this, List.copyOf(arguments), List.copyOf(purses));
+      return new Instance(this, List.copyOf(arguments), List.copyOf(purses), startMs);
     } catch (Refused e) {
       return e.at(Position.NONE);
     }

@@ -58,7 +58,7 @@ final class ProveCommand implements Action {
     Program program = verified.program();
     Header header = program.header();
     Instance instance = instantiate(verified);
-    String fuel = Notation.of(program.fuel(), index -> header.parameters().get(index).name());
+    String fuel = Notation.of(program.fuel(), header);
     Map<String, String> parameters = new LinkedHashMap<>();
     header.parameters().forEach(it -> parameters.put(it.name(), Notation.of(it.sort())));
     Map<String, String> publishes = new LinkedHashMap<>();
