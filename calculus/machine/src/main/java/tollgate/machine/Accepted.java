@@ -1,8 +1,6 @@
 package tollgate.machine;
 
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance;
 
@@ -11,19 +9,8 @@ import tollgate.kernel.check.Instance;
  *
  * @param imports one for each import in the program's header, from {@link Machine#published}
  * @param signers their addresses. The first is the deployer, under whom it publishes
- * @param booking what the cut's {@link Bookings} took for it, whose price was debited too
  */
-public record Accepted(
-    Hash id,
-    Instance instance,
-    List<Publication> imports,
-    List<Hash> signers,
-    @Nullable Booking booking) {
-  /** One for which nothing is set aside. */
-  public Accepted(Hash id, Instance instance, List<Publication> imports, List<Hash> signers) {
-    this(id, instance, imports, signers, null);
-  }
-
+public record Accepted(Hash id, Instance instance, List<Publication> imports, List<Hash> signers) {
   public Accepted {
     if (signers.isEmpty()) {
       throw new IllegalArgumentException("a deployment needs a signer");
@@ -35,12 +22,6 @@ public record Accepted(
 
   /** All that was debited, the payer first. */
   public List<Instance.Claim> demand() {
-    if (booking == null || booking.tokens() == 0) {
-      return instance.demand();
-    }
-    List<Instance.Claim> demand = new ArrayList<>(instance.demand());
-    Instance.Claim fuel = demand.getFirst();
-    demand.set(0, new Instance.Claim(fuel.purse(), fuel.amount() + booking.tokens()));
-    return demand;
+    return instance.demand();
   }
 }

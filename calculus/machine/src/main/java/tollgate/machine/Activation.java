@@ -113,23 +113,6 @@ final class Activation implements Patterns.Slots {
     return effects;
   }
 
-  /** The addresses that the effects deposit tokens in, or make their home. */
-  List<Hash> payees() {
-    List<Hash> payees = new ArrayList<>();
-    for (Effect effect : effects) {
-      if (effect instanceof Effect.Deposit(Stack stack, Hash purse) && stack.tokens() > 0) {
-        payees.add(purse);
-      } else if (effect instanceof Effect.Rehome(Stack stack, Hash home) && stack.tokens() > 0) {
-        payees.add(home);
-      }
-    }
-    return payees;
-  }
-
-  boolean retires() {
-    return effects.stream().anyMatch(Effect.Retire.class::isInstance);
-  }
-
   /** The place in the source that a fault would name. */
   int at() {
     return at;

@@ -13,7 +13,6 @@ final class Cut {
   private final Primitives primitives = new Primitives(meter);
   private final Books books;
   private final Queues queues;
-  private final Reservations reservations;
 
   Cut(State state, long height, long timeMs, int deployments) {
     this.state = state;
@@ -21,7 +20,6 @@ final class Cut {
     this.timeMs = timeMs;
     this.books = new Books(state, meter, deployments);
     this.queues = new Queues(state);
-    this.reservations = new Reservations(state, books);
   }
 
   State state() {
@@ -46,10 +44,6 @@ final class Cut {
 
   Books books() {
     return books;
-  }
-
-  Reservations reservations() {
-    return reservations;
   }
 
   Queues queues() {

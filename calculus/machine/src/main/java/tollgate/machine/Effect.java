@@ -5,7 +5,6 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.machine.state.Port;
-import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
@@ -19,34 +18,14 @@ sealed interface Effect {
     return 0;
   }
 
-  /** The footprint of the term that it adds to the state, without the fuel, or 0. */
-  default long footprint() {
-    return 0;
-  }
-
   /** The time is meaningful only if the term has one. */
-  record Send(Proc.Send term, Port port, Rope fields, long fuel, long timeMs) implements Effect {
-    @Override
-    public long footprint() {
-      return port.isConsole() && term.timeMs() == null ? 0 : Term.footprint(fields, 1);
-    }
-  }
+  record Send(Proc.Send term, Port port, Rope fields, long fuel, long timeMs) implements Effect {}
 
   record Park(Proc.Receive term, List<Port> ports, Rope captures, long fuel, long deadlineMs)
-      implements Effect {
-    @Override
-    public long footprint() {
-      return Term.footprint(captures, ports.size());
-    }
-  }
+      implements Effect {}
 
   /** A new activation, whose hand is the fuel and then the funds. */
-  record Start(Author author, Node site, Rope captures, long fuel, Stack funds) implements Effect {
-    @Override
-    public long footprint() {
-      return Term.footprint(captures, 1) + funds.footprint();
-    }
-  }
+  record Start(Author author, Node site, Rope captures, long fuel, Stack funds) implements Effect {}
 
   record Deposit(Stack stack, Hash purse) implements Effect {}
 
@@ -54,24 +33,11 @@ sealed interface Effect {
 
   record Rehome(Stack stack, Hash home) implements Effect {}
 
-  /** Keeps room for a payee that the table of purses has no place for. It is judged apart. */
-  record Lodge(Hash address) implements Effect {}
-
   record Emit(List<Hash> topics, String text) implements Effect {}
 
-  record Publish(String label, Name name) implements Effect {
-    @Override
-    public long footprint() {
-      return Term.footprint(Rope.of(name), 0);
-    }
-  }
+  record Publish(String label, Name name) implements Effect {}
 
-  record Register(String uri, Value value) implements Effect {
-    @Override
-    public long footprint() {
-      return Term.footprint(Rope.of(value), 0);
-    }
-  }
+  record Register(String uri, Value value) implements Effect {}
 
   record Retire() implements Effect {}
 }

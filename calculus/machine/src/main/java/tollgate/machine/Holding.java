@@ -63,8 +63,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     return switch (term) {
       case Message _ -> at(amount, Kind.MESSAGE, term);
       case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());
-      case Term.Reservation it ->
-          in(amount, Kind.DEPOSIT, it.deployment(), it.program(), Position.NONE);
+      case Term.Deposit it -> in(amount, Kind.DEPOSIT, it.subject(), Hash.ZERO, Position.NONE);
       case Task task ->
           switch (task.work()) {
             case Task.Arrival arrival -> at(amount, Kind.QUEUED, arrival.term());

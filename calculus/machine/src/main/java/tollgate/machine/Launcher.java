@@ -6,7 +6,6 @@ import tollgate.codec.Invariant;
 import tollgate.codec.Recent;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
@@ -31,27 +30,18 @@ final class Launcher {
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
     Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
-    Code code = codeOf(instance.program(), cut);
+    Code code = codes.getOrAdd(instance.program().hash(), () -> new Code(instance.program()));
     Author author = new Author(serial, id, code, deployment.signers(), instance.labels());
     run.addNames(instance.labels().size());
     cut.state().add(run);
     cut.books().turnTo(run);
     cut.books().debit(demand);
-    if (deployment.booking() != null) {
-      cut.reservations().begin(author, instance.purses().getFirst(), deployment.booking());
-    }
 
     Stack hand = Stack.of(id, instance.purses().getFirst(), instance.fuel());
     Rope frame = rootFrame(deployment, author);
     var root = code.program().sites().getFirst();
     cut.queues()
         .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
-  }
-
-  /** A program counts once, so its residents must share one copy. */
-  private Code codeOf(VerifiedProgram program, Cut cut) {
-    Code resident = cut.state().occupancy().code(program.hash());
-    return resident != null ? resident : codes.getOrAdd(program.hash(), () -> new Code(program));
   }
 
   private static Rope rootFrame(Accepted deployment, Author author) {

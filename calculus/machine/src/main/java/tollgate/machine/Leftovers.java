@@ -2,9 +2,7 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import tollgate.machine.state.Directory;
-import tollgate.machine.state.Keeper;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
@@ -43,8 +41,7 @@ final class Leftovers {
         withNames.add(value);
       }
     }
-    Keeper keeper = Objects.requireNonNull(term.keeper());
-    state.add(new Term.Exposed(state.takeSerial(), term.run(), keeper, Rope.of(withNames)));
+    state.add(new Term.Exposed(state.takeSerial(), term.run(), Rope.of(withNames)));
   }
 
   /**

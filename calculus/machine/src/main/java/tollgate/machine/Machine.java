@@ -54,22 +54,10 @@ public final class Machine {
     return new Machine(budget, State.restore(records));
   }
 
-  /**
-   * Opens the bookings for the next cut, or for a dry run.
-   *
-   * @param supply the tokens at genesis, which set the prices
-   */
-  public Bookings bookings(Purses purses, long supply) {
-    Homes homes =
-        new Homes(
-            purses, heldByPurse.keySet(), state.reserved().pinned(), budget.unbookedPursesMax());
-    return new Bookings(state, budget, homes, supply);
-  }
-
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
-  public Outcome run(long height, long timeMs, List<Accepted> accepted, Bookings bookings) {
+  public Outcome run(long height, long timeMs, List<Accepted> accepted) {
     Cut cut = new Cut(state, height, timeMs, accepted.size());
-    Scheduler scheduler = scheduler(cut, bookings);
+    Scheduler scheduler = new Scheduler(cut, budget);
     scheduler.begin(accepted.size());
     for (Accepted deployment : accepted) {
       launcher.launch(deployment, cut);
@@ -83,10 +71,10 @@ public final class Machine {
    * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
    * not be that of one which has run.
    */
-  public Progress dryRun(long height, long timeMs, Accepted deployment, Bookings bookings) {
+  public Progress dryRun(long height, long timeMs, Accepted deployment) {
     try {
       Cut cut = new Cut(state, height, timeMs, 1);
-      Scheduler scheduler = scheduler(cut, bookings);
+      Scheduler scheduler = new Scheduler(cut, budget);
       launcher.launch(deployment, cut);
       scheduler.serveAlone();
       return cut.books().progress().getFirst();
@@ -175,16 +163,6 @@ public final class Machine {
     return Holding.find(purse, held(purse), countMax, state);
   }
 
-  /** The memory that all programs keep, as it is counted against {@link Budget#roomBytes}. */
-  public long keptBytes() {
-    return state.occupancy().totalBytes();
-  }
-
-  /** The part of that which counts against a signer. */
-  public long keptBytes(Hash signer) {
-    return state.occupancy().bytesOf(signer);
-  }
-
   public Outcome.Totals totals() {
     Counters counters = state.counters();
     return new Outcome.Totals(state.heldTokens(), counters.spent(), counters.reductions());
@@ -195,20 +173,13 @@ public final class Machine {
     return Census.of(state.terms());
   }
 
-  private Scheduler scheduler(Cut cut, Bookings bookings) {
-    state.occupancy().promise(bookings.bookedBytes());
-    return new Scheduler(cut, budget, bookings.homes());
-  }
-
   private Outcome commit(Cut cut) {
     Books books = cut.books();
-    Map<Hash, byte @Nullable []> records = state.commit(state.counters());
-    cut.reservations().settle(budget);
     List<Progress> progress = books.progress();
     Counters counters = books.close(heldByPurse);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     heldByRunning = null;
-    records.putAll(state.commit(counters));
+    Map<Hash, byte @Nullable []> records = state.commit(counters);
     List<Outcome.Change> changes = new ArrayList<>(records.size());
     records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings());

@@ -3,7 +3,6 @@ package tollgate.machine;
 import java.util.List;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
-import tollgate.machine.state.Keeper;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
@@ -25,7 +24,6 @@ final class Publisher {
   private final Rendezvous rendezvous;
   private final Leftovers leftovers;
   private long deferAfterTicks;
-  private Room.Grant grant = Room.Grant.NONE;
 
   Publisher(Cut cut, Rendezvous rendezvous, Leftovers leftovers) {
     this.cut = cut;
@@ -41,8 +39,7 @@ final class Publisher {
    * dearest last. So a bidder's own tokens pay for its bid and come back to it, and the tolls that
    * earlier bidders left with the auction's state stay there.
    */
-  void publish(Activation activation, Room.Grant grant) {
-    this.grant = grant;
+  void publish(Activation activation) {
     activation.run().addNames(activation.namesMade());
     Stack hand = books.burn(activation.hand(), activation.steps());
     Stack.Halves spare = hand.split(hand.tokens() - activation.promised());
@@ -105,16 +102,13 @@ final class Publisher {
       case Effect.Deposit deposit -> books.deposit(deposit.stack(), deposit.purse());
       case Effect.Drop drop -> books.sendHome(drop.stack());
       case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
-      case Effect.Lodge lodge ->
-          rendezvous.keep(new Term.Lodging(state.takeSerial(), Keeper.of(author), lodge.address()));
       case Effect.Emit emit ->
           emit.topics().forEach(topic -> books.report().emit(topic, emit.text(), author));
       case Effect.Publish name ->
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->
           rendezvous.keep(
-              new Term.Registered(
-                  state.takeSerial(), run.serial(), Keeper.of(author), entry.uri(), entry.value()));
+              new Term.Registered(state.takeSerial(), run.serial(), entry.uri(), entry.value()));
       case Effect.Retire _ -> leftovers.retire(author, run);
     }
   }
@@ -159,9 +153,7 @@ final class Publisher {
   }
 
   private void deliver(Term term, Activation activation) {
-    if (grant != Room.Grant.KEEP) {
-      rendezvous.arrive(term, activation.run(), grant);
-    } else if (meter.ticks() < deferAfterTicks) {
+    if (meter.ticks() < deferAfterTicks) {
       rendezvous.arrive(term, activation.run());
     } else {
       cut.queues().add(activation.run(), activation.author().serial(), new Task.Arrival(term));

@@ -43,8 +43,7 @@ final class Rendezvous {
     CROWDED(Fault.Reason.CROWDED, "too much that does not match waits on this name"),
     RESHAPED(Fault.Reason.WRONG_TYPE, "the open name took another type in the meantime"),
     NO_CONTRACT(Fault.Reason.NO_CONTRACT, "no contract on this published name matches"),
-    RETIRED(Fault.Reason.NO_CONTRACT, "the program that published this name has retired"),
-    NO_ROOM(Fault.Reason.NO_ROOM, Room.FULL);
+    RETIRED(Fault.Reason.NO_CONTRACT, "the program that published this name has retired");
 
     private final Fault.Reason reason;
     private final String detail;
@@ -82,21 +81,12 @@ final class Rendezvous {
 
   /** Takes a message or continuation that is not in the state. What it wakes belongs to the run. */
   void arrive(Term term, Run run) {
-    arrive(term, run, Room.Grant.KEEP);
-  }
-
-  /**
-   * The same, but the term is turned away if it would have to wait in a way that was not granted.
-   */
-  void arrive(Term term, Run run, Room.Grant grant) {
     meter.count(ARRIVAL_TICKS);
     meter.allow(SEARCH_TICKS_MAX);
     Refusal refusal =
         isReshaped(term)
             ? Refusal.RESHAPED
-            : term instanceof Message message
-                ? send(message, run, grant)
-                : park((Continuation) term, run, grant == Room.Grant.KEEP);
+            : term instanceof Message message ? send(message, run) : park((Continuation) term, run);
     if (refusal != null) {
       cut.books().turnAway(term, new Fault(refusal.reason, refusal.detail));
     }
@@ -121,7 +111,7 @@ final class Rendezvous {
     return false;
   }
 
-  private @Nullable Refusal send(Message message, Run run, Room.Grant grant) {
+  private @Nullable Refusal send(Message message, Run run) {
     Port port = message.port();
     if (port.isConsole()) {
       cut.books().print(message.values(), port.isOf(SystemName.STDERR));
@@ -132,25 +122,22 @@ final class Rendezvous {
     if (published != null && isCall && state.directory().retired(published.owner().id()) != null) {
       return Refusal.RETIRED;
     }
-    Offer offer = new Offer(message, run, grant != Room.Grant.PASS);
+    Offer offer = new Offer(message, run);
     Refusal refusal;
     try {
       offer.toWaiting();
-      Refusal ifWanted = grant == Room.Grant.KEEP ? null : Refusal.NO_ROOM;
-      refusal = isCall && !offer.isWanted ? Refusal.NO_CONTRACT : ifWanted;
+      refusal = isCall && !offer.isWanted ? Refusal.NO_CONTRACT : null;
     } catch (Fault overrun) {
       refusal = Refusal.CROWDED;
     }
     return offer.settle(refusal);
   }
 
-  private @Nullable Refusal park(Continuation continuation, Run run, boolean mayWait) {
+  private @Nullable Refusal park(Continuation continuation, Run run) {
     try {
       int firings = fireWhileMatched(continuation, false, run);
       if (firings == BACKLOG_BATCH) {
         cut.queues().add(run, continuation.author().serial(), new Task.Arrival(continuation));
-      } else if (firings == 0 && !mayWait) {
-        return Refusal.NO_ROOM;
       } else if (firings == 0 || continuation.receive().persistent()) {
         keep(continuation);
       }
@@ -238,15 +225,13 @@ final class Rendezvous {
   private final class Offer {
     private final Message message;
     private final Run run;
-    private final boolean mayQueue;
     private boolean isParked;
     private boolean isTaken;
 
     /** Whether a join would take it once its other messages come. */
     private boolean isWanted;
 
-    Offer(Message message, Run run, boolean mayQueue) {
-      this.mayQueue = mayQueue;
+    Offer(Message message, Run run) {
       this.message = message;
       this.run = run;
     }
@@ -259,19 +244,9 @@ final class Rendezvous {
         if (next == null) {
           return;
         }
-        if (!mayQueue && isBusy(next)) {
-          isWanted = true;
-          return;
-        }
         to(next);
         fromSerial = next.serial() + 1;
       }
-    }
-
-    /** Whether the message would wait in another's queue. */
-    private boolean isBusy(Continuation continuation) {
-      long author = continuation.author().serial();
-      return author != message.sender().author() && state.agenda().nextTask(author) != null;
     }
 
     private void to(Continuation continuation) {

@@ -1,7 +1,6 @@
 package tollgate.machine;
 
 import java.util.List;
-import tollgate.codec.Hash;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
@@ -24,18 +23,14 @@ final class Scheduler {
   private final Rendezvous rendezvous;
   private final Publisher publisher;
   private final Leftovers leftovers;
-  private final Room room;
-  private final Homes homes;
   private long sharedTicksLeft;
   private int newcomersLeft;
 
-  Scheduler(Cut cut, Budget budget, Homes homes) {
+  Scheduler(Cut cut, Budget budget) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();
     this.budget = budget;
-    this.room = new Room(state, budget);
-    this.homes = homes;
     this.leftovers = new Leftovers(cut);
     this.rendezvous = new Rendezvous(cut, leftovers);
     this.publisher = new Publisher(cut, rendezvous, leftovers);
@@ -49,11 +44,6 @@ final class Scheduler {
    */
   void begin(int deployments) {
     leftovers.forgetOldRetirements();
-    for (Term.Lodging lodging : state.lodgings().dueAt(cut.height())) {
-      if (homes.canRelease(lodging.address())) {
-        state.remove(lodging);
-      }
-    }
     Timetable timetable = state.space().timetable();
     List<Term> due = timetable.due(cut.timeMs(), budget.timersMax());
     newcomersLeft = due.size() + deployments;
@@ -146,32 +136,13 @@ final class Scheduler {
     Fault fault = new Interpreter(activation).run(task.work());
     boolean overran = fault != null && fault.reason() == Fault.Reason.WORK_LIMIT;
     if (overran && ticksAllowed < ACTIVATION_TICKS_MAX) {
-      // A root that is carried keeps its program and its arguments, which nothing has counted yet.
-      if (state.occupancy().isResident(activation.author())
-          || room.admits(activation.author(), 0)) {
-        return;
-      }
-      fault = Room.fault();
+      return;
     }
     state.remove(task);
-    boolean reachedItsEnd = fault == null;
-    List<Hash> payees = activation.payees();
-    List<Hash> lodgers = fault == null ? homes.leftOut(payees) : List.of();
-    if (lodgers.isEmpty() || room.lodges(activation.author(), task.work(), lodgers.size())) {
-      lodgers.forEach(address -> activation.add(new Effect.Lodge(address)));
+    if (fault == null) {
+      publisher.publish(activation);
     } else {
-      fault = Homes.fault();
-    }
-    Room.Grant grant = fault == null ? room.grant(activation, task.work()) : Room.Grant.NONE;
-    if (grant == Room.Grant.NONE) {
-      publisher.unwind(activation, task.work(), fault == null ? Room.fault() : fault);
-      // Its last act cannot be tried again. If it did not end, no one could free what it holds.
-      if (reachedItsEnd && activation.retires()) {
-        leftovers.retire(activation.author(), run);
-      }
-    } else {
-      homes.open(payees);
-      publisher.publish(activation, grant);
+      publisher.unwind(activation, task.work(), fault);
     }
     leftovers.noteRan(activation.author(), run);
   }

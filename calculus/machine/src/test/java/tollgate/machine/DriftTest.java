@@ -54,7 +54,8 @@ class DriftTest {
     List<byte[]> written = new ArrayList<>();
     assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
     // Only a ledger books room, and its own vectors pin those records.
-    assertThat(RecordTypes.missingFrom(written)).containsExactly("RESERVATION", "LODGING");
+    assertThat(RecordTypes.missingFrom(written))
+        .containsExactly("RESERVATION", "LODGING", "DEPOSIT");
   }
 
   @Test

@@ -88,7 +88,7 @@ final class Measurements {
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      changes += world.machine.run(cut + 2, cut + 100, bids, world.bookings()).changes().size();
+      changes += world.machine.run(cut + 2, cut + 100, bids).changes().size();
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
     }

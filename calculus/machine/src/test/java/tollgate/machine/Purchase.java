@@ -90,7 +90,7 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
   }
 
   private World prepare(int turns) {
-    World world = new World(Budget.DEFAULT.withRoom(Long.MAX_VALUE));
+    World world = new World();
     world.deploy("host", setting);
     world.settle();
     // A second message of fresh bytes would be more than one activation may make.

@@ -37,7 +37,7 @@ class RecordsTest {
   void holdingsStayTrueWhetherTheirIndexIsKeptUpOrMadeAgain() {
     World world = auctionWithBids(1);
     List<Long> found = new ArrayList<>();
-    for (int idleCuts : List.of(0, 0, State.HOLDERS_IDLE_COMMITS_MAX / 2 + 1)) {
+    for (int idleCuts : List.of(0, 0, State.HOLDERS_IDLE_COMMITS_MAX + 1)) {
       IntStream.range(0, idleCuts).forEach(_ -> world.cut());
       world.deploy("last", BID, new Data.Int(2));
       world.cut();
@@ -121,8 +121,8 @@ class RecordsTest {
     assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, withoutShared))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("is missing");
-    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, List.of(new byte[] {2, 0, 0})))
-        .hasMessageContaining("has version 2");
+    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, List.of(new byte[] {99, 0, 0})))
+        .hasMessageContaining("has version 99");
   }
 
   @Test
@@ -132,9 +132,8 @@ class RecordsTest {
     for (String source :
         List.of("import close\nclose!()", "@\"c\"!(1) at 5 | for (<- @1) { Nil }")) {
       Accepted accepted = tried.prepare("ada", tried.prove(source));
-      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted, tried.bookings());
-      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted, tried.bookings()))
-          .isEqualTo(foreseen);
+      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted);
+      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted)).isEqualTo(foreseen);
 
       tried.deploy("ada", source);
       untouched.deploy("ada", source);

@@ -103,11 +103,6 @@ final class World {
     return new Accepted(id, instance, imports, List.of(address(signer)));
   }
 
-  /** Nothing is booked here, so every deployment has only its signer's share. */
-  Bookings bookings() {
-    return machine.bookings(Purses.NONE, 0);
-  }
-
   Outcome cut() {
     return cutAt(timeMs + CUT_MS);
   }
@@ -115,7 +110,7 @@ final class World {
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
     long startNanos = Measurements.cpuNanos();
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), bookings());
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending));
     lastCutNanos = Measurements.cpuNanos() - startNanos;
     pending.clear();
     Encoder seen = new Encoder().hash(trace).hash(outcome.pairings()).text("" + outcome.progress());
@@ -147,9 +142,7 @@ final class World {
   void restart() {
     List<byte[]> shuffled = new ArrayList<>(records.values());
     Collections.shuffle(shuffled, new Random(height));
-    long keptBytes = machine.keptBytes();
     machine = Machine.restore(budget, shuffled);
-    assertThat(machine.keptBytes()).as("the memory counted after a restart").isEqualTo(keptBytes);
   }
 
   Hash stateHash() {

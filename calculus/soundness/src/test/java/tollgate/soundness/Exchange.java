@@ -21,7 +21,6 @@ import tollgate.machine.Notice;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Publication;
-import tollgate.machine.Purses;
 import tollgate.machine.value.Fault;
 
 /**
@@ -99,8 +98,7 @@ final class Exchange {
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    Outcome outcome =
-        machine.run(++height, timeMs, List.copyOf(accepted), machine.bookings(Purses.NONE, 0));
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted));
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

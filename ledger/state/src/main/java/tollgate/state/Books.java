@@ -9,13 +9,11 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.machine.Accepted;
-import tollgate.machine.Bookings;
 import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
-import tollgate.machine.Purses;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Import;
@@ -110,26 +108,7 @@ record Books(
 
   @Override
   public long keptBytes() {
-    return machine.keptBytes();
-  }
-
-  Bookings bookings(Checkpoint last) {
-    return machine.bookings(purses(), last.supply().genesis());
-  }
-
-  /** A cut's balances are written after the machine has run it, so these are from before it. */
-  private Purses purses() {
-    return new Purses() {
-      @Override
-      public long count() {
-        return store.purseCount();
-      }
-
-      @Override
-      public boolean contains(Hash address) {
-        return store.balance(address) > 0;
-      }
-    };
+    return 0;
   }
 
   Optional<Publication> published(Name name) {
@@ -143,7 +122,6 @@ record Books(
     for (Import wanted : call.intent().imports()) {
       imports.add(published(wanted.name()).orElseThrow());
     }
-    return new Accepted(
-        id, call.instance(), imports, call.parties().signers(), candidate.booking());
+    return new Accepted(id, call.instance(), imports, call.parties().signers());
   }
 }

@@ -1,15 +1,9 @@
 package tollgate.state;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.machine.Booking;
-import tollgate.machine.Bookings;
-import tollgate.machine.Need;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
-import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Surcharge;
@@ -17,18 +11,10 @@ import tollgate.protocol.Surcharge;
 /**
  * A deployment before the merge.
  *
- * @param booking its need at this cut's prices
  * @param sinceMs the time of the cut that brought it
  * @param origin absent if that was an earlier cut
  */
-record Candidate(
-    Call call,
-    Need need,
-    Booking booking,
-    Demand demand,
-    long cutsWaited,
-    long sinceMs,
-    @Nullable Origin origin)
+record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nullable Origin origin)
     implements Claim {
   // A delayed candidate is examined again in every cut and pays nothing, so each thing to look up
   // takes room in the queue as well.
@@ -40,33 +26,12 @@ record Candidate(
 
   record Origin(int lane, Authorized entry) {}
 
-  /** One that arrives in the cut which these bookings are for. */
-  static Candidate of(Call call, long sinceMs, @Nullable Origin origin, Bookings bookings) {
-    return priced(call, needOf(call), 0, sinceMs, origin, bookings);
-  }
-
-  static Need needOf(Call call) {
-    return Need.of(call.instance(), call.parties().caller());
-  }
-
-  static Candidate priced(
-      Call call,
-      Need need,
-      long cutsWaited,
-      long sinceMs,
-      @Nullable Origin origin,
-      Bookings bookings) {
-    Booking booking = bookings.price(need);
-    List<Amount> demand = call.demand();
-    if (booking.tokens() > 0) {
-      demand = new ArrayList<>(demand);
-      demand.add(new Amount(call.parties().payer(), booking.tokens()));
-    }
-    return new Candidate(call, need, booking, Demand.of(demand), cutsWaited, sinceMs, origin);
+  static Candidate of(Call call, long cutsWaited, long sinceMs, @Nullable Origin origin) {
+    return new Candidate(call, Demand.of(call.demand()), cutsWaited, sinceMs, origin);
   }
 
   Surcharge surcharge() {
-    return booking.tokens() == 0 ? Surcharge.NONE : new Surcharge(booking.deposit(), booking.fee());
+    return Surcharge.NONE;
   }
 
   @Override

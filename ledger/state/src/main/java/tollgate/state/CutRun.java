@@ -11,7 +11,6 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
-import tollgate.machine.Bookings;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
@@ -33,7 +32,6 @@ final class CutRun {
   private final Books books;
   private final Cut cut;
   private final Checkpoint previous;
-  private final Bookings bookings;
   private final Receipts writer;
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
   private final List<Dropped> dropped = new ArrayList<>();
@@ -45,7 +43,6 @@ final class CutRun {
     this.books = books;
     this.cut = cut;
     this.previous = previous;
-    this.bookings = books.bookings(previous);
     this.writer = new Receipts(cut.height(), cut.timeMs());
     for (Cut.Lane lane : cut.lanes()) {
       for (Cut.Entry entry : lane.entries()) {
@@ -59,14 +56,12 @@ final class CutRun {
   Applied apply(Helper helper) {
     books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
-        MergeOrder.of(
-            books.delayed().candidatesAt(cut.height(), bookings), takeInLanes(), cut.height());
-    List<Ruling> rulings =
-        Merge.judge(order, cut.timeMs(), new CutStanding(books, bookings, cut.timeMs()));
+        MergeOrder.of(books.delayed().candidatesAt(cut.height()), takeInLanes(), cut.height());
+    List<Ruling> rulings = Merge.judge(order, cut.timeMs(), new CutStanding(books, cut.timeMs()));
     for (int position = 0; position < order.size(); position++) {
       enact(rulings.get(position), order.get(position), position);
     }
-    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, bookings);
+    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted);
     var records = helper.offer(() -> recordsOf(outcome.changes()));
     List<Receipt> receipts = receipts(outcome.progress());
     var hashing = helper.offer(() -> ReceiptTree.of(previous.receiptsRoot(), receipts));
@@ -131,8 +126,7 @@ final class CutRun {
       return Dropped.Reason.INVALID;
     }
     candidates.add(
-        Candidate.of(
-            admitted.call(), cut.timeMs(), new Candidate.Origin(lane, authorized), bookings));
+        Candidate.of(admitted.call(), 0, cut.timeMs(), new Candidate.Origin(lane, authorized)));
     return null;
   }
 

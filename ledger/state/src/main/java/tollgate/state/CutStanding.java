@@ -12,8 +12,6 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
-import tollgate.machine.Booking;
-import tollgate.machine.Bookings;
 import tollgate.machine.Publication;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
@@ -27,15 +25,13 @@ final class CutStanding implements Standing<Candidate> {
   static final long IMPORT_WAIT_MS_MAX = 30_000;
 
   private final Books books;
-  private final Bookings bookings;
   private final long timeMs;
   private final Ruling whenReady;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
 
-  CutStanding(Books books, Bookings bookings, long timeMs) {
+  CutStanding(Books books, long timeMs) {
     this.books = books;
-    this.bookings = bookings;
     this.timeMs = timeMs;
     this.whenReady = books.machine().isOverloaded() ? DELAY : ACCEPT;
   }
@@ -75,38 +71,16 @@ final class CutStanding implements Standing<Candidate> {
         return refuse(new Refusal.TypeConflict(describe(open.name())));
       }
     }
-    return examine(candidate.booking());
+    return whenReady;
   }
 
   @Override
   public void onAccepted(Candidate candidate) {
-    bookings.take(candidate.booking());
     for (Header.Open open : header(candidate).opens()) {
       for (Shape shape : open.type().shapes()) {
         declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
       }
     }
-  }
-
-  private Ruling examine(Booking booking) {
-    return switch (bookings.examine(booking)) {
-      case FITS -> whenReady;
-      case NOT_YET -> DELAY;
-      case NO_ROOM -> refuse(new Refusal.NoRoom("what this program could keep"));
-      case NO_PURSES -> refuse(new Refusal.NoRoom("another purse"));
-      case OVER_FEE_MAX ->
-          refuse(
-              new Refusal.NoRoom(
-                  "the new purses that it names, unless it declares `param feeMax: Nat`"
-                      + " and is given at least "
-                      + booking.fee()));
-      case OVER_DEPOSIT_MAX ->
-          refuse(
-              new Refusal.NoRoom(
-                  "what this program could keep, unless it declares `param depositMax: Nat`"
-                      + " and is given at least "
-                      + booking.deposit()));
-    };
   }
 
   private Ruling examine(Import wanted, ChannelType assumed, Candidate importer) {
@@ -115,7 +89,7 @@ final class CutStanding implements Standing<Candidate> {
       if (!allowsSends(found.get().type(), assumed)) {
         return refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
       }
-      return bookings.mustWaitFor(found.get()) ? DELAY : ACCEPT;
+      return ACCEPT;
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {

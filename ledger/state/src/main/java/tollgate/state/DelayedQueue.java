@@ -13,8 +13,6 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.Bookings;
-import tollgate.machine.Need;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.state.store.RecordKind;
@@ -26,7 +24,7 @@ import tollgate.state.store.Store;
  */
 final class DelayedQueue {
   /** The height and position in the merge order at which it was first delayed. */
-  private record Waiting(long height, int position, long sinceMs, Call call, Need need) {}
+  private record Waiting(long height, int position, long sinceMs, Call call) {}
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -43,21 +41,17 @@ final class DelayedQueue {
     return queue.size();
   }
 
-  List<Candidate> candidatesAt(long height, Bookings bookings) {
+  List<Candidate> candidatesAt(long height) {
     List<Candidate> candidates = new ArrayList<>(queue.size());
     for (Waiting waiting : queue.values()) {
       long cuts = height - waiting.height();
-      candidates.add(
-          Candidate.priced(
-              waiting.call(), waiting.need(), cuts, waiting.sinceMs(), null, bookings));
+      candidates.add(Candidate.of(waiting.call(), cuts, waiting.sinceMs(), null));
     }
     return candidates;
   }
 
   void add(Candidate candidate, long height, int position) {
-    queue.put(
-        candidate.id(),
-        new Waiting(height, position, candidate.sinceMs(), candidate.call(), candidate.need()));
+    queue.put(candidate.id(), new Waiting(height, position, candidate.sinceMs(), candidate.call()));
     Encoder out = new Encoder(2048);
     out.nat(height).nat(position).nat(candidate.sinceMs());
     candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
@@ -85,6 +79,6 @@ final class DelayedQueue {
     long sinceMs = in.nat();
     Call call =
         Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
-    return new Waiting(height, position, sinceMs, call, Candidate.needOf(call));
+    return new Waiting(height, position, sinceMs, call);
   }
 }

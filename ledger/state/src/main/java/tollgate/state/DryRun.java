@@ -3,7 +3,6 @@ package tollgate.state;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
-import tollgate.machine.Bookings;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -15,21 +14,18 @@ import tollgate.protocol.Window;
 /** Foretells one deployment's receipt, and changes nothing. */
 final class DryRun {
   private final Books books;
-  private final Bookings bookings;
   private final long timeMs;
   private final Receipts writer;
 
   DryRun(Books books, Checkpoint last) {
     this.books = books;
-    this.bookings = books.bookings(last);
     this.timeMs = last.timeMs();
     this.writer = new Receipts(last.height() + 1, timeMs);
   }
 
   Receipt of(Call call) {
-    Candidate impatient =
-        Candidate.of(call, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null, bookings);
-    CutStanding standing = new CutStanding(books, bookings, timeMs);
+    Candidate impatient = Candidate.of(call, 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
+    CutStanding standing = new CutStanding(books, timeMs);
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }
@@ -43,8 +39,7 @@ final class DryRun {
     }
     standing.onAccepted(impatient);
     Accepted accepted = books.toAccepted(unusedId(call), impatient);
-    return writer.started(
-        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, bookings));
+    return writer.started(impatient, books.machine().dryRun(writer.height(), timeMs, accepted));
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

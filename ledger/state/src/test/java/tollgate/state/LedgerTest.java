@@ -314,7 +314,7 @@ class LedgerTest {
 
   private List<Checkpoint> checkpointsOfARandomHistory(int seed, int dryRunsPerCut) {
     Budget budget = seed % 2 == 0 ? Budget.DEFAULT : MergeCasesTest.SMALL_SLICES;
-    exchange = new Exchange(seed % 3 == 0 ? budget.withRoom(1 << 20) : budget).withoutChecks();
+    exchange = new Exchange(budget).withoutChecks();
     Random random = new Random(seed);
     Random asking = new Random(-seed);
     List<Cut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));

@@ -86,8 +86,7 @@ class RandomHistoriesTest {
   }
 
   private void play(Random random, Budget slices) {
-    exchange =
-        new Exchange(slices.withRoom(ROOM_BYTES).withPursesMax(random.nextInt(30, 150)), RICH);
+    exchange = new Exchange(slices, RICH);
     RandomHistory history = new RandomHistory(exchange, random, ROOM_BYTES);
     for (int cut = 0; cut < CUTS; cut++) {
       List<Cut.Entry> entries = new ArrayList<>();
@@ -104,7 +103,6 @@ class RandomHistoriesTest {
       }
       exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
       assertThat(exchange.ledger.keptBytes()).isEqualTo(exchange.restored().keptBytes());
-      assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(ROOM_BYTES);
     }
     runOut();
   }

@@ -45,9 +45,4 @@ public record Continuation(
       default -> Channel.NO_KEY;
     };
   }
-
-  @Override
-  public Keeper keeper() {
-    return Keeper.of(author);
-  }
 }

@@ -42,9 +42,4 @@ public record Message(
   public List<Port> ports() {
     return List.of(port);
   }
-
-  @Override
-  public Keeper keeper() {
-    return new Keeper(sender.author(), sender.deployer());
-  }
 }

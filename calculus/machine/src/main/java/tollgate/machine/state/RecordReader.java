@@ -82,21 +82,36 @@ final class RecordReader {
       case TURN -> new Term.Turn(in.nat(), in.nat());
       case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
       case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
-      case REGISTERED ->
-          new Term.Registered(
-              in.nat(), in.nat(), Keeper.read(in), in.text(in.remaining()), value());
-      case RESERVATION ->
-          new Term.Reservation(
-              in.nat(),
-              Keeper.read(in),
-              in.hash(),
-              in.hash(),
-              in.nat(),
-              in.list(in.remaining(), Decoder::hash),
-              new Stack(rope()));
-      case LODGING -> new Term.Lodging(in.nat(), Keeper.read(in), in.hash());
-      default -> new Term.Exposed(in.nat(), in.nat(), Keeper.read(in), rope());
+      case REGISTERED -> new Term.Registered(in.nat(), run(), in.text(in.remaining()), value());
+      case DEPOSIT -> new Term.Deposit(in.nat(), in.hash(), new Stack(rope()));
+      case RESERVATION -> reservation();
+      default -> new Term.Exposed(in.nat(), run(), rope());
     };
+  }
+
+  /** Rules 3 put after a run whom its term counted against. */
+  private long run() {
+    long run = in.nat();
+    if (isOfRules3()) {
+      skipKeeper();
+    }
+    return run;
+  }
+
+  private void skipKeeper() {
+    in.nat();
+    in.hash();
+  }
+
+  /** Of what rules 3 booked for a deployment, only the deposit is left. */
+  private Term.Deposit reservation() {
+    long serial = in.nat();
+    skipKeeper();
+    Hash deployment = in.hash();
+    in.hash();
+    in.nat();
+    in.list(in.remaining(), Decoder::hash);
+    return new Term.Deposit(serial, deployment, new Stack(rope()));
   }
 
   private <T extends Shared> T next(Class<T> type) {

@@ -26,10 +26,12 @@ enum RecordType {
   RETIRED,
   REGISTERED,
   EXPOSED,
+  // Only rules 3 wrote these two.
   RESERVATION,
-  LODGING;
+  LODGING,
+  DEPOSIT;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   private static final int HEAD_BYTES_MAX = 12;
 
   boolean isShared() {

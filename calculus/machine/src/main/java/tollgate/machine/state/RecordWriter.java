@@ -88,18 +88,15 @@ final class RecordWriter {
         yield draft(RecordType.RETIRED, out.nat(retired.untilMs()));
       }
       case Term.Registered entry -> {
-        entry.keeper().write(out.nat(entry.serial()).nat(entry.run())).text(entry.uri());
+        out.nat(entry.serial()).nat(entry.run()).text(entry.uri());
         yield draft(RecordType.REGISTERED, value(entry.value()));
       }
-      case Term.Reservation it -> {
-        it.tenant().write(out.nat(it.serial())).hash(it.deployment()).hash(it.program());
-        out.nat(it.floorBytes()).list(it.pinned(), (address, _) -> out.hash(address));
-        yield draft(RecordType.RESERVATION, rope(it.fuel().runs()));
+      case Term.Deposit it -> {
+        out.nat(it.serial()).hash(it.subject());
+        yield draft(RecordType.DEPOSIT, rope(it.fuel().runs()));
       }
-      case Term.Lodging it ->
-          draft(RecordType.LODGING, it.keeper().write(out.nat(it.serial())).hash(it.address()));
       case Term.Exposed exposed -> {
-        exposed.keeper().write(out.nat(exposed.serial()).nat(exposed.run()));
+        out.nat(exposed.serial()).nat(exposed.run());
         yield draft(RecordType.EXPOSED, rope(exposed.values()));
       }
     };

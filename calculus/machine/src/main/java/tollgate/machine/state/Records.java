@@ -11,7 +11,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.machine.value.Author;
 import tollgate.machine.value.Shared;
 
 /**
@@ -27,11 +26,9 @@ final class Records {
 
   private static final class StoredShared {
     final Hash[] references;
-    final @Nullable Author author;
     int holders;
 
-    StoredShared(Hash[] references, @Nullable Author author) {
-      this.author = author;
+    StoredShared(Hash[] references) {
       this.references = references;
     }
   }
@@ -58,11 +55,6 @@ final class Records {
   private final SerialMap<StoredTerm> terms = new SerialMap<>();
   private final Map<Hash, StoredShared> shared = new HashMap<>();
   private final RecordWriter writer = new RecordWriter();
-  private final Occupancy occupancy;
-
-  Records(Occupancy occupancy) {
-    this.occupancy = occupancy;
-  }
 
   /** No record starts with the tag, so this is never the key of a shared record. */
   static Hash keyOf(long serial) {
@@ -97,7 +89,6 @@ final class Records {
           shared.remove(reference);
           changes.put(reference, null);
           released.add(stored.references);
-          hold(stored.author, -1);
         }
       }
     }
@@ -133,19 +124,11 @@ final class Records {
     byte[] bytes = record.bytes();
     Hash hash = Hash.of(bytes);
     source.rememberRecordHash(hash);
-    Author author = source instanceof Author it ? it : null;
-    boolean isNew = shared.putIfAbsent(hash, new StoredShared(record.references, author)) == null;
+    boolean isNew = shared.putIfAbsent(hash, new StoredShared(record.references)) == null;
     if (isNew) {
-      hold(author, 1);
       changes.put(hash, bytes);
     }
     return isNew;
-  }
-
-  private void hold(@Nullable Author author, int sign) {
-    if (author != null) {
-      occupancy.hold(author, sign);
-    }
   }
 
   private StoredShared stored(Hash hash) {

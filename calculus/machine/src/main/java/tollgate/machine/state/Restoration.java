@@ -44,6 +44,8 @@ final class Restoration {
       } else if (record.type() == RecordType.COUNTERS) {
         counters = Counters.read(record.body());
         given.put(Counters.KEY, bytes);
+      } else if (record.type() == RecordType.LODGING) {
+        given.put(Records.keyOf(record.body().nat()), bytes);
       } else {
         termRecords.add(bytes);
       }

@@ -13,16 +13,13 @@ import tollgate.codec.Hash;
 public final class State {
   private static final int FLEETING_MAX = 8;
 
-  /** A cut commits twice, so this is some eight minutes under load. */
-  public static final int HOLDERS_IDLE_COMMITS_MAX = 20_000;
+  /** Some eight minutes under load. */
+  public static final int HOLDERS_IDLE_COMMITS_MAX = 10_000;
 
   private final Space space = new Space();
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
-  private final Reserved reserved = new Reserved();
-  private final Lodgings lodgings = new Lodgings();
-  private final Occupancy occupancy = new Occupancy(reserved);
-  private final Records records = new Records(occupancy);
+  private final Records records = new Records();
 
   /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
   private final List<Task> fleeting = new ArrayList<>();
@@ -65,19 +62,6 @@ public final class State {
 
   public Directory directory() {
     return directory;
-  }
-
-  public Reserved reserved() {
-    return reserved;
-  }
-
-  public Lodgings lodgings() {
-    return lodgings;
-  }
-
-  public Occupancy occupancy() {
-    enterFleeting();
-    return occupancy;
   }
 
   /** The counters as last committed. */
@@ -179,7 +163,6 @@ public final class State {
 
   /** New maps, since clearing one costs as much as the largest cut that it ever held. */
   private void startAfresh() {
-    occupancy.endCut();
     space.closeEmptied();
     added = new LinkedHashMap<>();
     removed = new LinkedHashMap<>();
@@ -195,7 +178,6 @@ public final class State {
 
   private void count(Term term, int sign) {
     heldTokens += sign * term.tokens();
-    occupancy.count(term, sign);
   }
 
   private void index(Term term) {
@@ -210,9 +192,7 @@ public final class State {
       case Term.Published published -> directory.add(published);
       case Term.Retired retired -> directory.add(retired);
       case Term.Registered registered -> directory.add(registered);
-      case Term.Reservation reservation -> reserved.add(reservation);
-      case Term.Lodging lodging -> lodgings.add(lodging);
-      case Term.Exposed _ -> {}
+      case Term.Exposed _, Term.Deposit _ -> {}
     }
     Run maker = makerOf(term);
     if (maker != null) {
@@ -232,9 +212,7 @@ public final class State {
       case Term.Published published -> directory.remove(published);
       case Term.Retired retired -> directory.remove(retired);
       case Term.Registered registered -> directory.remove(registered);
-      case Term.Reservation reservation -> reserved.remove(reservation);
-      case Term.Lodging lodging -> lodgings.remove(lodging);
-      case Term.Exposed _ -> {}
+      case Term.Exposed _, Term.Deposit _ -> {}
     }
     Run maker = makerOf(term);
     if (maker != null) {

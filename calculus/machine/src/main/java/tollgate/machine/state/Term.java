@@ -2,9 +2,7 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.machine.value.Footprint;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -22,8 +20,7 @@ public sealed interface Term
         Term.Retired,
         Term.Registered,
         Term.Exposed,
-        Term.Reservation,
-        Term.Lodging {
+        Term.Deposit {
   /** The run of a term that belongs to none. */
   long NO_RUN = 0;
 
@@ -49,20 +46,6 @@ public sealed interface Term
     return List.of();
   }
 
-  /** Whom it counts against. Runs and turns count with their tasks, and retirements are few. */
-  default @Nullable Keeper keeper() {
-    return null;
-  }
-
-  default long footprint() {
-    return footprint(values(), ports().size()) + fuel().footprint();
-  }
-
-  /** The footprint of a term without its fuel. */
-  static long footprint(Rope values, int ports) {
-    return Footprint.TERM + (long) Footprint.PORT * ports + values.footprint();
-  }
-
   default long tokens() {
     return fuel().tokens() + values().tokens();
   }
@@ -76,11 +59,6 @@ public sealed interface Term
 
   /** A message that arrives in the first cut at or after a time. */
   record Timer(long dueMs, Message message) implements Term {
-    @Override
-    public Keeper keeper() {
-      return message.keeper();
-    }
-
     @Override
     public long serial() {
       return message.serial();
@@ -113,11 +91,6 @@ public sealed interface Term
   /** A name published under its owner's deployer's address. */
   record Published(long serial, String label, Name name) implements Term {
     @Override
-    public Keeper keeper() {
-      return Keeper.of(name.owner());
-    }
-
-    @Override
     public long run() {
       return name.run();
     }
@@ -136,7 +109,7 @@ public sealed interface Term
   record Retired(long serial, Hash deployment, long byRun, long untilMs) implements Term {}
 
   /** A value in the registry. */
-  record Registered(long serial, long run, Keeper keeper, String uri, Value value) implements Term {
+  record Registered(long serial, long run, String uri, Value value) implements Term {
     @Override
     public Rope values() {
       return Rope.of(value);
@@ -144,52 +117,8 @@ public sealed interface Term
   }
 
   /** Values that another run took from a run that has not ended. The names in them have escaped. */
-  record Exposed(long serial, long run, Keeper keeper, Rope values) implements Term {}
+  record Exposed(long serial, long run, Rope values) implements Term {}
 
-  /**
-   * What was booked for a deployment. It lasts for as long as the deployment keeps anything.
-   *
-   * @param pinned the addresses that have places for purses meanwhile
-   * @param fuel its deposit, which is never burnt
-   */
-  record Reservation(
-      long serial,
-      Keeper tenant,
-      Hash deployment,
-      Hash program,
-      long floorBytes,
-      List<Hash> pinned,
-      Stack fuel)
-      implements Term {
-    public static long footprint(int pins) {
-      return Footprint.TERM + (long) Footprint.PIN * pins;
-    }
-
-    @Override
-    public long footprint() {
-      return footprint(pinned.size());
-    }
-
-    public Reservation withoutDeposit() {
-      return new Reservation(serial, tenant, deployment, program, floorBytes, pinned, Stack.EMPTY);
-    }
-
-    /** What is left of it once the deployment keeps only lodgings: their part of the deposit. */
-    public Reservation forLodgings(long bytes) {
-      long keptBytes = Math.min(bytes, floorBytes);
-      Stack deposit = fuel.split(fuel.tokens() / floorBytes * keptBytes).first();
-      return new Reservation(serial, tenant, deployment, program, keptBytes, List.of(), deposit);
-    }
-  }
-
-  /**
-   * The room taken by a purse that a program opened while the table had no place for it. The purse
-   * is like any other. This outlasts the program, so purses can never outgrow the memory.
-   */
-  record Lodging(long serial, Keeper keeper, Hash address) implements Term {
-    @Override
-    public long footprint() {
-      return Footprint.LODGING;
-    }
-  }
+  /** Tokens that are held for as long as a deployment's program is stored. */
+  record Deposit(long serial, Hash subject, Stack fuel) implements Term {}
 }
