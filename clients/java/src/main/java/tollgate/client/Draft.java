@@ -5,16 +5,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -42,6 +45,7 @@ public final class Draft {
   private final List<PublicKey> signers = new ArrayList<>();
   private final List<SigningKey> keys = new ArrayList<>();
   private @Nullable Window window;
+  private OptionalLong nonce = OptionalLong.empty();
 
   public Draft(Domain network, VerifiedProgram program) {
     this.network = network;
@@ -78,8 +82,17 @@ public final class Draft {
     return argument(name, new Data.Int(number));
   }
 
+  /** For a parameter of sort Address, the text must be a {@code tg1…} whose checksum holds. */
   public Draft argument(String name, String text) {
-    return argument(name, new Data.Text(text));
+    return header.parameters().stream()
+            .anyMatch(it -> it.name().equals(name) && it.sort() == Sort.Basic.ADDRESS)
+        ? argument(name, address(text))
+        : argument(name, new Data.Text(text));
+  }
+
+  /** A {@code tg1…} as a value, for a list or a map. A slip or a public key is refused. */
+  public static Data address(String text) {
+    return new Data.Blob(Bytes.wrap(TextForm.ADDRESS.parse(text).toBytes()));
   }
 
   /** A purse that is left out, {@link #PAYER} included, is the caller's main purse. */
@@ -99,14 +112,24 @@ public final class Draft {
     return this;
   }
 
-  /** A deployment with a new id, its program attached, signed with the keys at hand. */
+  /**
+   * Left out, it is random. With the same nonce and {@link #window}, a draft that is built again
+   * has the same id, and so runs at most once.
+   */
+  public Draft nonce(long value) {
+    nonce = OptionalLong.of(value);
+    return this;
+  }
+
+  /** A deployment with its program attached, signed with the keys at hand. */
   public Deployment build() {
     if (signers.isEmpty()) {
       throw new MalformedException("a deployment needs a signer");
     }
     Window valid =
         window == null ? Window.starting(System.currentTimeMillis(), LIFETIME_MS) : window;
-    Intent.Builder builder = Intent.builder(network, program.hash(), valid, NONCES.nextLong());
+    Intent.Builder builder =
+        Intent.builder(network, program.hash(), valid, nonce.orElseGet(NONCES::nextLong));
     signers.forEach(builder::signer);
     for (String name : header.purses()) {
       Purse purse = purseFor(name);

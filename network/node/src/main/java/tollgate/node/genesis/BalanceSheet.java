@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Genesis;
@@ -35,8 +36,14 @@ public final class BalanceSheet {
 
   private BalanceSheet() {}
 
-  /** Reads the rows. The decimal mark matters only for numbers such as 1,000 and 1.000. */
-  public static List<Amount> read(Path file, Optional<Character> decimalMark) throws IOException {
+  /**
+   * Reads the rows.
+   *
+   * @param decimalMark matters only for numbers such as 1,000 and 1.000
+   * @param acceptsHex whether to believe addresses and keys that have no checksum
+   */
+  public static List<Amount> read(Path file, Optional<Character> decimalMark, boolean acceptsHex)
+      throws IOException {
     List<Amount> balances = new ArrayList<>();
     Map<Hash, Long> lines = new HashMap<>();
     Sheet.read(
@@ -44,10 +51,10 @@ public final class BalanceSheet {
         names -> names.contains("balance") && (names.contains("purse") || names.contains("owner")),
         "the columns purse (or owner) and balance",
         row -> {
-          Hash purse = purse(row);
+          Hash purse = purse(row, acceptsHex);
           Long earlier = lines.put(purse, row.line());
           if (earlier != null) {
-            throw new MalformedException("purse " + purse + " is on line " + earlier + " too");
+            throw new MalformedException("this purse is on line " + earlier + " too");
           }
           balances.add(new Amount(purse, tokens(row.get("balance"), decimalMark)));
         });
@@ -85,24 +92,32 @@ public final class BalanceSheet {
     return tokens.longValue();
   }
 
-  private static Hash purse(Sheet.Row row) {
-    Optional<Hash> stated = row.find("purse").map(text -> hex(text, "purse"));
-    if (row.find("owner").isEmpty()) {
-      return stated.orElseThrow(() -> new MalformedException("the row has no purse or owner"));
+  private static Hash purse(Sheet.Row row, boolean acceptsHex) {
+    Optional<String> stated = row.find("purse");
+    Optional<String> owner = row.find("owner");
+    if (owner.isEmpty()) {
+      String text =
+          stated.orElseThrow(() -> new MalformedException("the row has no purse or owner"));
+      return cell(text, TextForm.ADDRESS, acceptsHex);
     }
-    PublicKey owner = PublicKey.fromHex(hex(row.get("owner"), "owner").toString());
-    Hash derived = new Purse(Policy.ownedBy(owner), row.find("label").orElse("")).address();
-    if (stated.isPresent() && !stated.get().equals(derived)) {
-      throw new MalformedException("the owner and label give purse " + derived + " instead");
+    // Where a row has both, each checks the other.
+    PublicKey key =
+        PublicKey.of(cell(owner.get(), TextForm.PUBLIC_KEY, acceptsHex || stated.isPresent()));
+    Hash derived = new Purse(Policy.ownedBy(key), row.find("label").orElse("")).address();
+    if (stated.isPresent() && !TextForm.ADDRESS.parseOrHex(stated.get()).equals(derived)) {
+      throw new MalformedException("the owner and label give another purse than the row states");
     }
     return derived;
   }
 
-  private static Hash hex(String text, String column) {
-    try {
-      return Hash.fromHex(text);
-    } catch (MalformedException e) {
-      throw new MalformedException("the " + column + " is \"" + text + "\", but " + e.getMessage());
+  private static Hash cell(String text, TextForm form, boolean acceptsHex) {
+    Hash value = form.parseOrHex(text);
+    if (TextForm.isHex(text) && !acceptsHex && !TextForm.isMadeUp(value)) {
+      throw new MalformedException(
+          text
+              + " has no checksum, so neither a slip nor a mix-up of address and public key would"
+              + " show. Use what `tollgate key show` prints, or add --accept-hex");
     }
+    return value;
   }
 }

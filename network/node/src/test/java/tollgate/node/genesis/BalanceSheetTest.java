@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,8 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Amount;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
@@ -58,8 +61,8 @@ class BalanceSheetTest {
           """
           purse,amount/$A,1             | no header row
           purse,balance                 | no rows
-          purse,balance/$A,1/$A,2       | line 3: purse aaaa
-          purse,balance/$A,1/Total,1    | line 3: the purse is "Total"
+          purse,balance/$A,1/$A,2       | line 3: this purse is on line 2
+          purse,balance/$A,1/Total,1    | line 3: "Total" is not an address
           purse,balance/$A,1/,1         | line 3: the row has no purse
           purse,balance/$A,             | line 2: the balance is empty
           purse,balance/$A,1,000        | line 2: the row has more cells
@@ -75,6 +78,30 @@ class BalanceSheetTest {
     assertThatThrownBy(() -> read(rows.replace('/', '\n') + "\n"))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining(complaint);
+  }
+
+  @Test
+  void onlyWhatIsCheckedIsFunded() throws IOException {
+    PublicKey key = DevelopmentPurses.key(1).publicKey();
+    Hash purse = Purse.of(key).address();
+    String address = TextForm.ADDRESS.format(purse);
+    String header = "purse,owner,balance\n";
+    for (String row : List.of(address + ",", "," + key.toText(), purse + "," + key)) {
+      assertThat(read(header + row + ",5")).containsExactly(new Amount(purse, 5));
+    }
+    Map.of(
+            key.toText() + ",", "is a public key, not an address",
+            "," + address, "is an address, not a public key",
+            address.substring(0, 60) + ",", "is mistyped",
+            key + ",", "--accept-hex",
+            "," + purse, "--accept-hex")
+        .forEach(
+            (row, complaint) ->
+                assertThatThrownBy(() -> read(header + row + ",5"))
+                    .hasMessageContainingAll("line 2", complaint));
+    Path old = Files.writeString(folder.resolve("old.csv"), header + purse + ",,5");
+    assertThat(BalanceSheet.read(old, Optional.empty(), /* acceptsHex= */ true))
+        .containsExactly(new Amount(purse, 5));
   }
 
   @Test
@@ -96,13 +123,13 @@ class BalanceSheetTest {
   @Test
   void anotherEncodingIsNamed() throws IOException {
     Path file = Files.writeString(folder.resolve("wide.csv"), "purse,balance\n", UTF_16);
-    assertThatThrownBy(() -> BalanceSheet.read(file, Optional.empty()))
+    assertThatThrownBy(() -> BalanceSheet.read(file, Optional.empty(), false))
         .hasMessageContaining("CSV UTF-8");
   }
 
   private List<Amount> read(String text) throws IOException {
     Path file = folder.resolve("balances.csv");
     Files.writeString(file, text.replace("$A", A).replace("$B", B));
-    return BalanceSheet.read(file, Optional.empty());
+    return BalanceSheet.read(file, Optional.empty(), /* acceptsHex= */ false);
   }
 }

@@ -30,6 +30,11 @@ final class FundingOptions {
   @Nullable Character decimalMark;
 
   @Option(
+      names = "--accept-hex",
+      description = "Accept the file's addresses and keys in hexadecimal, which has no checksum.")
+  boolean acceptsHex;
+
+  @Option(
       names = "--purses",
       paramLabel = "N",
       description = "For tests: also fund N purses whose keys anyone can derive.")
@@ -48,7 +53,7 @@ final class FundingOptions {
     return new Genesis(
         balances == null
             ? List.of()
-            : BalanceSheet.read(balances, Optional.ofNullable(decimalMark)),
+            : BalanceSheet.read(balances, Optional.ofNullable(decimalMark), acceptsHex),
         purses == null ? null : new DevelopmentPurses(purses));
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.cli.OwnFormat;
@@ -14,6 +15,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Notation;
+import tollgate.kernel.Sort;
 import tollgate.schema.TextFile;
 
 /** The values that a command line gives to a program's parameters. */
@@ -23,6 +25,9 @@ final class ArgumentOptions {
 
   @Option(names = "--arg-file", paramLabel = "NAME=FILE", description = "The same, from a file.")
   Map<String, Path> files = new LinkedHashMap<>();
+
+  /** Kept, since a file may be a pipe, which can be read only once. */
+  private @Nullable Map<String, String> read;
 
   String text(String name) throws IOException {
     String text = given().get(name);
@@ -54,6 +59,15 @@ final class ArgumentOptions {
     }
   }
 
+  /** The arguments in which an address may lie. A String or a ByteArray says that it is none. */
+  List<String> literals(Header header) throws IOException {
+    Map<String, String> given = given();
+    return header.parameters().stream()
+        .filter(it -> it.sort() != Sort.Basic.TEXT && it.sort() != Sort.Basic.BYTES)
+        .map(it -> given.getOrDefault(it.name(), ""))
+        .toList();
+  }
+
   static String list(Header header) {
     List<String> each =
         header.parameters().stream().map(it -> it.name() + ": " + Notation.of(it.sort())).toList();
@@ -61,6 +75,9 @@ final class ArgumentOptions {
   }
 
   private Map<String, String> given() throws IOException {
+    if (read != null) {
+      return read;
+    }
     Map<String, String> given = new LinkedHashMap<>(texts);
     for (Map.Entry<String, Path> file : files.entrySet()) {
       String text = TextFile.read(file.getValue());
@@ -69,6 +86,7 @@ final class ArgumentOptions {
       }
       given.put(file.getKey(), text.stripTrailing());
     }
+    read = given;
     return given;
   }
 }

@@ -16,6 +16,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.Holdings;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.schema.Shapes;
 
@@ -40,7 +41,7 @@ final class BalanceCommand implements Action {
       json.put("holdings", holdings.places());
       List<String> lines = new ArrayList<>();
       lines.add(count(balance.proof().balance()) + " tokens");
-      lines.add(row("address", address));
+      lines.add(row("address", TextForm.ADDRESS.format(address)));
       lines.add(row("height", balance.certified().checkpoint().height() + ", verified here"));
       lines.add(row("held", count(holdings.held()) + " more, by the validator's word"));
       for (Holdings.Place place : holdings.places()) {

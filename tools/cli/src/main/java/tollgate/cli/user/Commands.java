@@ -20,6 +20,7 @@ public final class Commands {
           new Entry("events", EventsCommand.class),
           new Entry("name", NameCommand.class),
           new Entry("status", StatusCommand.class),
+          new Entry("address", AddressCommand.class),
           new Entry("key", KeyCommand.class),
           new Entry("purse", PurseCommand.class));
 

@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.cli.Console;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
@@ -86,17 +88,33 @@ final class DeploymentFile {
     lines.add(row("valid from", Instant.ofEpochMilli(intent.window().fromMs())));
     lines.add(row("until", Instant.ofEpochMilli(intent.window().untilMs())));
     lines.add(row("program", intent.program()));
-    arguments(call).forEach(each -> lines.add(row("argument", each)));
+    arguments(call).forEach(each -> lines.add(row("argument", withAddresses(each))));
     for (int i = 0; i < intent.purses().size(); i++) {
       Purse purse = intent.purses().get(i);
       String name = call.program().program().header().purses().get(i);
-      lines.add(row("purse", name + " = " + purse.address() + ", " + PurseFile.describe(purse)));
+      lines.add(
+          row(
+              "purse",
+              name
+                  + " = "
+                  + TextForm.ADDRESS.format(purse.address())
+                  + ", "
+                  + PurseFile.describe(purse)));
     }
     for (var wanted : intent.imports()) {
-      lines.add(row("import", wanted.name().label() + " of " + wanted.name().publisher()));
+      lines.add(
+          row(
+              "import",
+              wanted.name().label() + " of " + TextForm.ADDRESS.format(wanted.name().publisher())));
     }
     for (var amount : call.demand()) {
-      lines.add(row("takes", "up to " + count(amount.tokens()) + " from " + amount.purse()));
+      lines.add(
+          row(
+              "takes",
+              "up to "
+                  + count(amount.tokens())
+                  + " from "
+                  + TextForm.ADDRESS.format(amount.purse())));
     }
     Need need = Need.of(call.instance(), call.parties().caller());
     if (need.feeMax() > 0) {
@@ -111,7 +129,7 @@ final class DeploymentFile {
     }
     intent
         .signers()
-        .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key)));
+        .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));
     return lines;
   }
 
@@ -123,6 +141,13 @@ final class DeploymentFile {
       arguments.add(parameters.get(i).name() + " = " + Notation.of(values.get(i)));
     }
     return arguments;
+  }
+
+  /** Shows 32 bytes as an address, which is the form that a signer has to compare with. */
+  private static String withAddresses(String argument) {
+    return Recipients.HEX_LITERAL
+        .matcher(argument)
+        .replaceAll(literal -> TextForm.ADDRESS.format(Hash.fromHex(literal.group(1))));
   }
 
   private static String textOf(Deployment deployment) {

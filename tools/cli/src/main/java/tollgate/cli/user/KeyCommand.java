@@ -9,6 +9,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Purse;
 import tollgate.schema.Json;
@@ -32,7 +33,9 @@ final class KeyCommand {
 
   @Command(name = "show", description = "Shows a key's public half and its main purse.")
   static final class Show implements Action {
-    @Parameters(paramLabel = "KEY", description = References.KEY_HELP)
+    @Parameters(
+        paramLabel = "KEY",
+        description = "A key file, dev:N, or a public key in either form.")
     String key;
 
     @Override
@@ -43,13 +46,22 @@ final class KeyCommand {
 
   private static int show(Console console, String title, PublicKey key) {
     Hash address = Purse.of(key).address();
+    String payTo = TextForm.ADDRESS.format(address);
     console.result(
-        Json.object("publicKey", key, "address", address),
+        Json.object(
+            "publicKey",
+            key.toText(),
+            "address",
+            payTo,
+            "publicKeyHex",
+            key,
+            "addressHex",
+            address),
         String.join(
             "\n",
             title,
-            row("address", address + "  (to be paid at)"),
-            row("public key", key + "  (to share a purse or co-sign)")));
+            row("address", payTo + "  (to be paid at)"),
+            row("public key", key.toText() + "  (to share a purse or co-sign)")));
     return Action.OK;
   }
 }

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import tollgate.cli.Failure;
 import tollgate.codec.Bytes;
+import tollgate.codec.TextForm;
 import tollgate.crypto.SigningKey;
+import tollgate.protocol.Purse;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.TextFile;
@@ -27,6 +29,8 @@ final class KeyFile {
             FORMAT,
             "version",
             VERSION,
+            "payTo",
+            TextForm.ADDRESS.format(Purse.of(key.publicKey()).address()),
             "publicKey",
             key.publicKey(),
             "seed",
@@ -45,7 +49,7 @@ final class KeyFile {
 
   private static SigningKey fromJson(JsonValue json) {
     SigningKey key = new SigningKey(json.checkFormat(FORMAT, VERSION).get("seed").hex().array());
-    if (!json.get("publicKey").hex().equals(key.publicKey().bytes())) {
+    if (!json.get("publicKey").publicKey().equals(key.publicKey())) {
       throw json.get("seed").complaint("does not belong to publicKey, so the file is damaged");
     }
     return key;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,9 @@ import tollgate.syntax.Source;
 /** Proves a program against the names that are on a network, and pins the ones that it imports. */
 final class Linking {
   private static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
+
+  /** In a program without these words, 32 bytes are a digest or a key, and are never paid. */
+  private static final Pattern MAY_PAY = Pattern.compile("\\b(deposit|rehome|draw|import)\\b");
 
   @Mixin ArgumentOptions arguments;
 
@@ -60,6 +64,11 @@ final class Linking {
       }
     }
     arguments.addTo(draft, built.header(), recipients);
+    String source = built.program().program().source();
+    if (source.isEmpty() || MAY_PAY.matcher(source).find()) {
+      recipients.findIn(source);
+      arguments.literals(built.header()).forEach(recipients::findIn);
+    }
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
       String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);

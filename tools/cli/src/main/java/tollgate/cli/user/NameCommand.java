@@ -11,6 +11,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.Subject;
 import tollgate.client.http.Call;
+import tollgate.codec.TextForm;
 import tollgate.protocol.Name;
 import tollgate.schema.JsonValue;
 
@@ -30,7 +31,7 @@ final class NameCommand implements Action {
     try (var _ = target) {
       JsonValue name = target.session().read(validator -> validator.json(call));
       StringJoiner lines = new StringJoiner("\n").add(label);
-      lines.add(row("publisher", name.get("publisher").text()));
+      lines.add(row("publisher", TextForm.ADDRESS.format(name.get("publisher").hash())));
       lines.add(row("deployment", name.get("deployment").text()));
       lines.add(row("program", name.get("program").get("hash").text()));
       name.get("messages")

@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
@@ -36,7 +37,7 @@ final class PurseCommand {
         names = "--owner",
         required = true,
         paramLabel = "KEY",
-        description = "A public key, a key file or dev:N. Repeat it for each owner.")
+        description = "A public key (tgpub1…), a key file or dev:N. Repeat it for each owner.")
     List<String> owners;
 
     @Option(
@@ -54,6 +55,11 @@ final class PurseCommand {
         description = "The only program that may spend it: a source file or a built one.")
     @Nullable Path program;
 
+    @Option(
+        names = "--accept-hex",
+        description = "Accept an owner in hexadecimal. If it is wrong, no one can sign for it.")
+    boolean acceptsHex;
+
     @Override
     public int run(Console console) throws IOException {
       if (threshold == null && owners.size() > 1) {
@@ -62,6 +68,12 @@ final class PurseCommand {
       }
       List<PublicKey> keys = new ArrayList<>();
       for (String owner : owners) {
+        if (TextForm.isHex(owner) && !acceptsHex) {
+          throw Failure.of(
+                  "bad-address", owner + " has no checksum, so it may be mistyped, or an address")
+              .explained(
+                  "Ask its owner for the tgpub1… that `tollgate key show` prints, or add --accept-hex.");
+        }
         keys.add(References.publicKey(owner));
       }
       Policy policy = Policy.of(threshold == null ? 1 : threshold, keys);
@@ -87,10 +99,15 @@ final class PurseCommand {
 
   private static int show(Console console, String title, Purse purse) {
     List<String> lines = new ArrayList<>(List.of(title));
-    lines.add(row("address", purse.address()));
+    String address = TextForm.ADDRESS.format(purse.address());
+    lines.add(row("address", address));
     lines.add(row("spent by", PurseFile.describe(purse)));
-    purse.policy().keys().forEach(key -> lines.add(row("owner", key)));
-    console.result(PurseFile.toJson(purse), String.join("\n", lines));
+    purse.policy().keys().forEach(key -> lines.add(row("owner", key.toText())));
+    var json = PurseFile.toJson(purse);
+    json.remove("payTo");
+    json.put("address", address);
+    json.put("addressHex", purse.address());
+    console.result(json, String.join("\n", lines));
     return Action.OK;
   }
 }

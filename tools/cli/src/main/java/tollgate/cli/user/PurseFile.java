@@ -3,7 +3,7 @@ package tollgate.cli.user;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.crypto.PublicKey;
+import tollgate.codec.TextForm;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 import tollgate.schema.Json;
@@ -21,6 +21,7 @@ final class PurseFile {
     return Json.object(
         "format", FORMAT,
         "version", VERSION,
+        "payTo", TextForm.ADDRESS.format(purse.address()),
         "address", purse.address(),
         "label", purse.label(),
         "threshold", purse.policy().threshold(),
@@ -33,12 +34,12 @@ final class PurseFile {
     Policy policy =
         Policy.of(
             Math.clamp(json.get("threshold").nat(), 0, Integer.MAX_VALUE),
-            json.get("keys").list(key -> key.textAs(PublicKey::fromHex)));
+            json.get("keys").list(JsonValue::publicKey));
     Purse purse =
         new Purse(
             json.find("program").map(JsonValue::hash).map(policy::onlyFor).orElse(policy),
             json.get("label").text());
-    if (!purse.address().equals(json.get("address").hash())) {
+    if (!purse.address().equals(json.get("address").address())) {
       throw json.get("address").complaint("does not follow from the rest, so the file was changed");
     }
     return purse;

@@ -1,48 +1,96 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
-import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Purse;
+import tollgate.schema.Balances;
 
 /**
- * The addresses that a command line gives to a program. They have no checksum, so a mistyped one
- * shows only by having no tokens.
+ * The addresses that a deployment is given in hexadecimal. That has no checksum, so one is believed
+ * only if it already has tokens, which a slip or a public key has not.
  */
 final class Recipients {
-  @Option(
-      names = "--new-address",
-      description =
-          "Accept an address in digits that has no tokens. If it is wrong, they are lost.")
-  boolean mayBeNew;
+  static final Pattern HEX_LITERAL =
+      Pattern.compile("\"(\\p{XDigit}{64})\"\\s*\\.\\s*hexToBytes\\s*\\(\\s*\\)");
 
-  private final Set<Hash> toCheck = new LinkedHashSet<>();
+  @Option(
+      names = {"--accept-hex", "--new-address"},
+      description =
+          "Accept an address in hexadecimal that has no tokens. If it is wrong, they are lost.")
+  boolean acceptsHex;
+
+  private final Set<Hash> unchecked = new LinkedHashSet<>();
 
   Hash address(String reference) throws IOException {
-    Hash address = References.address(reference);
-    if (References.isDigits(reference) && !mayBeNew) {
-      toCheck.add(address);
+    if (TextForm.isHex(reference)) {
+      unchecked.add(Hash.fromHex(reference));
     }
-    return address;
+    return References.address(reference);
   }
 
-  void check(Session session) {
-    for (Hash address : toCheck) {
-      if (session.read(validator -> validator.balance(address, 0)).proof().balance() == 0) {
-        throw Failure.of("new-address", address + " has no tokens, so it may be mistyped")
-            .with("address", address)
-            .explained("Nothing was sent. Check it with its owner, and then add --new-address.");
+  /** Notes whatever could be an address in some Rholang. */
+  void findIn(String rholang) {
+    HEX_LITERAL
+        .matcher(rholang)
+        .results()
+        .map(literal -> Hash.fromHex(literal.group(1)))
+        .filter(value -> !TextForm.isMadeUp(value))
+        .forEach(unchecked::add);
+  }
+
+  void check(Target target) throws IOException {
+    if (acceptsHex || unchecked.isEmpty()) {
+      return;
+    }
+    Optional<Hash> empty;
+    try {
+      empty = firstEmpty(target.session());
+    } catch (Failure failure) {
+      throw failure.explained("Addresses in hexadecimal are looked up. Offline, give them as tg1…");
+    }
+    if (empty.isPresent()) {
+      throw refusal(empty.get(), target.session());
+    }
+  }
+
+  private Optional<Hash> firstEmpty(Session session) {
+    List<Hash> all = new ArrayList<>(unchecked);
+    for (int from = 0; from < all.size(); from += Balances.PURSES_MAX) {
+      List<Hash> some = all.subList(from, Math.min(from + Balances.PURSES_MAX, all.size()));
+      Balances balances = session.read(validator -> validator.balances(some, 0));
+      for (int i = 0; i < some.size(); i++) {
+        if (balances.proofs().get(i).balance() == 0) {
+          return Optional.of(some.get(i));
+        }
       }
     }
+    return Optional.empty();
   }
 
-  /** For a command that must work with no validator in reach. */
-  void warn(Console console) {
-    for (Hash address : toCheck) {
-      console.progress(address + " was not checked. See if it is in use with: tollgate balance");
+  private static Failure refusal(Hash hex, Session session) {
+    Hash owners = Purse.of(PublicKey.of(hex)).address();
+    if (session.read(validator -> validator.balance(owners, 0)).proof().balance() > 0) {
+      return Failure.of(
+          "bad-address",
+          "%s is a public key, not an address. Its owner is paid at %s"
+              .formatted(hex, TextForm.ADDRESS.format(owners)));
     }
+    return Failure.of(
+            "new-address",
+            hex + " has no checksum and no tokens, so it may be mistyped, or a public key")
+        .with("address", hex)
+        .explained(
+            "Nothing was sent. Ask its owner for the tg1… that `tollgate key show` prints.\n"
+                + "If a program wrote it, or it is not meant as an address, add --accept-hex.");
   }
 }

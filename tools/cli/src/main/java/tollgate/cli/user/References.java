@@ -10,6 +10,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.protocol.DevelopmentPurses;
@@ -17,21 +18,25 @@ import tollgate.protocol.Purse;
 import tollgate.schema.JsonValue;
 
 /**
- * The ways to name a key or a purse on the command line: a file, 64 hexadecimal digits, or {@code
- * dev:N} for a development user. Wherever a purse is wanted, a key stands for its main purse.
+ * The ways to name a key or a purse on the command line: a file, a {@link TextForm}, hexadecimal,
+ * or {@code dev:N} for a development user. Wherever a purse is wanted, a key stands for its main
+ * purse.
  */
 final class References {
   static final String KEY_HELP = "A key file, or dev:N.";
   static final String PURSE_HELP = "A purse file, a key file, or dev:N.";
-  static final String ADDRESS_HELP = "An address, a purse file, a key file, or dev:N.";
+  static final String ADDRESS_HELP = "An address (tg1…), a purse file, a key file, or dev:N.";
 
-  private static final Pattern HEX = Pattern.compile("\\p{XDigit}{64}");
+  /** No one gives a file such a name, so a badly mistyped address is not looked for as one. */
+  private static final Pattern PASTED = Pattern.compile("(?i)tg(pub)?1[^./]{20,}|[^./]{56,}");
+
   private static final Pattern DEVELOPER = Pattern.compile("dev:(\\d{1,5})");
 
   private References() {}
 
-  static boolean isDigits(String reference) {
-    return HEX.matcher(reference).matches();
+  private static boolean isPasted(String reference) {
+    return TextForm.isHex(reference)
+        || (PASTED.matcher(reference).matches() && !Files.exists(Path.of(reference)));
   }
 
   static SigningKey key(String reference) throws IOException {
@@ -40,11 +45,12 @@ final class References {
   }
 
   static PublicKey publicKey(String reference) throws IOException {
-    if (!isDigits(reference)) {
+    if (!isPasted(reference)) {
       return key(reference).publicKey();
     }
-    PublicKey key = PublicKey.fromHex(reference);
-    // An address looks the same, and no one could sign for it. This tells apart 15 in 16.
+    PublicKey key = PublicKey.of(pasted(TextForm.PUBLIC_KEY, reference));
+    // In hexadecimal an address looks the same, and no one could sign for it. This tells apart 15
+    // in 16.
     if (!Ed25519.validatePublicKeyFull(key.bytes().array(), 0)) {
       throw Failure.usage(reference + " is not a public key. Is it an address?")
           .explained("Its owner can print both with: tollgate key show");
@@ -53,8 +59,8 @@ final class References {
   }
 
   static Purse purse(String reference) throws IOException {
-    if (isDigits(reference)) {
-      throw Failure.usage("an address does not say who may spend it. Expected: " + PURSE_HELP);
+    if (isPasted(reference)) {
+      throw Failure.usage("an address or a public key alone cannot spend. Expected: " + PURSE_HELP);
     }
     Optional<SigningKey> owner = ownerOf(reference);
     return owner.isPresent()
@@ -72,7 +78,15 @@ final class References {
   }
 
   static Hash address(String reference) throws IOException {
-    return isDigits(reference) ? Hash.fromHex(reference) : purse(reference).address();
+    return isPasted(reference) ? pasted(TextForm.ADDRESS, reference) : purse(reference).address();
+  }
+
+  private static Hash pasted(TextForm form, String text) {
+    try {
+      return form.parseOrHex(text);
+    } catch (MalformedException e) {
+      throw Failure.of("bad-address", String.valueOf(e.getMessage()));
+    }
   }
 
   static Hash id(String text) {

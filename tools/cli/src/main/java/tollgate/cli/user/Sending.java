@@ -29,7 +29,8 @@ final class Sending {
     }
     if (!deployment.awaitedSigners().isEmpty()) {
       throw Failure.of(
-              "missing-signature", "key " + deployment.awaitedSigners().getFirst() + " must sign")
+              "missing-signature",
+              "key " + deployment.awaitedSigners().getFirst().toText() + " must sign")
           .explained("Give it with --key. Or write a file with --out, for: tollgate sign");
     }
     console.progress("sending " + deployment.id());

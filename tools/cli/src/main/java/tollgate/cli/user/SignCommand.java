@@ -2,12 +2,14 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.protocol.Deployment;
 
 @Command(
@@ -27,6 +29,11 @@ final class SignCommand implements Action {
   @Override
   public int run(Console console) throws IOException {
     Deployment deployment = DeploymentFile.read(file);
+    Instant until = Instant.ofEpochMilli(deployment.intent().window().untilMs());
+    if (!keys.isEmpty() && Instant.now().isAfter(until)) {
+      throw Failure.of("expired", "its window closed at " + until + ", so it was not signed")
+          .explained("Write another with --out. For more time to sign, add --valid-from.");
+    }
     for (String key : keys) {
       deployment = deployment.signedBy(References.key(key));
     }

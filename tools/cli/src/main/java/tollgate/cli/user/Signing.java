@@ -16,6 +16,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.check.VerifiedProgram;
@@ -110,15 +111,18 @@ final class Signing {
       if (missing > 0) {
         throw Failure.of(
                 "too-few-signers",
-                "purse " + purse.address() + " needs " + missing + " more of its owners")
+                "purse "
+                    + TextForm.ADDRESS.format(purse.address())
+                    + " needs "
+                    + missing
+                    + " more of its owners")
             .explained("Name them with --key, or with --signer if they will sign later.");
       }
     }
+    recipients.check(sending.target);
     if (out == null) {
-      recipients.check(sending.target.session());
       return sending.send(deployment, console);
     }
-    recipients.warn(console);
     DeploymentFile.create(out, deployment);
     DeploymentFile.show(console, out, deployment);
     return Action.OK;

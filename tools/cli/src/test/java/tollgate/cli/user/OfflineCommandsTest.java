@@ -68,7 +68,9 @@ class OfflineCommandsTest {
     JsonValue owner = Call.of("key", "show", "dev:1", "--json").json();
     Path purse = folder.resolve("a.purse");
     assertThat(newPurse(purse, "dev:0", owner.get("address").text(), 2).out())
-        .contains("is not a public key");
+        .contains("is an address, not a public key");
+    assertThat(newPurse(purse, "dev:0", owner.get("addressHex").text(), 2).out())
+        .contains("has no checksum");
     assertThat(newPurse(purse, "dev:0", owner.get("publicKey").text(), 2).exitCode()).isZero();
   }
 
@@ -104,6 +106,14 @@ class OfflineCommandsTest {
     JsonValue signed = Call.of("sign", file, "--key", "dev:2", "--json").json();
     assertThat(signed.get("awaited").list(JsonValue::text)).isEmpty();
     assertThat(signed.get("id").text()).isEqualTo(written.get("id").text());
+  }
+
+  @Test
+  void whatHasExpiredIsShownButNotSigned() {
+    Path file = folder.resolve("late.json");
+    transferTo(file, "--signer", "dev:2", "--valid-from", "2020-01-01T00:00Z");
+    assertThat(Call.of("sign", file, "--key", "dev:2", "--json").errorCode()).isEqualTo("expired");
+    assertThat(Call.of("sign", file).out()).contains("awaited     tgpub1", "to = tg1");
   }
 
   @Test

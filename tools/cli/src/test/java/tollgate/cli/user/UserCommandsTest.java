@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.cli.Call;
+import tollgate.codec.Hash;
 import tollgate.node.launch.Devnet;
 import tollgate.node.launch.Lease;
 import tollgate.schema.JsonValue;
@@ -104,22 +106,61 @@ class UserCommandsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"transfer 5 --to ", "deploy examples/transfer.rho --arg amount=5 --arg to="})
-  void aMistypedAddressIsNotPaid(String command) {
-    String address = addressOf("dev:70");
-    String mistyped = (address.startsWith("0") ? "1" : "0") + address.substring(1);
-    Call call = desk.run(command + mistyped + " --key dev:71 --json");
-    assertThat(call.exitCode()).isEqualTo(1);
-    assertThat(call.errorCode()).isEqualTo("new-address");
-    assertThat(desk.run(command + address + " --key dev:71").exitCode()).isZero();
+      strings = {
+        "transfer 5 --to %s",
+        "deploy examples/transfer.rho --arg amount=5 --arg to=%s",
+        "deploy examples/payout.rho --arg rows=[(\"%s\".hexToBytes(),5)]",
+        "deploy examples/payout.rho --arg rows=[(\"%s\".hexToBytes(),5)] --out unsent.json"
+      })
+  void neitherASlipNorAKeyIsPaid(String command) {
+    JsonValue payee = desk.run("key show dev:70 --json").json();
+    String hex = payee.get("addressHex").text();
+    String address = payee.get("address").text();
+    Map.of(
+            payee.get("publicKey").text(),
+            "is a public key",
+            payee.get("publicKeyHex").text(),
+            "is a public key",
+            address.substring(0, 60) + (address.endsWith("q") ? "p" : "q"),
+            "is mistyped",
+            (hex.startsWith("0") ? "1" : "0") + hex.substring(1),
+            "may be mistyped")
+        .forEach(
+            (wrong, complaint) -> {
+              Call call = desk.run(command.formatted(wrong) + " --key dev:71");
+              assertThat(call.exitCode()).isEqualTo(1);
+              assertThat(call.err()).contains(complaint).doesNotContain("sending");
+            });
+    assertThat(desk.run(command.formatted(hex) + " --key dev:71").exitCode()).isZero();
   }
 
   @Test
-  void aNewAddressIsPaidOnceThatIsAskedFor() {
+  void aNewAddressIsPaidHoweverItIsWritten() throws IOException {
     desk.run("key new fresh.key");
-    String command = "transfer 5 --from dev:72 --validator 0 --to " + addressOf("fresh.key");
-    assertThat(desk.run(command).err()).contains("--new-address");
-    assertThat(desk.run(command + " --out unchecked.json").err()).contains("was not checked");
+    String address = addressOf("fresh.key");
+    String source = "let @s <- draw(payer, 8) in { deposit(s, \"%s\".toAddress()) }";
+    Files.writeString(desk.folder().resolve("gift.rho"), source.formatted(address));
+    String rows = "[(%1$s,1),(\"%1$s\",2),(\"%1$s\".toAddress(),4)]".formatted(address);
+    for (String command :
+        List.of(
+            "deploy examples/payout.rho --arg rows=" + rows,
+            "deploy gift.rho",
+            "transfer 16 --to " + address)) {
+      assertThat(desk.run(command + " --key dev:72 --validator 0").exitCode()).isZero();
+    }
+    assertThat(desk.run("balance --validator 0 " + address).out())
+        .startsWith("31 tokens")
+        .contains(address);
+  }
+
+  @Test
+  void aNewAddressInHexadecimalIsPaidOnceThatIsAskedFor() throws IOException {
+    Hash hex = Hash.ofText("a new address");
+    String source = "let @s <- draw(payer, 8) in { deposit(s, \"%s\".hexToBytes()) }";
+    Files.writeString(desk.folder().resolve("hex.rho"), source.formatted(hex));
+    assertThat(desk.run("deploy hex.rho --json").errorCode()).isEqualTo("new-address");
+    String command = "transfer 5 --from dev:72 --validator 0 --to " + hex;
+    assertThat(desk.run(command).err()).contains("--accept-hex");
     assertThat(desk.run(command + " --new-address").exitCode()).isZero();
     assertThat(desk.run(command).exitCode()).isZero();
   }
