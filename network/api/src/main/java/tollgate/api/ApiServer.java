@@ -6,17 +6,22 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import tollgate.api.http.HttpServer;
 import tollgate.api.http.Limits;
 import tollgate.api.http.Router;
 import tollgate.schema.NetworkFile;
+import tollgate.validator.Phase;
 import tollgate.validator.Validator;
 
 /** Listens for one validator's clients. */
@@ -26,53 +31,59 @@ public final class ApiServer implements AutoCloseable {
   /** PEM files. */
   public record Tls(Path certificateChain, Path privateKey) {}
 
-  public record Options(InetSocketAddress listen, Optional<Tls> tls, Limits limits) {}
+  /** A kind of socket, such as epoll's. */
+  public record Transport(IoHandlerFactory io, Class<? extends ServerChannel> channelType) {}
+
+  public record Options(
+      InetSocketAddress listen, Transport transport, Optional<Tls> tls, Limits limits) {}
 
   private final Channel listener;
   private final HttpServer http;
+  private final ValidatorProxy validator;
 
-  private ApiServer(Channel listener, HttpServer http) {
+  private ApiServer(Channel listener, HttpServer http, ValidatorProxy validator) {
     this.listener = listener;
     this.http = http;
+    this.validator = validator;
   }
 
-  /**
-   * Call this from another thread than the group's.
-   *
-   * @param group of one thread, which is the validator's loop
-   */
+  /** Starts the API's own thread. Call this from another than the validator's loop. */
   public static ApiServer start(
-      Options options,
-      EventLoopGroup group,
-      Class<? extends ServerChannel> channelType,
-      NetworkFile network,
-      Validator validator)
+      Options options, NetworkFile network, Validator validator, EventLoop validatorLoop)
       throws IOException {
     Optional<SslContext> tls =
         options.tls().isEmpty()
             ? Optional.empty()
             : Optional.of(TlsFiles.load(options.tls().get()));
-    EventLoop loop = group.next();
-    HttpServer http =
-        loop.submit(() -> serve(loop, options.limits(), network, validator))
-            .syncUninterruptibly()
-            .getNow();
+    EventLoop loop =
+        new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("api", /* daemon= */ true), options.transport().io())
+            .next();
+    ValidatorProxy proxy =
+        runOn(validatorLoop, () -> new ValidatorProxy(validator, validatorLoop, loop));
+    HttpServer http = runOn(loop, () -> serve(loop, options.limits(), network, proxy));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
-            .channel(channelType)
+            .channel(options.transport().channelType())
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(http.entrance(tls.isPresent()))
             .childHandler(initializer(tls, http))
             .bind(options.listen())
             .awaitUninterruptibly();
+    ApiServer server = new ApiServer(bound.channel(), http, proxy);
     if (!bound.isSuccess()) {
-      loop.execute(http::close);
+      server.close();
       String cause = bound.cause().getMessage();
       throw new IOException("the API cannot listen on " + options.listen() + ": " + cause);
     }
-    return new ApiServer(bound.channel(), http);
+    return server;
+  }
+
+  /** The validator's phase, as clients are told it. */
+  public Phase phase() {
+    return validator.phase();
   }
 
   public InetSocketAddress address() {
@@ -83,11 +94,17 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
+    validator.close();
     listener.eventLoop().execute(http::close);
+    listener.eventLoop().parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private static <T> T runOn(EventLoop loop, Callable<T> task) {
+    return loop.submit(task).syncUninterruptibly().getNow();
   }
 
   private static HttpServer serve(
-      EventLoop loop, Limits limits, NetworkFile network, Validator validator) {
+      EventLoop loop, Limits limits, NetworkFile network, ValidatorProxy validator) {
     Router router = new Router();
     HttpServer http = new HttpServer(router, limits, loop);
     Watchers watchers = new Watchers(validator);

@@ -37,7 +37,6 @@ import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
 import tollgate.state.PublishedName;
-import tollgate.validator.Validator;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 
@@ -54,10 +53,10 @@ final class LedgerRoutes {
 
   private record Timed<T>(T value, long micros) {}
 
-  private final Validator validator;
+  private final ValidatorProxy validator;
   private final Domain network;
 
-  LedgerRoutes(Validator validator, Domain network) {
+  LedgerRoutes(ValidatorProxy validator, Domain network) {
     this.validator = validator;
     this.network = network;
   }
@@ -265,6 +264,8 @@ final class LedgerRoutes {
           Replies.given(exchange, then)
               .accept(answer.map(each -> new Reading<>(each.value().value(), each.certified())));
         };
-    exchange.afterPaying(estimateMicros, () -> validator.read(minHeight, timed, onAnswer));
+    exchange.afterPaying(
+        estimateMicros,
+        () -> validator.ask((it, reply) -> it.read(minHeight, timed, reply), onAnswer));
   }
 }

@@ -12,7 +12,6 @@ import tollgate.api.http.Router;
 import tollgate.consensus.Status;
 import tollgate.schema.Json;
 import tollgate.validator.Phase;
-import tollgate.validator.Validator;
 import tollgate.validator.ValidatorStatus;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Histogram;
@@ -23,11 +22,11 @@ final class MetricsRoute {
   private static final long COST_MICROS = 1_000;
   private static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final Validator validator;
+  private final ValidatorProxy validator;
   private final Router router;
   private final Crowd crowd;
 
-  MetricsRoute(Validator validator, Router router, Crowd crowd) {
+  MetricsRoute(ValidatorProxy validator, Router router, Crowd crowd) {
     this.validator = validator;
     this.router = router;
     this.crowd = crowd;
@@ -36,12 +35,13 @@ final class MetricsRoute {
   void add() {
     router.get(
         "/metrics",
-        (_, out) -> out.afterPaying(COST_MICROS, () -> out.replyOk(MEDIA_TYPE, render())));
+        (_, out) ->
+            out.asProbe().afterPaying(COST_MICROS, () -> out.replyOk(MEDIA_TYPE, render())));
   }
 
   private byte[] render() {
     Text text = new Text();
-    addStatus(text, validator.status());
+    addStatus(text, validator.status(), validator.phase());
     for (Count count : Count.values()) {
       text.counter(nameOf(count), count.meaning(), validator.metrics().of(count));
     }
@@ -53,13 +53,16 @@ final class MetricsRoute {
     return text.lines.toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  private static void addStatus(Text text, ValidatorStatus status) {
-    text.gauge("ready", "1 if this validator serves", status.phase() == Phase.READY ? 1 : 0);
+  private static void addStatus(Text text, ValidatorStatus status, Phase phase) {
+    text.gauge("ready", "1 if this validator serves", phase == Phase.READY ? 1 : 0);
     text.gauge("executed_height", "the last cut executed", status.executedHeight());
     text.gauge("certified_height", "the last cut certified", status.height());
     text.gauge("age_seconds", "since the last certified cut", seconds(status.ageMs() * 1000));
     text.gauge("pending", "admitted deployments with no receipt yet", status.mempool());
     text.gauge("history_bytes", "receipts and checkpoints on disk", status.history().bytes());
+    text.gauge("history_from_height", "the lowest height that is kept", status.history().low());
+    text.gauge(
+        "history_gaps", "runs of heights above that which are not", status.history().gaps().size());
     text.gauge("snapshot_height", "of the newest snapshot", status.snapshotHeight());
     text.gauge("held_back_lanes", "lanes left out for misconduct", status.heldBackLanes().size());
     Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));

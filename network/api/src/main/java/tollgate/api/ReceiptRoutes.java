@@ -21,8 +21,8 @@ import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.validator.Phase;
 import tollgate.validator.Trail;
-import tollgate.validator.Validator;
 import tollgate.validator.ValidatorStatus;
+import tollgate.validator.history.Coverage;
 import tollgate.validator.history.CutRecord;
 
 /** Reads what has been certified: receipts by id, checkpoints, and whole cuts. */
@@ -35,10 +35,10 @@ final class ReceiptRoutes {
   private static final long LOOKUP_MICROS = 100;
   private static final long PAGE_MICROS = 5_000;
 
-  private final Validator validator;
+  private final ValidatorProxy validator;
   private final Watchers watchers;
 
-  ReceiptRoutes(Validator validator, Watchers watchers) {
+  ReceiptRoutes(ValidatorProxy validator, Watchers watchers) {
     this.validator = validator;
     this.watchers = watchers;
   }
@@ -65,29 +65,29 @@ final class ReceiptRoutes {
           exchange.setTimer(waitMs, () -> find(id, exchange, reply));
           Consumer<CertifiedReceipt> onFinal =
               proof -> replyWith(proof, List.of(), request, exchange);
-          exchange.onFinish(validator.receipts().await(id, exchange.guard(onFinal))::cancel);
+          exchange.onFinish(validator.await(id, exchange.guard(onFinal))::cancel);
         });
   }
 
   private void find(Hash id, Exchange exchange, Consumer<Trail> then) {
     exchange.afterPaying(
-        LOOKUP_MICROS, () -> validator.receipts().find(id, Replies.given(exchange, then)));
+        LOOKUP_MICROS,
+        () ->
+            validator.lookUp((kept, reply) -> kept.find(id, reply), Replies.given(exchange, then)));
   }
 
   private static boolean hasFinal(Trail trail) {
     return trail.receipts().stream().anyMatch(each -> each.receipt().status().isFinal());
   }
 
-  private static void replyWith(Trail trail, Request request, Exchange exchange) {
+  private void replyWith(Trail trail, Request request, Exchange exchange) {
     List<CertifiedReceipt> receipts = trail.receipts();
     if (!receipts.isEmpty()) {
       replyWith(receipts.getFirst(), receipts.subList(1, receipts.size()), request, exchange);
     } else if (trail.isPending()) {
       exchange.fail(Problem.PENDING);
     } else {
-      exchange.fail(
-          ErrorCode.UNKNOWN,
-          "this validator has no receipt with that id; it may be yet to come, or have been pruned");
+      exchange.fail(unknown(validator.status().history()));
     }
   }
 
@@ -106,10 +106,11 @@ final class ReceiptRoutes {
 
   private void checkpoint(Request request, Exchange exchange) {
     ValidatorStatus status = validator.status();
+    Phase phase = validator.phase();
     boolean isLatest = request.get("height", "latest"::equals);
-    if (isLatest && status.phase() != Phase.READY) {
+    if (isLatest && phase != Phase.READY) {
       // Any checkpoint stays true, but to call it the latest is to speak for the present.
-      exchange.fail(Replies.notReady(status));
+      exchange.fail(Replies.notReady(phase));
       return;
     }
     long height =
@@ -124,7 +125,8 @@ final class ReceiptRoutes {
   private void certify(long height, Exchange exchange, Consumer<CertifiedCheckpoint> then) {
     Consumer<Optional<CertifiedCheckpoint>> onFound =
         found -> found.ifPresentOrElse(then, () -> exchange.fail(lacking(height)));
-    validator.receipts().checkpoint(height, Replies.given(exchange, onFound));
+    validator.lookUp(
+        (kept, reply) -> kept.checkpoint(height, reply), Replies.given(exchange, onFound));
   }
 
   private void cuts(Request request, Exchange exchange) {
@@ -148,7 +150,9 @@ final class ReceiptRoutes {
         from,
         exchange,
         PAGE_MICROS,
-        () -> validator.receipts().cuts(from, limit, Replies.given(exchange, onFound)));
+        () ->
+            validator.lookUp(
+                (kept, reply) -> kept.cuts(from, limit, reply), Replies.given(exchange, onFound)));
   }
 
   private static void reply(
@@ -179,7 +183,7 @@ final class ReceiptRoutes {
   /** Reads once a height is certified, or once it is plain that it will not be soon. */
   private void onceReached(long height, Exchange exchange, long costMicros, Runnable read) {
     long shortBy = height - validator.status().height();
-    if (shortBy <= 0 || shortBy > CATCH_UP_HEIGHTS || !validator.isReady()) {
+    if (shortBy <= 0 || shortBy > CATCH_UP_HEIGHTS || validator.phase() != Phase.READY) {
       exchange.afterPaying(costMicros, read);
       return;
     }
@@ -195,9 +199,27 @@ final class ReceiptRoutes {
   }
 
   private Problem lacking(long height) {
-    long low = validator.status().history().low();
-    return height < low
-        ? Replies.pruned(low)
-        : new Problem(ErrorCode.BEHIND, "this validator has yet to certify height " + height);
+    return validator
+        .status()
+        .history()
+        .gapAt(height)
+        .map(Replies::pruned)
+        .orElseGet(
+            () ->
+                new Problem(
+                    ErrorCode.BEHIND, "this validator has yet to certify height " + height));
+  }
+
+  private static Problem unknown(Coverage kept) {
+    if (kept.isWhole()) {
+      return new Problem(
+          ErrorCode.UNKNOWN, "this validator has every receipt so far, and none with that id");
+    }
+    return new Problem(
+        ErrorCode.UNKNOWN,
+        Problem.MAYBE_PRUNED,
+        "this validator has no receipt with that id, but has every receipt only from height "
+            + kept.newest().low()
+            + " on. An older one needs an archive");
   }
 }

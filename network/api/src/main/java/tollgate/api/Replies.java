@@ -11,9 +11,10 @@ import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
-import tollgate.validator.ValidatorStatus;
+import tollgate.validator.Phase;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
+import tollgate.validator.history.Gap;
 
 /** What all routes do alike. */
 final class Replies {
@@ -66,14 +67,23 @@ final class Replies {
     return new Problem(code, why.code(), why.message());
   }
 
-  static Problem notReady(ValidatorStatus status) {
-    return new Problem(ErrorCode.NOT_READY, Json.word(status.phase()), status.phase().meaning());
+  static Problem notReady(Phase phase) {
+    return new Problem(ErrorCode.NOT_READY, Json.word(phase), phase.meaning());
   }
 
-  static Problem pruned(long retainedFromHeight) {
+  static Problem pruned(Gap gap) {
+    if (gap.fromHeight() == 0) {
+      return new Problem(
+          ErrorCode.PRUNED,
+          "this validator keeps heights from "
+              + (gap.toHeight() + 1)
+              + " on; ask one that archives");
+    }
     return new Problem(
         ErrorCode.PRUNED,
-        "this validator keeps heights from " + retainedFromHeight + " on; ask one that archives");
+        "gap",
+        "this validator lacks heights %d to %d, and has those on both sides; ask another, or go on past them"
+            .formatted(gap.fromHeight(), gap.toHeight()));
   }
 
   private static String mediaTypeFor(Request request) {

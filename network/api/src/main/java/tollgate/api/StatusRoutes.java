@@ -13,18 +13,17 @@ import tollgate.schema.NetworkFile;
 import tollgate.schema.Status;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
-import tollgate.validator.Validator;
 import tollgate.validator.ValidatorStatus;
 
 /** What a validator says of itself and its network, once or live. None of it is proved. */
 final class StatusRoutes {
   private static final int OK = 200;
 
-  private final Validator validator;
+  private final ValidatorProxy validator;
   private final NetworkFile network;
   private final Watchers watchers;
 
-  StatusRoutes(Validator validator, NetworkFile network, Watchers watchers) {
+  StatusRoutes(ValidatorProxy validator, NetworkFile network, Watchers watchers) {
     this.validator = validator;
     this.network = network;
     this.watchers = watchers;
@@ -32,19 +31,19 @@ final class StatusRoutes {
 
   void addTo(Router router) {
     router
-        .get("/v1/health", (_, exchange) -> exchange.replyJson(Json.object("ok", true)))
-        .get("/v1/ready", (_, exchange) -> ready(exchange))
-        .get("/v1/status", (_, exchange) -> status(exchange))
+        .get("/v1/health", (_, exchange) -> exchange.asProbe().replyJson(Json.object("ok", true)))
+        .get("/v1/ready", (_, exchange) -> ready(exchange.asProbe()))
+        .get("/v1/status", (_, exchange) -> status(exchange.asProbe()))
         .get("/v1/network", (_, exchange) -> exchange.replyJson(network.toJson()))
         .get("/v1/live", (_, exchange) -> new Feed(exchange).start());
   }
 
   private void ready(Exchange exchange) {
-    ValidatorStatus status = validator.status();
-    if (status.phase() == Phase.READY) {
+    Phase phase = validator.phase();
+    if (phase == Phase.READY) {
       exchange.replyJson(Json.object("ok", true));
     } else {
-      exchange.fail(Replies.notReady(status));
+      exchange.fail(Replies.notReady(phase));
     }
   }
 
@@ -53,27 +52,30 @@ final class StatusRoutes {
    * had caught up and then saw the network stall does not: its height is what people come to ask.
    */
   private void status(Exchange exchange) {
-    ValidatorStatus status = validator.status();
-    boolean hasCaughtUp = status.phase() == Phase.READY || status.phase() == Phase.STALE;
+    Phase phase = validator.phase();
+    boolean hasCaughtUp = phase == Phase.READY || phase == Phase.STALE;
     int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
-    exchange.reply(code, MediaType.JSON, Json.toBytes(summarize(status)));
+    exchange.reply(code, MediaType.JSON, Json.toBytes(summarize(validator.status(), phase)));
   }
 
-  private Status summarize(ValidatorStatus status) {
+  private Status summarize(ValidatorStatus status, Phase phase) {
     Optional<Checkpoint> checkpoint = Optional.ofNullable(status.checkpoint());
     return new Status(
         network.networkId(),
         status.index(),
         network.validators().get(status.index()).member().region(),
-        Json.word(status.phase()),
-        status.phase() == Phase.READY,
+        Json.word(phase),
+        phase == Phase.READY,
         status.height(),
         checkpoint.map(Checkpoint::stateRoot),
         status.ageMs(),
         status.executedHeight(),
-        Math.max(0, status.history().low()),
+        status.history().low(),
+        status.history().gaps().stream()
+            .map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight()))
+            .toList(),
         status.mempool(),
-        status.phase() == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(status)));
+        phase == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(phase)));
   }
 
   /** Cuts as they are certified. A client that is slower than they come misses some. */
@@ -91,13 +93,15 @@ final class StatusRoutes {
     }
 
     void start() {
-      watchers.watchCuts(exchange, this::onCut);
-      flush();
+      if (exchange.becomeStream()) {
+        watchers.watchCuts(exchange, this::onCut);
+        flush();
+      }
     }
 
     private void onCut(CertifiedCut cut) {
       if (backlogSize++ < BACKLOG_MAX) {
-        backlog.add("cut", toJson(cut), Long.toString(cut.record().height()));
+        backlog.add(EventText.event("cut", toJson(cut), Long.toString(cut.record().height())));
       }
       alarm.ring();
     }
@@ -107,7 +111,7 @@ final class StatusRoutes {
       backlog = new EventText();
       backlogSize = 0;
       alarm.reset();
-      exchange.feed(piece, () -> alarm.await(EventText.HEARTBEAT_MS, this::flush));
+      exchange.feed(piece, () -> alarm.await(EventText.heartbeatMs(), this::flush));
     }
 
     private Object toJson(CertifiedCut cut) {

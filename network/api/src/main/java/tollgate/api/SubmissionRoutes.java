@@ -16,7 +16,6 @@ import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
-import tollgate.validator.Validator;
 
 /** Takes deployments, one or many, and answers in the form that was asked for. */
 final class SubmissionRoutes {
@@ -24,7 +23,7 @@ final class SubmissionRoutes {
 
   private final Submissions submissions;
 
-  SubmissionRoutes(Validator validator, Executor loop) {
+  SubmissionRoutes(ValidatorProxy validator, Executor loop) {
     this.submissions = new Submissions(validator, loop);
   }
 

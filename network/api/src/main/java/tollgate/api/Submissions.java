@@ -14,7 +14,6 @@ import tollgate.protocol.Invalid;
 import tollgate.schema.Answer;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
-import tollgate.validator.Validator;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
@@ -40,11 +39,11 @@ final class Submissions {
    */
   record Progress(List<Answer> news, List<Answer> latest, List<Hash> ids, boolean isOver) {}
 
-  private final Validator validator;
+  private final ValidatorProxy validator;
   private final Executor loop;
   private int waiters;
 
-  Submissions(Validator validator, Executor loop) {
+  Submissions(ValidatorProxy validator, Executor loop) {
     this.validator = validator;
     this.loop = loop;
   }
@@ -131,8 +130,7 @@ final class Submissions {
         waiters++;
         awaited++;
         subscriptions.put(
-            index,
-            validator.receipts().await(id, proof -> onAwaited(new Answer.Certified(index, proof))));
+            index, validator.await(id, proof -> onAwaited(new Answer.Certified(index, proof))));
       }
     }
 

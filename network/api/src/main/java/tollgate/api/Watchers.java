@@ -1,25 +1,34 @@
 package tollgate.api;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
-import tollgate.codec.Hash;
-import tollgate.protocol.Receipt;
-import tollgate.protocol.Topics;
 import tollgate.validator.CertifiedCut;
-import tollgate.validator.Validator;
+import tollgate.validator.history.Subject;
 
 /** Wakes the exchanges that wait for news. With none waiting, a cut costs nothing here. */
 final class Watchers {
-  private final Set<Consumer<CertifiedCut>> ofCuts = new LinkedHashSet<>();
-  private final Map<Hash, Set<Consumer<CertifiedCut>>> ofTopics = new HashMap<>();
+  /** News is kept for this many heights after the last follower, who may be about to ask again. */
+  private static final long LINGER_HEIGHTS = 100;
 
-  Watchers(Validator validator) {
+  private final Set<Consumer<CertifiedCut>> ofCuts = new LinkedHashSet<>();
+  private final Map<Subject, Set<Consumer<CertifiedCut>>> ofSubjects = new HashMap<>();
+  private final RecentNews recent = new RecentNews();
+  private long wantedUntilHeight = -1;
+
+  Watchers(ValidatorProxy validator) {
     validator.subscribe(this::onCertified);
+  }
+
+  RecentNews recent() {
+    return recent;
   }
 
   /** Calls back for each cut, until the exchange finishes. */
@@ -29,25 +38,38 @@ final class Watchers {
     exchange.onFinish(() -> ofCuts.remove(watcher));
   }
 
-  /** Calls back for each cut that has a receipt about the topic, until the exchange finishes. */
-  void watchTopic(Exchange exchange, Hash topic, Runnable callback) {
-    Consumer<CertifiedCut> watcher = exchange.guard(_ -> callback.run());
-    Set<Consumer<CertifiedCut>> peers = ofTopics.computeIfAbsent(topic, _ -> new LinkedHashSet<>());
+  /**
+   * Calls back for each cut that has a receipt about the subject, until the exchange finishes, and
+   * for a cut that follows heights which were never shown.
+   */
+  void watch(Exchange exchange, Subject subject, Consumer<CertifiedCut> callback) {
+    Consumer<CertifiedCut> watcher = exchange.guard(callback);
+    Set<Consumer<CertifiedCut>> peers =
+        ofSubjects.computeIfAbsent(subject, _ -> LinkedHashSet.newLinkedHashSet(1));
     peers.add(watcher);
     exchange.onFinish(
         () -> {
           peers.remove(watcher);
+          wantedUntilHeight = recent.top() + LINGER_HEIGHTS;
           if (peers.isEmpty()) {
-            ofTopics.remove(topic);
+            ofSubjects.remove(subject);
           }
         });
   }
 
   private void onCertified(CertifiedCut cut) {
-    Set<Consumer<CertifiedCut>> woken = new LinkedHashSet<>(ofCuts);
-    for (Receipt receipt : ofTopics.isEmpty() ? List.<Receipt>of() : cut.record().receipts()) {
-      Topics.of(receipt).forEach(topic -> woken.addAll(ofTopics.getOrDefault(topic, Set.of())));
+    long height = cut.record().height();
+    Collection<Subject> concerned = List.of();
+    if (height != recent.top() + 1) {
+      recent.restartAt(height);
+      concerned = ofSubjects.keySet();
+    } else if (ofSubjects.isEmpty() && height > wantedUntilHeight) {
+      recent.restartAt(height);
+    } else {
+      concerned = new HashSet<>(recent.add(cut));
     }
+    List<Consumer<CertifiedCut>> woken = new ArrayList<>(ofCuts);
+    concerned.forEach(subject -> woken.addAll(ofSubjects.getOrDefault(subject, Set.of())));
     woken.forEach(watcher -> watcher.accept(cut));
   }
 }

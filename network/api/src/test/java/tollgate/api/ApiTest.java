@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,6 +44,7 @@ import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
+import tollgate.validator.Phase;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Stage;
 
@@ -244,6 +246,38 @@ class ApiTest {
     String poll = "/history?order=oldest&waitMs=60000&cursor=" + oldest.get("cursor").text();
     assertThat(idsIn(api.get(path + poll).json())).containsExactly(fourth.id());
     assertThat(resumed.next().get("id").hash()).isEqualTo(fourth.id());
+  }
+
+  @Test
+  void aDeploymentsHistoryHasOnlyItsOwnReceipts() throws Exception {
+    Deployment deployment = call(10, PRINT, "mine");
+    String path = "/v1/deployments/" + deployment.id();
+    Iterator<JsonValue> live = api.follow(path + "/events");
+    api.post(
+        SUBMIT,
+        body(
+            call(
+                10, "param text: String\nemit(text.hexToBytes(), 1)", deployment.id().toString())));
+    api.post(SUBMIT, body(deployment));
+
+    assertThat(live.next().get("id").hash()).isEqualTo(deployment.id());
+    assertThat(idsIn(api.get(path + "/history").json())).containsExactly(deployment.id());
+  }
+
+  @Test
+  void healthReadinessAndMetricsAnswerWhileTheValidatorsLoopIsStuck() throws Exception {
+    try (LoneValidator stuck = new LoneValidator(Optional.empty());
+        Contract probe = new Contract(stuck.port())) {
+      stuck.start();
+      CountDownLatch latch = new CountDownLatch(1);
+      stuck.blockUntil(latch);
+      stuck.awaitPhase(Phase.STALE);
+
+      assertThat(probe.get("/v1/health").status()).isEqualTo(200);
+      assertThat(probe.get("/v1/ready").error()).isEqualTo("503 stale");
+      assertThat(new String(probe.get("/metrics").body(), UTF_8)).contains("tollgate_ready 0");
+      latch.countDown();
+    }
   }
 
   @Test

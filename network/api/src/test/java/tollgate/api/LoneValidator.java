@@ -11,6 +11,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -26,11 +27,14 @@ import tollgate.host.Network;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
+import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.metrics.Metrics;
 
-/** A real validator that is its own committee, with its API on loopback and all on one thread. */
+/**
+ * A real validator that is its own committee, with its API on loopback and the rest on one thread.
+ */
 final class LoneValidator implements AutoCloseable {
   final NetworkFile network;
 
@@ -59,20 +63,37 @@ final class LoneValidator implements AutoCloseable {
             host, network.newCommittee(), key, Genesis.forDevelopment(100), Settings.STANDARD);
     ApiServer.Options options =
         new ApiServer.Options(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, Limits.DEFAULT);
-    server = ApiServer.start(options, group, NioServerSocketChannel.class, network, validator);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new ApiServer.Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class),
+            tls,
+            Limits.DEFAULT);
+    server = ApiServer.start(options, network, validator, group.next());
   }
 
   void start() throws InterruptedException {
     group.execute(validator::start);
-    while (!group.submit(validator::isReady).sync().getNow()) {
+    awaitPhase(Phase.READY);
+  }
+
+  void awaitPhase(Phase wanted) throws InterruptedException {
+    while (server.phase() != wanted) {
       Thread.sleep(20);
     }
   }
 
+  /** Keeps the validator's loop from turning until the latch opens. */
+  void blockUntil(CountDownLatch latch) {
+    group.submit(
+        () -> {
+          latch.await();
+          return null;
+        });
+  }
+
   /** Stops its timers for good and moves its clock on, so that it has certified nothing lately. */
-  void freezeFor(long micros) {
+  void freezeFor(long micros) throws InterruptedException {
     frozenForMicros = micros;
+    awaitPhase(Phase.STALE);
   }
 
   /** Skips ahead and then measures no time, so its budgets do not refill. Its timers still run. */

@@ -1,5 +1,6 @@
 package tollgate.node;
 
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -32,7 +33,6 @@ import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
-import tollgate.validator.history.Retention;
 
 /** A running validator, wired to its threads, disk, links and HTTP server. */
 final class Node {
@@ -63,7 +63,7 @@ final class Node {
     Settings settings =
         Settings.STANDARD
             .withTuning(Tuning.STANDARD.withRemoteRegions(network.remoteRegions()))
-            .withRetention(config.archive() ? Retention.ARCHIVE : Retention.STANDARD)
+            .withRetention(config.retention())
             .withRulesFromMs(network.rules2FromMs(), network.rules3FromMs());
     if (network.rules3FromMs() == NetworkFile.NEVER) {
       LOG.log(
@@ -130,7 +130,7 @@ final class Node {
     loop.after(
         SERVING_POLL_MICROS,
         () -> {
-          if (validator.phase().whyClosed().isEmpty()) {
+          if (api.phase().whyClosed().isEmpty()) {
             serving.countDown();
           } else {
             countDownWhenServing(serving);
@@ -143,10 +143,10 @@ final class Node {
     ApiServer.Options options =
         new ApiServer.Options(
             Addresses.resolve(listen.api().orElse(Addresses.of(files.seat().api()))),
+            new ApiServer.Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class),
             listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
             OpenFiles.fit(Limits.DEFAULT, OpenFiles.limit(), files.network().validators().size()));
-    return ApiServer.start(
-        options, loop.eventLoop(), EpollServerSocketChannel.class, files.network(), validator);
+    return ApiServer.start(options, files.network(), validator, loop.eventLoop());
   }
 
   /** The links, under whatever faults the config asks for. */

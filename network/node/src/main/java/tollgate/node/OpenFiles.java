@@ -13,6 +13,7 @@ import tollgate.node.link.Mesh;
 final class OpenFiles {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final int CONNECTIONS_MIN = 16;
+  private static final int SPARE_MAX = 2048;
 
   private OpenFiles() {}
 
@@ -22,16 +23,23 @@ final class OpenFiles {
         .getMaxFileDescriptorCount();
   }
 
-  /** Clients get half of what the links leave. Files and closing connections have the rest. */
+  /**
+   * Files and closing connections get half of what the links leave, up to a ceiling, and clients
+   * the rest. Of a short supply, streams get three quarters.
+   */
   static Limits fit(Limits wanted, long limit, int members) {
     int forLinks = Mesh.socketsMax(members);
-    int count = Math.clamp((limit - forLinks) / 2, CONNECTIONS_MIN, wanted.connectionsMax());
-    if (count < wanted.connectionsMax()) {
+    int all = wanted.connectionsMax() + wanted.streamsMax();
+    long left = limit - forLinks;
+    int count = Math.clamp(left - Math.min(left / 2, SPARE_MAX), CONNECTIONS_MIN, all);
+    int streams =
+        Math.min(wanted.streamsMax(), Math.max(count * 3 / 4, count - wanted.connectionsMax()));
+    if (count < all) {
       LOG.log(
           Level.WARNING,
-          "with a limit of %d open files, the API takes only %d connections. Raise it to %d"
-              .formatted(limit, count, forLinks + 2 * wanted.connectionsMax()));
+          "with a limit of %d open files, the API takes only %d connections and %d streams. Raise it to %d"
+              .formatted(limit, count - streams, streams, forLinks + SPARE_MAX + all));
     }
-    return wanted.withConnectionsMax(count);
+    return wanted.withConnectionsMax(count - streams, streams);
   }
 }

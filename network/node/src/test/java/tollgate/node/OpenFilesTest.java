@@ -9,14 +9,15 @@ import tollgate.node.link.Mesh;
 class OpenFilesTest {
   @Test
   void clientsCannotTakeWhatLinksAndFilesNeed() {
-    int clients = OpenFiles.fit(Limits.DEFAULT, 4_096, 300).connectionsMax();
+    Limits fitted = OpenFiles.fit(Limits.DEFAULT, 4_096, 300);
+    int clients = fitted.connectionsMax() + fitted.streamsMax();
     assertThat(clients).isBetween(1_000, 4_096 - Mesh.socketsMax(300) - 1_000);
     assertThat(OpenFiles.fit(Limits.DEFAULT, 1_024, 300).connectionsMax()).isPositive();
   }
 
   @Test
   void anAmpleLimitChangesNothing() {
-    assertThat(OpenFiles.fit(Limits.DEFAULT, 20_000, 1_000)).isEqualTo(Limits.DEFAULT);
+    assertThat(OpenFiles.fit(Limits.DEFAULT, 65_536, 1_000)).isEqualTo(Limits.DEFAULT);
   }
 
   @Test

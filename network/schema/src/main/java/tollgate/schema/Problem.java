@@ -15,6 +15,9 @@ public record Problem(ErrorCode code, String reason, String message) {
   public static final Problem PENDING =
       new Problem(ErrorCode.UNKNOWN, "pending", "it was admitted, but has no receipt yet");
 
+  /** The reason for {@code unknown} from a validator that lacks some history. Another may know. */
+  public static final String MAYBE_PRUNED = "maybe-pruned";
+
   private static final int TEXT_BYTES_MAX = 1 << 16;
 
   public Problem(ErrorCode code, String message) {
@@ -34,6 +37,11 @@ public record Problem(ErrorCode code, String reason, String message) {
             .findAny()
             .orElseThrow(() -> error.complaint("has an unknown code"));
     return new Problem(code, error.get("reason").text(), error.get("message").text());
+  }
+
+  /** Whether a validator that keeps more history could answer. */
+  public boolean needsArchive() {
+    return code == ErrorCode.PRUNED || reason.equals(MAYBE_PRUNED);
   }
 
   public Object toJson() {

@@ -1,5 +1,6 @@
 package tollgate.schema;
 
+import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
 
@@ -10,6 +11,7 @@ import tollgate.codec.Hash;
  * @param height of its last certified checkpoint
  * @param ageMs how long ago that checkpoint's cut was, by the validator's clock
  * @param retainedFromHeight the lowest height whose receipts it still has
+ * @param gaps the heights above that which it lacks
  * @param pending deployments that it has admitted and that have no receipt yet
  * @param error present unless it is ready
  */
@@ -24,8 +26,16 @@ public record Status(
     long ageMs,
     long executedHeight,
     long retainedFromHeight,
+    List<Gap> gaps,
     long pending,
     Optional<Problem> error) {
+  /** Consecutive heights, both ends included. */
+  public record Gap(long fromHeight, long toHeight) {
+    private static Gap fromJson(JsonValue json) {
+      return new Gap(json.get("fromHeight").nat(), json.get("toHeight").nat());
+    }
+  }
+
   public static Status fromJson(JsonValue json) {
     return new Status(
         json.get("networkId").hash(),
@@ -38,6 +48,7 @@ public record Status(
         json.get("ageMs").integer(),
         json.get("executedHeight").integer(),
         json.get("retainedFromHeight").integer(),
+        json.find("gaps").map(all -> all.list(Gap::fromJson)).orElse(List.of()),
         json.get("pending").nat(),
         json.find("error").map(_ -> Problem.fromJson(json)));
   }

@@ -44,7 +44,7 @@ final class Keeper {
       Metrics metrics,
       Consumer<Certificate> onOldCertificate) {
     history = new History(host, settings.retention());
-    backfill = new Backfill(host.loop(), history, peers, metrics);
+    backfill = new Backfill(host, history, peers, metrics);
     server = new HistoryServer(history, peers);
     oldCertificates = new OldCertificates(host.loop(), history, peers, onOldCertificate);
     snapshots = new Snapshots(host, peers);

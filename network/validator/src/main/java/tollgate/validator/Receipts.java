@@ -16,12 +16,14 @@ import tollgate.protocol.Receipt;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
+import tollgate.validator.door.Admission;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
 import tollgate.validator.history.Lookups;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
+import tollgate.validator.history.Subject;
 
 /** Certified receipts and checkpoints. They stay true, so a stale validator still serves them. */
 public final class Receipts {
@@ -57,10 +59,7 @@ public final class Receipts {
 
   public void find(Hash id, Consumer<Answer<Trail>> answer) {
     boolean isPending = isInMempool.test(id) || isUncertified.test(id);
-    ask(
-        lookups -> new Trail(lookups.receiptsOf(id), isPending, lookups.span().fromMs()),
-        Receipts::standsAlone,
-        answer);
+    ask(lookups -> trailOf(id, isPending, lookups), Receipts::standsAlone, answer);
   }
 
   /** The answer is empty if the height is pruned, or not yet certified. */
@@ -76,10 +75,25 @@ public final class Receipts {
         answer);
   }
 
-  /** The receipts past a cursor that concern an address or a published name. */
+  /** The receipts past a cursor that concern a subject. */
   public void about(
-      Hash topic, Cursor cursor, Order order, int limit, Consumer<Answer<Page>> answer) {
-    ask(lookups -> lookups.about(topic, cursor, order, limit), _ -> false, answer);
+      Subject subject, Cursor cursor, Order order, int limit, Consumer<Answer<Page>> answer) {
+    Predicate<Page> standsAlone =
+        page ->
+            page.lacking() == null
+                && (order == Order.OLDEST_FIRST
+                    ? !cursor.equals(Cursor.START)
+                    : page.next() != null);
+    ask(lookups -> lookups.about(subject, cursor, order, limit), standsAlone, answer);
+  }
+
+  /** Passes on the door's answer, but never calls lost a receipt that may be on its way here. */
+  Consumer<Admission> unlessFilling(Consumer<Admission> answer) {
+    return admission ->
+        answer.accept(
+            admission instanceof Admission.Unknown && phase.get() != Phase.READY
+                ? new Admission.NotAdmitted(FILLING)
+                : admission);
   }
 
   void onCertified(CertifiedCut cut) {
@@ -112,6 +126,18 @@ public final class Receipts {
     if (all != null) {
       all.forEach(waiter -> waiter.accept(proof));
     }
+  }
+
+  /** A run that was last heard of under a gap has most likely ended inside it. */
+  private static Trail trailOf(Hash id, boolean isPending, Lookups lookups) {
+    List<CertifiedReceipt> receipts =
+        lookups.receiptsOf(id).stream()
+            .filter(
+                found ->
+                    found.receipt().status() != Receipt.Status.RUNNING
+                        || lookups.span().holds(found.receipt().height()))
+            .toList();
+    return new Trail(receipts, isPending, lookups.span().fromMs());
   }
 
   /** Whether no older receipt could change what a trail says. */

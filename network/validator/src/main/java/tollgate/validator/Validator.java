@@ -132,7 +132,7 @@ public final class Validator implements Network.Receiver {
   /** {@code withdrawn} hears if a dear deployment is admitted, and its turn then never comes. */
   public void submit(
       long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
-    door.submit(source, deployment, phase().whyClosed(), answer, withdrawn);
+    door.submit(source, deployment, phase().whyClosed(), receipts.unlessFilling(answer), withdrawn);
   }
 
   public Receipts receipts() {
@@ -174,7 +174,7 @@ public final class Validator implements Network.Receiver {
         executor.executedHeight(),
         freshness.ageMs(),
         isConsensusStarted ? consensus.status() : null,
-        keeper.history.span(),
+        keeper.history.coverage(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack());

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Status;
 import tollgate.protocol.Checkpoint;
-import tollgate.validator.history.Span;
+import tollgate.validator.history.Coverage;
 
 /**
  * Where a validator stands.
@@ -23,7 +23,7 @@ public record ValidatorStatus(
     long executedHeight,
     long ageMs,
     @Nullable Status consensus,
-    Span history,
+    Coverage history,
     long snapshotHeight,
     int mempool,
     List<Integer> heldBackLanes) {

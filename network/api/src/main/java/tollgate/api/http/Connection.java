@@ -45,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Runnable giveUpTurn;
   private long bufferedBytes;
   private long readerBytes;
+  private Budget reads;
   private boolean isSkippingBody;
   private boolean reading;
   private boolean closed;
@@ -54,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.crowd = crowd;
     this.router = router;
+    this.reads = crowd.reads();
     this.account = new Account(crowd.gifts());
     this.requests = new RequestReader(crowd.limits().bodyBytesMax());
     this.number = crowd.join(this);
@@ -125,7 +127,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Runs {@code proceed} once a read has been paid for. */
   void payForRead(long costMicros, Runnable proceed) {
-    pay(crowd.reads(), costMicros, proceed);
+    pay(reads, costMicros, proceed);
+  }
+
+  void payForPush(long costMicros, Runnable proceed) {
+    pay(crowd.pushes(), costMicros, proceed);
+  }
+
+  /** Pays for this exchange from the budget that no other kind of request can use up. */
+  void payAsProbe() {
+    reads = crowd.probes();
+  }
+
+  Crowd crowd() {
+    return crowd;
   }
 
   void chargeForRead(long costMicros) {
@@ -139,6 +154,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The response has been written, so the next request may be read. */
   void onAnswered(boolean keepAlive) {
     exchange = null;
+    reads = crowd.reads();
     if (keepAlive) {
       enter(Phase.IDLE);
       readOn();

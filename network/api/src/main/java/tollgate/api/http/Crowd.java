@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What all connections share: the ceilings, the budgets, and the choice of whom to drop. */
 public final class Crowd {
@@ -20,16 +21,21 @@ public final class Crowd {
     RECEIVING,
     SENDING,
     IDLE,
-    /** Following events, for as long as it likes. */
+    /** Following events, for as long as it likes. These have a ceiling of their own. */
     FOLLOWING,
     /** Waiting for the validator. */
     SERVED
   }
 
+  private static final int PUSH_PERCENT = 50;
+  private static final int PROBE_PERCENT = 5;
+
   private final Limits limits;
   private final EventExecutor loop;
   private final Budget waste;
   private final Budget reads;
+  private final Budget pushes;
+  private final Budget probes;
   private final Budget gifts;
   private final Budget arrivals;
 
@@ -37,6 +43,7 @@ public final class Crowd {
   private final Map<Phase, SequencedMap<Connection, Long>> phases = new EnumMap<>(Phase.class);
 
   private int count;
+  private int streams;
   private long accepted;
   private long dropped;
   private long bufferedBytes;
@@ -46,6 +53,8 @@ public final class Crowd {
     this.loop = loop;
     this.waste = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.reads = new Budget(limits.readPercent(), loop, this::nowMicros);
+    this.pushes = new Budget(PUSH_PERCENT, loop, this::nowMicros);
+    this.probes = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
     for (Phase phase : Phase.values()) {
@@ -78,6 +87,14 @@ public final class Crowd {
     return reads;
   }
 
+  Budget pushes() {
+    return pushes;
+  }
+
+  Budget probes() {
+    return probes;
+  }
+
   Budget gifts() {
     return gifts;
   }
@@ -92,12 +109,23 @@ public final class Crowd {
 
   /** Makes room for a new connection, and returns its number. */
   long join(Connection connection) {
-    if (count >= limits.connectionsMax()) {
+    if (count - streams >= limits.connectionsMax()) {
       drop(leastDeserving());
     }
     count++;
     in(Phase.IDLE).put(connection, nowMicros());
     return ++accepted;
+  }
+
+  /** Counts one more connection among the streams, if there is room. */
+  boolean tryAddStream() {
+    boolean hasRoom = streams < limits.streamsMax();
+    streams += hasRoom ? 1 : 0;
+    return hasRoom;
+  }
+
+  void removeStream() {
+    streams--;
   }
 
   void move(Connection connection, Phase from, Phase to) {
@@ -137,8 +165,10 @@ public final class Crowd {
    * The oldest in the first phase that is crowded, so that no one kind can squeeze out the rest.
    */
   private Connection leastDeserving() {
-    return phases.values().stream()
-        .filter(connections -> connections.size() * phases.size() >= count)
+    List<SequencedMap<Connection, Long>> kinds =
+        Stream.of(Phase.values()).filter(phase -> phase != Phase.FOLLOWING).map(this::in).toList();
+    return kinds.stream()
+        .filter(connections -> connections.size() * kinds.size() >= count - streams)
         .findFirst()
         .orElseThrow()
         .firstEntry()

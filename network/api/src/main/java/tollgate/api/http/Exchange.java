@@ -41,6 +41,13 @@ public final class Exchange {
   private static final System.Logger LOG = System.getLogger(Exchange.class.getName());
   private static final byte[] EMPTY = new byte[0];
 
+  /**
+   * One system call, since a stream's piece needs no parsing and its events are written already.
+   */
+  private static final long PUSH_MICROS = 15;
+
+  private static final long PUSH_BYTES_PER_MICRO = 500;
+
   private final Connection connection;
   private final HttpRequest head;
   private final List<Runnable> cleanups = new ArrayList<>(2);
@@ -100,6 +107,25 @@ public final class Exchange {
   /** Charges for work that took longer than its estimate, even if the client has left. */
   public void charge(long costMicros) {
     connection.chargeForRead(costMicros);
+  }
+
+  /** Marks a request after the validator's own health, which no crowd of readers may hold up. */
+  public Exchange asProbe() {
+    connection.payAsProbe();
+    return this;
+  }
+
+  /** Takes a place among the streams, or else refuses the request and returns false. */
+  public boolean becomeStream() {
+    Crowd crowd = connection.crowd();
+    if (!crowd.tryAddStream()) {
+      int max = crowd.limits().streamsMax();
+      fail(ErrorCode.BUSY, "this validator carries at most " + max + " streams; try another");
+      return false;
+    }
+    onFinish(crowd::removeStream);
+    head.headers().clear();
+    return true;
   }
 
   public boolean isFinished() {
@@ -209,7 +235,7 @@ public final class Exchange {
         piece,
         () -> {
           connection.enter(Phase.FOLLOWING);
-          connection.payForRead(Account.costMicros(piece.length), () -> run(next));
+          connection.payForPush(PUSH_MICROS + piece.length / PUSH_BYTES_PER_MICRO, () -> run(next));
         });
   }
 

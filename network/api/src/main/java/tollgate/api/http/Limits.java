@@ -3,6 +3,8 @@ package tollgate.api.http;
 /**
  * The server's ceilings.
  *
+ * @param connectionsMax streams aside
+ * @param streamsMax the connections that follow events
  * @param bufferedBytesMax for bodies, unsent responses, unparsed bytes and heavy heads, over all
  *     connections
  * @param transferMsMax the time allowed for sending one request, or for reading one response
@@ -12,6 +14,7 @@ package tollgate.api.http;
  */
 public record Limits(
     int connectionsMax,
+    int streamsMax,
     int bodyBytesMax,
     int bufferedBytesMax,
     long transferMsMax,
@@ -20,11 +23,12 @@ public record Limits(
     int readPercent,
     int arrivalPercent) {
   public static final Limits DEFAULT =
-      new Limits(8192, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
+      new Limits(8192, 50_000, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
 
-  public Limits withConnectionsMax(int count) {
+  public Limits withConnectionsMax(int connections, int streams) {
     return new Limits(
-        count,
+        connections,
+        streams,
         bodyBytesMax,
         bufferedBytesMax,
         transferMsMax,

@@ -38,6 +38,13 @@ final class Bench {
             .post("/shut", (_, exchange) -> submit(exchange, n -> shutOut(exchange, n)))
             .get("/wait", (_, exchange) -> waiting.add(exchange))
             .get("/large", (_, exchange) -> exchange.reply(200, MediaType.BINARY, new byte[30_000]))
+            .get(
+                "/stream",
+                (_, exchange) -> {
+                  if (exchange.becomeStream()) {
+                    exchange.feed(new byte[1], () -> {});
+                  }
+                })
             .get("/bug", (_, _) -> List.of().getFirst())
             .get("/echo/{text}", (in, out) -> out.replyJson(in.get("text", text -> text)));
     server = new HttpServer(router, limits, loop.eventLoop());

@@ -144,7 +144,7 @@ class FloodTest {
 
   @Test
   void waitersThatFillEveryPlaceDoNotSqueezeOutNewcomers() {
-    Bench small = new Bench(new Limits(20, 1_000, 100_000, 10_000, 60_000, 2, 25, 40));
+    Bench small = new Bench(new Limits(20, 20, 1_000, 100_000, 10_000, 60_000, 2, 25, 40));
     Stream.generate(small::connect).limit(20).forEach(each -> each.get("/wait"));
     Socket honest = small.connect();
     Stream.generate(small::connect).limit(50).forEach(each -> each.get("/wait"));

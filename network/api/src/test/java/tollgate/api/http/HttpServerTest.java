@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.api.http.Bench.Socket;
 
 class HttpServerTest {
-  private static final Limits SMALL = new Limits(4, 40_000, 100_000, 10_000, 60_000, 2, 25, 40);
+  private static final Limits SMALL = new Limits(4, 2, 40_000, 100_000, 10_000, 60_000, 2, 25, 40);
 
   private final Bench bench = new Bench(SMALL);
 
@@ -179,5 +180,18 @@ class HttpServerTest {
     assertThat(readers.getFirst().channel.isOpen()).isFalse();
     assertThat(readers.getLast().channel.isOpen()).isTrue();
     assertThat(bench.server.crowd().bufferedBytes()).isBetween(30_000L, 100_000L);
+  }
+
+  @Test
+  void streamsHaveACeilingOfTheirOwnAndNoCrowdDropsThem() {
+    Bench bench = new Bench(SMALL);
+    List<Bench.Socket> streams =
+        List.of(bench.connect().get("/stream"), bench.connect().get("/stream"));
+
+    assertThat(bench.connect().get("/stream").received()).contains("429", "at most 2 streams");
+    IntStream.range(0, 20).forEach(_ -> bench.connect());
+    assertThat(streams).allMatch(stream -> stream.channel.isOpen());
+    streams.getFirst().channel.close();
+    assertThat(bench.connect().get("/stream").received()).contains("200 OK");
   }
 }

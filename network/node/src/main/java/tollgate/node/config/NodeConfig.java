@@ -8,14 +8,20 @@ import java.util.Optional;
 import java.util.function.Function;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.validator.history.Retention;
 
 /**
  * One validator's private settings. In the file, paths are relative to the file's own folder.
  *
- * @param archive whether to keep all history, and prune nothing
+ * @param retention how much history to keep
  */
 public record NodeConfig(
-    Path network, Path key, Path data, Listen listen, boolean archive, Development development) {
+    Path network,
+    Path key,
+    Path data,
+    Listen listen,
+    Retention retention,
+    Development development) {
   /** The file's usual name. */
   public static final String NAME = "config.json";
 
@@ -40,7 +46,12 @@ public record NodeConfig(
   /** The usual settings, with the key and the data beside the config file. */
   public static NodeConfig beside(Path network, Development development) {
     return new NodeConfig(
-        network, Path.of("validator.key"), Path.of("data"), Listen.AS_LISTED, false, development);
+        network,
+        Path.of("validator.key"),
+        Path.of("data"),
+        Listen.AS_LISTED,
+        Retention.STANDARD,
+        development);
   }
 
   public static NodeConfig read(Path file) throws IOException {
@@ -61,14 +72,19 @@ public record NodeConfig(
             "peerListen", listen.peers().map(Addresses::toText),
             "apiListen", listen.api().map(Addresses::toText),
             "apiTls", listen.apiTls(),
-            "archive", archive,
+            "archive", retention.isArchive(),
+            "historyMiB",
+                retention.isArchive() || retention.equals(Retention.STANDARD)
+                    ? null
+                    : retention.budgetBytes() >> 20,
             "development", development));
   }
 
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
     json.checkFormat(FORMAT, VERSION);
     refuseOthers(
-        json, "format version network key data peerListen apiListen apiTls archive development");
+        json,
+        "format version network key data peerListen apiListen apiTls archive historyMiB development");
     Listen listen =
         new Listen(
             json.find("peerListen").map(text -> text.textAs(Addresses::parse)),
@@ -79,8 +95,22 @@ public record NodeConfig(
         path.apply(json.get("key")),
         path.apply(json.get("data")),
         listen,
-        isSet(json, "archive"),
+        readRetention(json),
         json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF));
+  }
+
+  private static Retention readRetention(JsonValue json) {
+    JsonValue budget = json.find("historyMiB").orElse(null);
+    if (budget == null) {
+      return isSet(json, "archive") ? Retention.ARCHIVE : Retention.STANDARD;
+    }
+    if (isSet(json, "archive")) {
+      throw budget.complaint("cannot be set for an archive, which keeps everything");
+    }
+    if (budget.nat() < 1 || budget.nat() > Integer.MAX_VALUE) {
+      throw budget.complaint("must be from 1 to " + Integer.MAX_VALUE);
+    }
+    return new Retention(Retention.STANDARD.keepMsMin(), budget.nat() << 20);
   }
 
   private static Pem readPem(JsonValue json, Function<JsonValue, Path> path) {

@@ -16,6 +16,7 @@ import tollgate.node.config.NodeFiles;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.validator.history.Retention;
 
 /**
  * One machine's share of an {@link Inventory}: the network file and its validators' keys. The
@@ -123,7 +124,7 @@ public final class HostFolder {
             Optional.of(at(options.listen(), Addresses.parse(seat.peer()))),
             Optional.of(at(options.listen(), Addresses.of(seat.api()))),
             Optional.empty()),
-        options.archive(),
+        options.archive() ? Retention.ARCHIVE : Retention.STANDARD,
         new NodeConfig.Development(options.regionDelays(), Optional.empty()));
   }
 

@@ -33,7 +33,7 @@ class NodeConfigTest {
     assertThat(config.listen().peers().map(Addresses::toText)).contains("[::]:7400");
     assertThat(config.listen().apiTls().map(NodeConfig.Pem::key))
         .contains(folder.resolve("key.pem"));
-    assertThat(config.archive()).isTrue();
+    assertThat(config.retention().isArchive()).isTrue();
     assertThat(config.development()).isEqualTo(NodeConfig.Development.OFF);
     assertThat(read(config.toText())).isEqualTo(config);
   }

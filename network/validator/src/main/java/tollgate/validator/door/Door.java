@@ -244,7 +244,7 @@ public final class Door {
     if (history.span().untilMs() <= late.window().untilMs()) {
       return new Admission.NotAdmitted(UNDECIDED);
     }
-    return history.span().covers(late.window())
+    return history.covers(late.window())
         ? new Admission.Expired(late.id())
         : new Admission.Unknown(late.id());
   }

@@ -5,9 +5,13 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -15,13 +19,18 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
+import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
-/** Fills the gap under the newest history from peers, one checked batch at a time. */
+/**
+ * Fills history's gaps from peers, newest first and each from its top, one checked batch at a time.
+ * A gap is given up once no peer has its top. An archive then goes on asking, slowly, for the top
+ * and for heights inside, since a peer may return or have only a part.
+ */
 public final class Backfill {
   private static final System.Logger LOG = System.getLogger(Backfill.class.getName());
 
@@ -37,27 +46,45 @@ public final class Backfill {
 
   private static final long LIAR_REST_MICROS = 600_000_000;
 
-  /** A batch on its way, whose top record must have the hash {@code wanted}. */
-  private record Fetch(int server, long top, Hash wanted, Encoder received, long startMicros) {}
+  private static final long LACKER_REST_MICROS = 10_000_000;
+  private static final long PROBE_GAP_MICROS = 500_000;
+
+  /** A gap is not given up until each linked peer has denied its top, or failed this often. */
+  private static final int FAILURES_MAX = 2;
+
+  /** A batch on its way. Its top record has the hash {@code wanted}, if we know the one above. */
+  private record Fetch(
+      int server, long top, @Nullable Hash wanted, Encoder received, long startMicros) {}
 
   private final Loop loop;
   private final History history;
   private final Peers peers;
   private final Metrics metrics;
+  private final RandomGenerator random;
+
+  /** The tops of the gaps that were given up. */
+  private final Set<Long> givenUp = new HashSet<>();
+
+  /** Who has denied the height that is being sought, and how often each has failed to answer. */
   private final BitSet lacking = new BitSet();
+
+  private final int[] failures;
 
   /** When each peer is to be asked again. */
   private final long[] restedMicros;
 
-  private long lackedHeight = -1;
+  private long soughtHeight = -1;
+  private long nextProbeMicros = Long.MIN_VALUE;
   private @Nullable Fetch fetch;
   private long deadlineMicros;
   private boolean mayAsk;
   private boolean isStoring;
   private int turn;
 
-  public Backfill(Loop loop, History history, Peers peers, Metrics metrics) {
-    this.loop = loop;
+  public Backfill(Host host, History history, Peers peers, Metrics metrics) {
+    this.loop = host.loop();
+    this.random = host.random();
+    this.failures = new int[peers.committee().size()];
     this.history = history;
     this.peers = peers;
     this.metrics = metrics;
@@ -67,10 +94,7 @@ public final class Backfill {
 
   /** Whether history is as long as the retention asks for, or as peers can make it. */
   public boolean isDone() {
-    return history.isComplete()
-        || (!history.span().isEmpty()
-            && lackedHeight == history.span().low() - 1
-            && lacking.cardinality() >= peers.committee().quorum() - 1);
+    return !history.span().isEmpty() && sought().isEmpty();
   }
 
   /** Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. */
@@ -79,6 +103,7 @@ public final class Backfill {
     Fetch asked = fetch;
     if (asked != null && loop.nowMicros() >= deadlineMicros) {
       fetch = null;
+      failures[asked.server()]++;
       rest(asked, 0);
     }
     askIfIdle();
@@ -97,6 +122,7 @@ public final class Backfill {
     if (slice.length() == 0) {
       lacking.set(peer);
       rest(asked, 0);
+      restedMicros[peer] += LACKER_REST_MICROS;
       askIfIdle();
     } else if (size >= slice.length()) {
       rest(asked, size);
@@ -109,31 +135,80 @@ public final class Backfill {
     }
   }
 
+  /** The newest span under which more is wanted, and may yet be had. */
+  private Optional<Span> sought() {
+    return unfinished().stream().filter(span -> !givenUp.contains(span.low() - 1)).findFirst();
+  }
+
+  private List<Span> unfinished() {
+    return history.retention().unfinished(history.coverage());
+  }
+
   private void askIfIdle() {
-    Span span = history.span();
-    if (!mayAsk || fetch != null || isStoring || span.isEmpty() || isDone()) {
+    if (fetch != null || isStoring) {
       return;
     }
-    if (lackedHeight != span.low() - 1) {
-      lackedHeight = span.low() - 1;
+    givenUp.removeIf(top -> history.coverage().gapAt(top).isEmpty());
+    sought().ifPresentOrElse(this::askUnder, this::probe);
+  }
+
+  private void askUnder(Span span) {
+    if (soughtHeight != span.low() - 1) {
+      soughtHeight = span.low() - 1;
       lacking.clear();
+      Arrays.fill(failures, 0);
     }
-    nextServer()
-        .map(peer -> new Fetch(peer, lackedHeight, span.below(), new Encoder(), loop.nowMicros()))
-        .ifPresent(this::askForSlice);
+    boolean isDenied = lacking.cardinality() >= peers.committee().quorum() - 1;
+    List<Integer> servers =
+        peers.linked().stream()
+            .filter(peer -> !lacking.get(peer) && !(isDenied && failures[peer] >= FAILURES_MAX))
+            .toList();
+    if (!servers.isEmpty()) {
+      ask(nextOf(servers), soughtHeight, span.below());
+    } else if (isDenied) {
+      givenUp.add(soughtHeight);
+      soughtHeight = -1;
+    }
+  }
+
+  /** Heights near a gap's bottom are tried most, since a peer that has a part mostly has those. */
+  private void probe() {
+    List<Span> spans = history.retention().isArchive() ? unfinished() : List.of();
+    if (spans.isEmpty() || loop.nowMicros() < nextProbeMicros || peers.linked().isEmpty()) {
+      return;
+    }
+    nextProbeMicros = loop.nowMicros() + PROBE_GAP_MICROS;
+    Span above = anyOf(spans);
+    Gap gap = history.coverage().gapUnder(above);
+    if (random.nextBoolean()) {
+      ask(anyOf(peers.linked()), gap.toHeight(), above.below());
+    } else {
+      double length = gap.toHeight() - gap.fromHeight() + 1.0;
+      long offset = (long) StrictMath.pow(length, random.nextDouble()) - 1;
+      ask(anyOf(peers.linked()), gap.fromHeight() + offset, null);
+    }
+  }
+
+  private <T> T anyOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private void ask(int server, long top, @Nullable Hash wanted) {
+    if (mayAsk) {
+      askForSlice(new Fetch(server, top, wanted, new Encoder(), loop.nowMicros()));
+    }
   }
 
   /** The nearest that are rested take turns. If none is, it is the one that will be first. */
-  private Optional<Integer> nextServer() {
-    List<Integer> servers = peers.linked().stream().filter(peer -> !lacking.get(peer)).toList();
+  private int nextOf(List<Integer> servers) {
     List<Integer> rested =
         servers.stream()
             .filter(peer -> restedMicros[peer] <= loop.nowMicros())
             .limit(SERVERS_IN_TURN)
             .toList();
     return rested.isEmpty()
-        ? servers.stream().min(Comparator.comparingLong(peer -> restedMicros[peer]))
-        : Optional.of(rested.get(Math.floorMod(turn++, rested.size())));
+        ? Collections.min(servers, Comparator.comparingLong(peer -> restedMicros[peer]))
+        : rested.get(Math.floorMod(turn++, rested.size()));
   }
 
   private void askForSlice(Fetch batch) {
@@ -177,12 +252,17 @@ public final class Backfill {
     int server = lie.server();
     LOG.log(WARNING, "validator {0} served history that does not match its checkpoints", server);
     metrics.count(Count.BAD_SERVERS);
+    failures[server]++;
     rest(lie, 0);
     restedMicros[server] += LIAR_REST_MICROS;
   }
 
-  /** The batch's records with only checked votes left on them, or empty if any part is false. */
-  static Optional<List<CutRecord>> check(byte[] batch, Hash topHash, Committee committee) {
+  /**
+   * The batch's records with only checked votes left on them, or empty if any part is false. With
+   * no hash for its top, it is believed from its first certificate down.
+   */
+  static Optional<List<CutRecord>> check(
+      byte[] batch, @Nullable Hash topHash, Committee committee) {
     List<CutRecord> records = new ArrayList<>();
     Hash wanted = topHash;
     long lastCertified = Long.MAX_VALUE;
@@ -191,6 +271,10 @@ public final class Backfill {
         CutRecord record = CutRecord.decode(in);
         Votes votes =
             lastCertified - record.height() >= HEIGHTS_PER_CERTIFICATE ? record.votes() : null;
+        if (wanted == null && votes == null) {
+          continue;
+        }
+        wanted = wanted == null ? record.checkpoint().hash() : wanted;
         if (!record.matches(wanted) || (votes != null && !certifies(votes, record, committee))) {
           return Optional.empty();
         }

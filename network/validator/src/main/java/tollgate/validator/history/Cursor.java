@@ -7,6 +7,11 @@ public record Cursor(long height, int index) implements Comparable<Cursor> {
 
   public static final Cursor END = new Cursor(Long.MAX_VALUE, 0);
 
+  /** Past every receipt of a height. */
+  public static Cursor endOf(long height) {
+    return new Cursor(height, Integer.MAX_VALUE);
+  }
+
   @Override
   public int compareTo(Cursor other) {
     int byHeight = Long.compare(height, other.height);

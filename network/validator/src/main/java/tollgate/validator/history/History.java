@@ -22,7 +22,7 @@ public final class History {
   private final Shelf shelf;
   private final Lookups lookups;
   private final Errands questions;
-  private Span span = Span.NONE;
+  private Coverage coverage = Coverage.NONE;
 
   public History(Host host, Retention retention) {
     this.loop = host.loop();
@@ -38,12 +38,16 @@ public final class History {
 
   /** The newest run of heights that has no gap, as of the last finished job. */
   public Span span() {
-    return span;
+    return coverage.newest();
   }
 
-  /** Whether all that the retention asks for is here. */
-  public boolean isComplete() {
-    return !span.isEmpty() && retention.isFilledBy(span);
+  /** All the heights that are kept, as of the last finished job. */
+  public Coverage coverage() {
+    return coverage;
+  }
+
+  Retention retention() {
+    return retention;
   }
 
   /** Adds certified records, of which the last to be added at the top has votes. */
@@ -59,7 +63,7 @@ public final class History {
   public <T> void ask(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
     Consumer<Result<T>> done =
         result -> {
-          span = result.span();
+          coverage = result.coverage();
           answer.accept(result.answer());
         };
     if (!questions.add(() -> answerNow(question), done)) {
@@ -72,13 +76,13 @@ public final class History {
     return shelf;
   }
 
-  private record Result<T>(Answer<T> answer, Span span) {}
+  private record Result<T>(Answer<T> answer, Coverage coverage) {}
 
   private <T> Result<T> answerNow(Function<Lookups, T> question) {
     try {
-      return new Result<>(new Answer.Given<>(question.apply(lookups)), shelf.span());
+      return new Result<>(new Answer.Given<>(question.apply(lookups)), shelf.coverage());
     } catch (MalformedException damage) {
-      return new Result<>(new Answer.Withheld<>(DAMAGED), shelf.span());
+      return new Result<>(new Answer.Withheld<>(DAMAGED), shelf.coverage());
     }
   }
 
@@ -87,10 +91,10 @@ public final class History {
         Loop.Worker.BULK,
         () -> {
           job.run();
-          return shelf.span();
+          return shelf.coverage();
         },
-        newSpan -> {
-          span = newSpan;
+        changed -> {
+          coverage = changed;
           done.run();
         });
   }

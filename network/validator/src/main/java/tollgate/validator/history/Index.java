@@ -30,6 +30,21 @@ final class Index {
     return (int) fingerprint & (BUCKETS - 1);
   }
 
+  /** The 41 bits of a hash's fingerprint that an index keeps, with its bucket's first. */
+  static long keyOf(long fingerprint) {
+    return key(bucketOf(fingerprint), fingerprint);
+  }
+
+  static long[] keysIn(int bucket, LongBuffer entries) {
+    return IntStream.range(0, entries.limit())
+        .mapToLong(entries::get)
+        .filter(entry -> entry >= 0)
+        .map(entry -> key(bucket, entry))
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
   /** The numbers that a bucket has for a fingerprint. */
   static IntStream find(LongBuffer bucket, long fingerprint) {
     IntStream.Builder found = IntStream.builder();
@@ -64,6 +79,10 @@ final class Index {
     ByteBuffer bytes = ByteBuffer.allocate(sizes[bucket] * Long.BYTES);
     bytes.asLongBuffer().put(bucket(bucket));
     return bytes.array();
+  }
+
+  private static long key(int bucket, long entry) {
+    return (long) bucket << (Integer.SIZE - 1) | entry >>> Integer.SIZE;
   }
 
   private static long mix(long word) {

@@ -12,7 +12,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
-import tollgate.protocol.Topics;
+import tollgate.protocol.Window;
 
 /** The questions that history answers, each with bounded work. Only the bulk worker may ask. */
 public final class Lookups {
@@ -47,8 +47,13 @@ public final class Lookups {
     this.shelf = shelf;
   }
 
+  /** The newest run of heights that has no gap. */
   public Span span() {
-    return shelf.span();
+    return coverage().newest();
+  }
+
+  public Coverage coverage() {
+    return shelf.coverage();
   }
 
   /** A checkpoint, with its descendants up to the first that has a certificate. */
@@ -67,7 +72,7 @@ public final class Lookups {
   /** An id's final receipt and its follow-ups, oldest first, or else its latest receipt. */
   public List<CertifiedReceipt> receiptsOf(Hash id) {
     List<CertifiedReceipt> newestFirst = new ArrayList<>();
-    for (Volume volume : shelf.volumes().reversed()) {
+    for (Volume volume : shelf.volumesWith(id).reversed()) {
       for (long height : shelf.read(volume, each -> each.heightsOf(id)).reversed()) {
         for (CertifiedReceipt found : receiptsAt(height, id).reversed()) {
           if (found.receipt().status() != Receipt.Status.FOLLOW_UP) {
@@ -83,11 +88,20 @@ public final class Lookups {
     return newestFirst.reversed();
   }
 
+  /**
+   * Whether no cut can have judged a deployment with this window, unless {@link #receiptsOf} finds
+   * its receipt.
+   */
+  public boolean covers(Window window) {
+    return coverage().spans().stream()
+        .anyMatch(span -> span.covers(window) && !isStranded(span.high()));
+  }
+
   /** Consecutive records, from a height or from the lowest that is kept. */
   public List<CutRecord> cuts(long fromHeight, int limit) {
     List<CutRecord> records = new ArrayList<>();
     int receipts = 0;
-    for (long at = Math.max(fromHeight, span().low());
+    for (long at = Math.max(fromHeight, coverage().low());
         shelf.holds(at)
             && records.size() < Math.min(limit, RECORDS_MAX)
             && receipts < RECEIPTS_READ_MAX;
@@ -98,20 +112,36 @@ public final class Lookups {
     return records;
   }
 
-  /** The receipts about a topic that lie past a cursor. */
-  public Page about(Hash topic, Cursor cursor, Order order, int limit) {
-    Search search = new Search(topic, cursor, order, Math.clamp(limit, 1, Page.ITEMS_MAX));
-    for (Volume volume : order.arrange(shelf.volumes())) {
-      Cursor next = search.through(volume);
+  /** The receipts about a subject that lie past a cursor. A page never crosses a gap. */
+  public Page about(Subject subject, Cursor cursor, Order order, int limit) {
+    Coverage kept = coverage();
+    boolean isForward = order == Order.OLDEST_FIRST;
+    long first = order.heightPast(cursor);
+    if (!isForward) {
+      first = Math.min(first, kept.high());
+    } else if (cursor.equals(Cursor.START)) {
+      first = kept.low();
+    }
+    Span span = kept.spanAt(first).orElse(null);
+    if (span == null) {
+      return new Page(List.of(), null, kept, first < 1 ? null : kept.gapAt(first).orElse(null));
+    }
+    Search search = new Search(subject, cursor, order, Math.clamp(limit, 1, Page.ITEMS_MAX));
+    for (Volume volume : order.arrange(shelf.volumesWith(subject.key()))) {
+      Cursor next = span.holds(volume.span().low()) ? search.through(volume) : null;
       if (next != null) {
-        return new Page(search.items, next, span());
+        return new Page(search.items, next, kept, null);
       }
     }
-    return new Page(search.items, null, span());
+    boolean isLast = span.equals(order.arrange(kept.spans()).getLast());
+    return new Page(search.items, isLast ? null : order.endOf(span), kept, null);
   }
 
   private List<CertifiedReceipt> receiptsAt(long height, Hash id) {
-    Opened cut = opened.getOrAdd(height, () -> open(height));
+    if (isStranded(height)) {
+      return List.of();
+    }
+    Opened cut = open(height);
     List<Receipt> receipts = cut.record().receipts();
     List<CertifiedReceipt> found = new ArrayList<>();
     for (int i = 0; i < receipts.size(); i++) {
@@ -122,7 +152,16 @@ public final class Lookups {
     return found;
   }
 
+  /** Whether the certificate above a height was torn off, and lies in a gap. */
+  private boolean isStranded(long height) {
+    return height < span().low() && checkpoint(height).isEmpty();
+  }
+
   private Opened open(long height) {
+    return opened.getOrAdd(height, () -> read(height));
+  }
+
+  private Opened read(long height) {
     CutRecord record = shelf.read(height, true);
     // A power cut may have torn off the certificate above, until replay brings it back.
     CertifiedCheckpoint certified =
@@ -133,15 +172,15 @@ public final class Lookups {
 
   /** One page in the making. */
   private final class Search {
-    private final Hash topic;
+    private final Subject subject;
     private final Cursor cursor;
     private final Order order;
     private final int limit;
     private final List<Page.Item> items = new ArrayList<>();
     private int receiptsRead;
 
-    Search(Hash topic, Cursor cursor, Order order, int limit) {
-      this.topic = topic;
+    Search(Subject subject, Cursor cursor, Order order, int limit) {
+      this.subject = subject;
       this.cursor = cursor;
       this.order = order;
       this.limit = limit;
@@ -149,12 +188,11 @@ public final class Lookups {
 
     /** Returns where to go on from if the page ends in this volume. */
     @Nullable Cursor through(Volume volume) {
-      long last = order == Order.OLDEST_FIRST ? volume.span().high() : volume.span().low();
-      if (!order.isPast(order.endOf(last), cursor)) {
+      if (!order.isPast(order.endOf(volume.span()), cursor)) {
         return null;
       }
-      for (long height : order.arrange(shelf.read(volume, each -> each.heightsOf(topic)))) {
-        if (order.isPast(order.endOf(height), cursor)) {
+      for (long height : order.arrange(shelf.read(volume, each -> each.heightsOf(subject.key())))) {
+        if (order.isPast(order.endOf(height), cursor) && !isStranded(height)) {
           collect(open(height));
           if (items.size() == limit) {
             return items.getLast().cursor();
@@ -173,7 +211,7 @@ public final class Lookups {
       for (int i = 0; i < record.receipts().size(); i++) {
         Cursor place = new Cursor(record.height(), i);
         Receipt receipt = record.receipts().get(i);
-        if (order.isPast(place, cursor) && Topics.of(receipt).contains(topic)) {
+        if (order.isPast(place, cursor) && subject.isIn(receipt)) {
           here.add(new Page.Item(place, cut.proof(i)));
         }
       }

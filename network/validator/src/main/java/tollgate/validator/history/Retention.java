@@ -1,11 +1,15 @@
 package tollgate.validator.history;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
- * How much history to keep. The oldest goes when either limit is passed.
+ * How much history to keep: all that fits the budget, and the newest whether it fits or not.
  *
- * @param keepMs measured in cut time, back from the newest cut
+ * @param keepMsMin measured in cut time, back from the newest cut
+ * @param budgetBytes for checkpoints and receipts, without their indexes
  */
-public record Retention(long keepMs, long bytesMax) {
+public record Retention(long keepMsMin, long budgetBytes) {
   public static final Retention STANDARD = new Retention(60 * 60_000, 2L << 30);
   public static final Retention ARCHIVE = new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -13,24 +17,43 @@ public record Retention(long keepMs, long bytesMax) {
   private static final int VOLUMES_MIN = 8;
 
   public Retention {
-    if (keepMs <= 0 || bytesMax <= 0) {
+    if (keepMsMin <= 0 || budgetBytes <= 0) {
       throw new IllegalArgumentException("the time and bytes of history to keep must be positive");
     }
   }
 
-  /** Pruning takes whole volumes, so each must be a small part of what is kept. */
-  boolean isVolumeFull(Span volume) {
-    return volume.bytes() >= volumeBytes() || volume.lengthMs() >= keepMs / VOLUMES_MIN;
+  public boolean isArchive() {
+    return equals(ARCHIVE);
   }
 
-  /** Whether a span is as long as pruning would leave it, so that no more need be fetched. */
-  boolean isFilledBy(Span span) {
-    return span.low() == 0
-        || span.lengthMs() >= keepMs
-        || span.bytes() >= bytesMax - 2 * volumeBytes();
+  /** Pruning takes whole volumes, so each must be a small part of what is kept. */
+  boolean isVolumeFull(Span volume) {
+    return volume.bytes() >= volumeBytes();
+  }
+
+  boolean mayPrune(Span oldestVolume, Coverage kept) {
+    return kept.bytes() > budgetBytes && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
+  }
+
+  /** The spans under which more would be kept if it were here, newest first. */
+  List<Span> unfinished(Coverage kept) {
+    List<Span> unfinished = new ArrayList<>();
+    long bytes = 0;
+    for (Span span : kept.spans().reversed()) {
+      bytes += span.bytes();
+      boolean hasRoom = bytes < budgetBytes - 2 * volumeBytes();
+      if (span.low() > 0 && (hasRoom || ageMs(span.fromMs(), kept) < keepMsMin)) {
+        unfinished.add(span);
+      }
+    }
+    return unfinished;
+  }
+
+  private static long ageMs(long timeMs, Coverage kept) {
+    return kept.newest().untilMs() - timeMs;
   }
 
   private long volumeBytes() {
-    return Math.min(VOLUME_BYTES_MAX, bytesMax / VOLUMES_MIN);
+    return Math.min(VOLUME_BYTES_MAX, budgetBytes / VOLUMES_MIN);
   }
 }

@@ -3,74 +3,72 @@ package tollgate.validator.history;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
-import tollgate.validator.files.FileNames;
 
 /** The volumes on a disk, which never overlap. Only the bulk worker may use it. */
 final class Shelf {
   private static final System.Logger LOG = System.getLogger(Shelf.class.getName());
-  private static final FileNames NAMES = new FileNames("history", 1);
 
   /** One for new heights, and one for heights that come from peers. */
   private static final int UNSEALED_MAX = 2;
 
   private final Disk disk;
   private final Retention retention;
-  private final long salt;
+
   private final NavigableMap<Long, Volume> byLowHeight = new TreeMap<>();
   private final List<Volume> unsealed = new ArrayList<>();
+  private final Catalogs catalogs;
+  private long salt;
   private long nextSerial;
-  private long bytes;
-
-  /** The newest run of volumes, less the last, which alone changes at every height. */
-  private @Nullable Span underTop;
+  private Coverage coverage = Coverage.NONE;
 
   Shelf(Disk disk, Retention retention, long salt) {
     this.disk = disk;
     this.retention = retention;
     this.salt = salt;
+    this.catalogs = new Catalogs(disk, this::dropDamaged);
   }
 
   void open() {
-    for (long serial : NAMES.sealed(disk)) {
+    for (long serial : Volume.NAMES.sealed(disk)) {
       nextSerial = serial + 1;
       try {
-        takeUp(Volume.openSealed(disk, NAMES.of(serial)));
+        Volume volume = Volume.openSealed(disk, serial);
+        // Only indexes with one salt can be merged.
+        salt = volume.salt();
+        takeUp(volume);
       } catch (MalformedException damage) {
         LOG.log(WARNING, "{0}; peers will replace it", damage.getMessage());
-        disk.delete(NAMES.of(serial));
+        disk.delete(Volume.NAMES.of(serial));
       }
     }
-    for (long serial : NAMES.unsealed(disk)) {
+    for (long serial : Volume.NAMES.unsealed(disk)) {
       nextSerial = Math.max(nextSerial, serial + 1);
-      takeUp(Volume.openUnsealed(disk, NAMES.of(serial), salt));
+      takeUp(Volume.openUnsealed(disk, serial, salt));
     }
+    catalogs.open(byLowHeight.values().stream().filter(Volume::isSealed).toList());
   }
 
-  /** The newest run of heights that has no gap. */
-  Span span() {
-    if (byLowHeight.isEmpty()) {
-      return Span.NONE;
-    }
-    Span top = byLowHeight.lastEntry().getValue().span();
-    if (underTop == null) {
-      underTop = runBelow(top.low());
-    }
-    return underTop.isEmpty() ? top : top.with(underTop);
+  Coverage coverage() {
+    return coverage;
   }
 
-  /** The volumes of {@link #span}, rising. */
-  List<Volume> volumes() {
-    return List.copyOf(byLowHeight.tailMap(span().low()).values());
+  /** The volumes that may have a receipt with this id or topic, rising. */
+  List<Volume> volumesWith(Hash key) {
+    return Stream.concat(catalogs.volumesWith(key), unsealed.stream())
+        .sorted(Comparator.comparingLong(volume -> volume.span().low()))
+        .toList();
   }
 
   boolean holds(long height) {
@@ -89,8 +87,7 @@ final class Shelf {
     try {
       return query.apply(volume);
     } catch (MalformedException damage) {
-      LOG.log(WARNING, "{0}; peers will replace it", damage.getMessage());
-      drop(volume);
+      dropDamaged(volume, damage);
       throw damage;
     }
   }
@@ -101,18 +98,14 @@ final class Shelf {
       return;
     }
     Volume volume = growableAt(record.height());
-    Span before = volume.span();
-    volume.add(record);
-    bytes += volume.span().bytes() - before.bytes();
-    if (before.low() != volume.span().low() || byLowHeight.lastEntry().getValue() != volume) {
-      byLowHeight.remove(before.low());
-      byLowHeight.put(volume.span().low(), volume);
-      underTop = null;
-    }
+    byLowHeight.remove(volume.span().low());
+    coverage = coverage.with(volume.add(record));
+    byLowHeight.put(volume.span().low(), volume);
     if (retention.isVolumeFull(volume.span())) {
       seal(volume);
     }
     prune();
+    catalogs.advance();
   }
 
   void sync() {
@@ -129,35 +122,21 @@ final class Shelf {
     if (unsealed.size() >= UNSEALED_MAX) {
       seal(unsealed.getFirst());
     }
-    unsealed.add(Volume.openUnsealed(disk, NAMES.of(nextSerial++), salt));
+    unsealed.add(Volume.openUnsealed(disk, nextSerial++, salt));
     return unsealed.getLast();
   }
 
   private void seal(Volume volume) {
     volume.seal();
     unsealed.remove(volume);
+    catalogs.onSealed(volume);
   }
 
   private void prune() {
-    long nowMs = byLowHeight.lastEntry().getValue().span().untilMs();
-    while (byLowHeight.size() > 1) {
-      Volume oldest = byLowHeight.firstEntry().getValue();
-      if (bytes <= retention.bytesMax() && nowMs - oldest.span().untilMs() <= retention.keepMs()) {
-        return;
-      }
-      drop(oldest);
+    while (byLowHeight.size() > 1
+        && retention.mayPrune(byLowHeight.firstEntry().getValue().span(), coverage)) {
+      drop(byLowHeight.firstEntry().getValue());
     }
-  }
-
-  private Span runBelow(long height) {
-    Span run = Span.NONE;
-    for (Volume volume : byLowHeight.headMap(height, false).descendingMap().values()) {
-      if (volume.span().high() != (run.isEmpty() ? height : run.low()) - 1) {
-        break;
-      }
-      run = run.isEmpty() ? volume.span() : run.with(volume.span());
-    }
-    return run;
   }
 
   /** A power cut may bring back a deleted volume, beside the one that replaced it. */
@@ -169,17 +148,23 @@ final class Shelf {
       return;
     }
     byLowHeight.put(span.low(), volume);
-    bytes += span.bytes();
+    coverage = coverage.with(span);
     if (!volume.isSealed()) {
       unsealed.add(volume);
     }
   }
 
+  private void dropDamaged(Volume volume, MalformedException damage) {
+    LOG.log(WARNING, "{0}; peers will replace it", damage.getMessage());
+    drop(volume);
+  }
+
   private void drop(Volume volume) {
     Invariant.check(byLowHeight.remove(volume.span().low(), volume), "a volume is on its shelf");
     unsealed.remove(volume);
-    bytes -= volume.span().bytes();
-    underTop = null;
+    catalogs.onDropped(volume);
+    coverage = Coverage.NONE;
+    byLowHeight.values().forEach(left -> coverage = coverage.with(left.span()));
     volume.delete();
   }
 }

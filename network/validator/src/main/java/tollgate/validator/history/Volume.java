@@ -14,6 +14,7 @@ import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
+import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
 
 /**
@@ -23,26 +24,30 @@ import tollgate.validator.files.FramedFile;
  * heights, and from a height to its offset. Sealing moves it from memory to the end of the file.
  */
 final class Volume {
+  static final FileNames NAMES = new FileNames("history", 1);
+
   /** What exists only until the volume is sealed. */
   private record Unsealed(FramedFile file, Index index) {}
 
   private final Disk disk;
+  private final long serial;
   private final String name;
   private final long salt;
   private @Nullable Unsealed unsealed;
   private int[] bucketOffsets = {};
   private Span span = Span.NONE;
 
-  private Volume(Disk disk, String name, long salt) {
+  private Volume(Disk disk, long serial, long salt) {
     this.disk = disk;
-    this.name = name;
+    this.serial = serial;
+    this.name = NAMES.of(serial);
     this.salt = salt;
   }
 
   /** Starts a volume, or takes up an unsealed one, less its torn tail. */
-  static Volume openUnsealed(Disk disk, String name, long salt) {
-    Volume volume = new Volume(disk, name, salt);
-    FramedFile file = new FramedFile(disk, name + FramedFile.UNSEALED);
+  static Volume openUnsealed(Disk disk, long serial, long salt) {
+    Volume volume = new Volume(disk, serial, salt);
+    FramedFile file = new FramedFile(disk, volume.name + FramedFile.UNSEALED);
     volume.unsealed = new Unsealed(file, new Index());
     long end = 0;
     try {
@@ -59,10 +64,10 @@ final class Volume {
     return volume;
   }
 
-  static Volume openSealed(Disk disk, String name) {
-    try (FramedFile file = new FramedFile(disk, name)) {
+  static Volume openSealed(Disk disk, long serial) {
+    try (FramedFile file = new FramedFile(disk, NAMES.of(serial))) {
       Decoder in = new Decoder(file.directory());
-      Volume volume = new Volume(disk, name, in.fixed64());
+      Volume volume = new Volume(disk, serial, in.fixed64());
       volume.span = Span.decode(in);
       volume.bucketOffsets =
           IntStream.range(0, Index.BUCKETS).map(_ -> in.natUpTo(Integer.MAX_VALUE)).toArray();
@@ -74,16 +79,24 @@ final class Volume {
     return span;
   }
 
+  long serial() {
+    return serial;
+  }
+
+  long salt() {
+    return salt;
+  }
+
   boolean isSealed() {
     return unsealed == null;
   }
 
-  /** Adds a record that {@link Span#touches} the span. */
-  void add(CutRecord record) {
+  /** Adds a record that {@link Span#touches} the span, and returns its own. */
+  Span add(CutRecord record) {
     FramedFile file = Objects.requireNonNull(unsealed).file();
     long offset = file.append(record.encodeHead(new Encoder(768)).toArray());
     file.append(record.encodeReceipts(new Encoder(8 + 320 * record.receipts().size())).toArray());
-    note(record, offset, file.size());
+    return note(record, offset, file.size());
   }
 
   /** The heights that may have a receipt with this id or topic, rising. */
@@ -95,6 +108,11 @@ final class Volume {
         .distinct()
         .boxed()
         .toList();
+  }
+
+  /** The {@link Index#keyOf keys} of the ids and topics in a bucket, rising. */
+  long[] keysIn(int bucket) {
+    return withFile(file -> Index.keysIn(bucket, bucket(file, bucket)));
   }
 
   /** A height's record, with its receipts or with none. */
@@ -138,7 +156,7 @@ final class Volume {
     }
   }
 
-  private void note(CutRecord record, long offset, long end) {
+  private Span note(CutRecord record, long offset, long end) {
     Index index = Objects.requireNonNull(unsealed).index();
     index.add(Index.fingerprint(record.height()), Math.toIntExact(offset));
     for (Receipt receipt : record.receipts()) {
@@ -149,15 +167,17 @@ final class Volume {
     }
     Span added = Span.of(record, end - offset);
     span = span.isEmpty() ? added : span.with(added);
+    return added;
   }
 
   private IntStream find(FramedFile file, long fingerprint) {
-    int bucket = Index.bucketOf(fingerprint);
-    LongBuffer entries =
-        unsealed != null
-            ? unsealed.index().bucket(bucket)
-            : ByteBuffer.wrap(file.read(bucketOffsets[bucket])).asLongBuffer();
-    return Index.find(entries, fingerprint);
+    return Index.find(bucket(file, Index.bucketOf(fingerprint)), fingerprint);
+  }
+
+  private LongBuffer bucket(FramedFile file, int bucket) {
+    return unsealed != null
+        ? unsealed.index().bucket(bucket)
+        : ByteBuffer.wrap(file.read(bucketOffsets[bucket])).asLongBuffer();
   }
 
   /** A sealed file is open only while it is read, since an archive has any number of them. */

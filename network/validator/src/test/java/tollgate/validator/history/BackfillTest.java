@@ -47,7 +47,46 @@ class BackfillTest {
   void itEndsWhereThePeersHistoryEnds() {
     fill(99, 40);
     assertThat(histories.getFirst().span().low()).isEqualTo(40);
-    assertThat(histories.getFirst().isComplete()).isFalse();
+  }
+
+  @Test
+  void aGapIsFilledFromTheOnePeerThatHasIt() {
+    join(0, without(records.all, 31, 90));
+    join(1, records.all.subList(90, 100));
+    join(2, records.all.subList(90, 100));
+    join(3, records.all);
+    while (!backfills.getFirst().isDone()) {
+      runSeconds(1);
+    }
+
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @Test
+  void anArchiveTakesWhatAPeerHasOfItsGapWhenThatPeerReturns() {
+    join(0, without(records.all, 31, 90));
+    join(1, records.all.subList(90, 100));
+    join(2, records.all.subList(90, 100));
+    runSeconds(10);
+    assertThat(backfills.getFirst().isDone()).isTrue();
+    assertThat(histories.getFirst().coverage().gaps()).containsExactly(new Gap(31, 89));
+
+    join(3, without(records.all, 61, 90));
+    runSeconds(600);
+    assertThat(histories.getFirst().coverage().gaps()).containsExactly(new Gap(61, 89));
+  }
+
+  @Test
+  void aBatchWithNoKnownTopIsBelievedOnlyFromItsFirstCertificateDown() {
+    Encoder out = new Encoder();
+    records.all.subList(0, 9).reversed().forEach(record -> record.encode(out));
+    assertThat(Backfill.check(out.toArray(), null, Records.COMMITTEE).orElseThrow())
+        .extracting(CutRecord::height)
+        .containsExactly(6L, 5L, 4L, 3L, 2L, 1L, 0L);
+
+    byte[] forged =
+        records.all.get(7).withVotes(records.all.get(6).votes()).encode(new Encoder()).toArray();
+    assertThat(Backfill.check(forged, null, Records.COMMITTEE)).isEmpty();
   }
 
   @Test
@@ -123,6 +162,12 @@ class BackfillTest {
         out.toArray(), records.all.getLast().checkpoint().hash(), Records.COMMITTEE);
   }
 
+  private static List<CutRecord> without(List<CutRecord> all, int from, int until) {
+    return all.stream()
+        .filter(record -> record.height() < from || record.height() >= until)
+        .toList();
+  }
+
   private void fill(int ownLow, int peersLow) {
     joinAll(records, ownLow, peersLow);
     runSeconds(5);
@@ -164,7 +209,7 @@ class BackfillTest {
     Peers peers = new Peers(host, Records.COMMITTEE, member);
     History history = new History(host, Retention.ARCHIVE);
     HistoryServer server = new HistoryServer(history, peers);
-    Backfill backfill = new Backfill(loop, history, peers, new Metrics());
+    Backfill backfill = new Backfill(host, history, peers, new Metrics());
     history.add(held, () -> {});
     histories.add(history);
     backfills.add(backfill);

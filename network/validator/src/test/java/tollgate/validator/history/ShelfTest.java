@@ -22,7 +22,7 @@ class ShelfTest {
   private static final int TOP = 300;
 
   /** Keeps all of these records, in volumes of about fifty. */
-  private static final Retention ROOMY = new Retention(400_000, 1L << 30);
+  private static final Retention ROOMY = new Retention(400_000, 8 * 32_000);
 
   private final List<CutRecord> all = Records.upTo(TOP).all;
   private final MemoryDisk disk = new MemoryDisk();
@@ -35,7 +35,7 @@ class ShelfTest {
       shelf.add(all.get(200 + i));
       shelf.add(all.get(199 - i));
     }
-    assertThat(shelf.span().low()).isEqualTo(99);
+    assertThat(shelf.coverage().newest().low()).isEqualTo(99);
     all.reversed().forEach(shelf::add);
 
     Lookups lookups = new Lookups(open(disk, ROOMY));
@@ -57,7 +57,7 @@ class ShelfTest {
     Hash purse = Records.purse(3);
     List<Receipt> paged = new ArrayList<>();
     for (Cursor next = order == Order.OLDEST_FIRST ? Cursor.START : Cursor.END; next != null; ) {
-      Page page = lookups.about(purse, next, order, 7);
+      Page page = lookups.about(Subject.topic(purse), next, order, 7);
       page.items().forEach(item -> paged.add(item.receipt().receipt()));
       next = page.next();
     }
@@ -68,6 +68,27 @@ class ShelfTest {
             .filter(receipt -> Topics.of(receipt).contains(purse))
             .toList();
     assertThat(paged).hasSizeGreaterThan(50).isEqualTo(order.arrange(expected));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatLiesUnderAGapIsServedAndNoPageCrossesItInSilence(Order order) {
+    Shelf shelf = open(disk, ROOMY);
+    all.subList(0, 100).forEach(shelf::add);
+    all.subList(200, TOP + 1).forEach(shelf::add);
+    Lookups lookups = new Lookups(open(disk, ROOMY));
+    Gap gap = new Gap(100, 199);
+
+    assertThat(lookups.coverage().gaps()).containsExactly(gap);
+    assertThat(heights(lookups.receiptsOf(Records.id(7, 1)))).containsExactly(7L);
+    assertThat(lookups.cuts(0, TOP)).isEqualTo(all.subList(0, 100));
+    Subject purse = Subject.topic(Records.purse(3));
+    Page first =
+        lookups.about(purse, order == Order.OLDEST_FIRST ? Cursor.START : Cursor.END, order, 999);
+    assertThat(first.items())
+        .isNotEmpty()
+        .allMatch(item -> (item.cursor().height() < 100) == (order == Order.OLDEST_FIRST));
+    assertThat(lookups.about(purse, first.next(), order, 999).lacking()).isEqualTo(gap);
   }
 
   @Test
@@ -94,13 +115,14 @@ class ShelfTest {
   }
 
   @Test
-  void pruningKeepsAtLeastTheTimeAndAtMostTheBytes() {
-    Span byTime = filled(disk, new Retention(80_000, 1L << 30)).span();
+  void pruningKeepsWhatFitsTheBudgetAndNeverLessThanTheTime() {
+    Span byTime = filled(disk, new Retention(80_000, 40_000)).coverage().newest();
     assertThat(byTime.lengthMs()).isBetween(80_000L, 95_000L);
+    assertThat(byTime.bytes()).isGreaterThan(40_000);
 
-    Span byBytes = filled(new MemoryDisk(), new Retention(Long.MAX_VALUE, 40_000)).span();
+    Span byBytes = filled(new MemoryDisk(), new Retention(1_000, 40_000)).coverage().newest();
     assertThat(byBytes.bytes()).isBetween(30_000L, 40_000L);
-    assertThat(filled(new MemoryDisk(), Retention.ARCHIVE).span().low()).isZero();
+    assertThat(filled(new MemoryDisk(), Retention.ARCHIVE).coverage().newest().low()).isZero();
   }
 
   @Test
@@ -110,9 +132,9 @@ class ShelfTest {
     long belowMs = all.get(9).checkpoint().timeMs();
     long topMs = all.get(20).checkpoint().timeMs();
 
-    assertThat(shelf.span().covers(new Window(belowMs + 1, topMs - 1))).isTrue();
-    assertThat(shelf.span().covers(new Window(belowMs, topMs - 1))).isFalse();
-    assertThat(shelf.span().covers(new Window(belowMs + 1, topMs))).isFalse();
+    assertThat(shelf.coverage().newest().covers(new Window(belowMs + 1, topMs - 1))).isTrue();
+    assertThat(shelf.coverage().newest().covers(new Window(belowMs, topMs - 1))).isFalse();
+    assertThat(shelf.coverage().newest().covers(new Window(belowMs + 1, topMs))).isFalse();
   }
 
   @Test
@@ -139,7 +161,7 @@ class ShelfTest {
   @Test
   void noFlippedBitMakesAReceiptSeemAbsentFromASpanThatCoversIt() {
     filled(disk, ROOMY);
-    String name = disk.names().get(1);
+    String name = Volume.NAMES.of(1);
     for (int offset = 0; offset < disk.open(name).size(); offset += 397) {
       MemoryDisk damaged = disk.copy();
       damaged.corrupt(name, offset);
@@ -165,7 +187,9 @@ class ShelfTest {
       assertThat(lookups.span().low()).isPositive();
       return;
     }
-    assertThat(found.isEmpty()).isEqualTo(!lookups.span().holds(receipt.height()));
+    if (found.isEmpty()) {
+      assertThat(lookups.covers(new Window(receipt.timeMs() - 1, receipt.timeMs()))).isFalse();
+    }
   }
 
   private static List<Long> heights(List<CertifiedReceipt> proofs) {

@@ -60,7 +60,7 @@ class VectorsTest {
 
   private void addFileHashes() {
     MemoryDisk disk = new MemoryDisk();
-    records.forEach(new Shelf(disk, new Retention(100_000, 1L << 30), 42)::add);
+    records.forEach(new Shelf(disk, new Retention(100_000, 8 * 8_600), 42)::add);
     SampleSnapshot.write(
         disk, Records.COMMITTEE, records.get(3).checkpoint(), records.get(3).votes());
     for (String name : disk.names()) {

@@ -31,6 +31,7 @@ import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
 import tollgate.validator.history.Retention;
+import tollgate.validator.history.Subject;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
 
@@ -182,7 +183,7 @@ class ComingBackTest {
 
   @Test
   void damagedHistoryIsNeverTakenForAMissingReceiptAndIsFetchedAgain() {
-    Rig rig = new Rig(7, 4, Rig.SETTINGS.withRetention(new Retention(40_000, 1L << 30)));
+    Rig rig = new Rig(7, 4, Rig.SETTINGS.withRetention(new Retention(40_000, 512 << 10)));
     rig.payFor(12);
     rig.member(1).disk().corrupt(sealed(rig.files(1, "history-")).getFirst(), 30_000);
 
@@ -293,14 +294,19 @@ class ComingBackTest {
     Deployment fresh = rig.payment();
     assertThat(rig.deploy(0, fresh).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
     assertThat(rig.<Trail>given(answer -> receipts.find(fresh.id(), answer)).receipts()).hasSize(1);
-    assertThat(rig.submit(0, old)).isInstanceOf(Admission.Unknown.class);
+    assertThat(rig.submit(0, old)).isInstanceOf(Admission.NotAdmitted.class);
     assertWithheld(rig, (Consumer<Answer<Trail>> answer) -> receipts.find(old.id(), answer));
     assertWithheld(
         rig, (Consumer<Answer<List<CutRecord>>> answer) -> receipts.cuts(oldHeight, 1, answer));
     assertWithheld(
         rig,
         (Consumer<Answer<Page>> answer) ->
-            receipts.about(Deployments.address(2), Cursor.START, Order.OLDEST_FIRST, 1, answer));
+            receipts.about(
+                Subject.topic(Deployments.address(2)),
+                Cursor.START,
+                Order.OLDEST_FIRST,
+                1,
+                answer));
     assertThat(rig.at(0).isReady()).isFalse();
 
     rig.lie(3, message -> message);
@@ -314,7 +320,7 @@ class ComingBackTest {
 
   @Test
   void pruningKeepsTheDiskFlatAndTurnsExpiredIntoUnknown() {
-    Rig rig = new Rig(13, 4, Rig.SETTINGS.withRetention(new Retention(16_000, 1L << 30)));
+    Rig rig = new Rig(13, 4, Rig.SETTINGS.withRetention(new Retention(16_000, 128 << 10)));
     Deployment ran = rig.deployments.pay(1, Deployments.address(2), 1, rig.window(1_000));
     Deployment neverSent = rig.deployments.pay(1, Deployments.address(2), 1, rig.window(1_000));
     rig.deploy(0, ran);

@@ -27,6 +27,7 @@ import tollgate.validator.history.Cursor;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
+import tollgate.validator.history.Subject;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.pace.Errands;
@@ -232,7 +233,10 @@ class ServiceTest {
 
   private Page page(int member, Cursor cursor) {
     return rig.given(
-        answer -> rig.at(member).receipts().about(SHOP, cursor, Order.OLDEST_FIRST, 3, answer));
+        answer ->
+            rig.at(member)
+                .receipts()
+                .about(Subject.topic(SHOP), cursor, Order.OLDEST_FIRST, 3, answer));
   }
 
   private static Hash idOf(Page.Item item) {

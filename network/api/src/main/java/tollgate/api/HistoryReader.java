@@ -1,0 +1,126 @@
+package tollgate.api;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tollgate.api.http.Exchange;
+import tollgate.validator.CertifiedCut;
+import tollgate.validator.Phase;
+import tollgate.validator.history.Cursor;
+import tollgate.validator.history.Order;
+import tollgate.validator.history.Page;
+import tollgate.validator.history.Subject;
+
+/**
+ * One exchange's place in a subject's history. Near the present it reads from memory, and further
+ * back from the disk, so it holds no queue and misses nothing however slow its client is.
+ */
+final class HistoryReader {
+  private static final long SEARCH_MICROS = 1_000;
+
+  /**
+   * Some receipts.
+   *
+   * @param cursor where the reader then is
+   * @param more whether it stopped before the end of what is kept
+   */
+  record Batch(List<News> news, Cursor cursor, boolean more) {}
+
+  /** What to read, and how much at a time. */
+  record Query(Subject subject, Order order, int limit) {}
+
+  private final ValidatorProxy validator;
+  private final RecentNews recent;
+  private final Exchange exchange;
+  private final Query query;
+  private final Alarm alarm;
+  private Cursor cursor;
+
+  /** Whether it has read all that was certified, and has had no news since. */
+  private boolean isCurrent;
+
+  HistoryReader(
+      ValidatorProxy validator, Watchers watchers, Exchange exchange, Query query, Cursor cursor) {
+    this.validator = validator;
+    this.recent = watchers.recent();
+    this.exchange = exchange;
+    this.query = query;
+    this.cursor = cursor;
+    this.alarm = new Alarm(exchange);
+    if (query.order() == Order.OLDEST_FIRST) {
+      watchers.watch(exchange, query.subject(), this::onNews);
+    }
+  }
+
+  /** The next batch. If it would be empty, it waits for news first. */
+  void read(long waitMs, Consumer<Batch> then) {
+    alarm.reset();
+    next(
+        batch -> {
+          if (batch.news().isEmpty() && !batch.more() && waitMs > 0) {
+            alarm.await(waitMs, () -> read(0, then));
+          } else {
+            then.accept(batch);
+          }
+        });
+  }
+
+  private void onNews(CertifiedCut cut) {
+    Cursor below = Cursor.endOf(cut.record().height() - 1);
+    if (isCurrent && recent.reaches(below)) {
+      skipTo(below);
+    }
+    isCurrent = false;
+    alarm.ring();
+  }
+
+  private void next(Consumer<Batch> then) {
+    if (isCurrent) {
+      skipTo(Cursor.endOf(recent.top()));
+    }
+    // A validator that cannot serve says so in answer to a search, and its client moves on.
+    boolean isServing = validator.phase().whyClosed().isEmpty() || validator.phase() == Phase.STALE;
+    if (query.order() == Order.OLDEST_FIRST && isServing && recent.reaches(cursor)) {
+      then.accept(fromMemory());
+    } else {
+      isCurrent = false;
+      exchange.afterPaying(SEARCH_MICROS, () -> search(then));
+    }
+  }
+
+  private Batch fromMemory() {
+    List<News> news = recent.after(query.subject(), cursor);
+    isCurrent = news.size() <= query.limit();
+    news = isCurrent ? news : news.subList(0, query.limit());
+    skipTo(isCurrent ? Cursor.endOf(recent.top()) : news.getLast().cursor());
+    return new Batch(news, cursor, !isCurrent);
+  }
+
+  private void search(Consumer<Batch> then) {
+    Cursor from = cursor;
+    validator.<Page>lookUp(
+        (kept, reply) -> kept.about(query.subject(), from, query.order(), query.limit(), reply),
+        Replies.given(exchange, page -> onPage(page, then)));
+  }
+
+  private void onPage(Page page, Consumer<Batch> then) {
+    if (page.lacking() != null) {
+      exchange.fail(Replies.pruned(page.lacking()));
+      return;
+    }
+    if (page.next() != null) {
+      cursor = page.next();
+    } else if (query.order() == Order.NEWEST_FIRST) {
+      cursor = new Cursor(page.kept().low(), 0);
+    } else {
+      skipTo(Cursor.endOf(page.kept().high()));
+      isCurrent = recent.reaches(cursor) && recent.after(query.subject(), cursor).isEmpty();
+    }
+    List<News> news =
+        page.items().stream().map(item -> new News(item.cursor(), item::receipt)).toList();
+    then.accept(new Batch(news, cursor, page.next() != null));
+  }
+
+  private void skipTo(Cursor later) {
+    cursor = later.compareTo(cursor) > 0 ? later : cursor;
+  }
+}

@@ -1,0 +1,28 @@
+package tollgate.validator.history;
+
+import java.util.List;
+import java.util.stream.Stream;
+import tollgate.codec.Hash;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Topics;
+
+/** What a history is about: a deployment by its id, or a topic. Anyone can emit to any topic. */
+public record Subject(Hash key, boolean isDeployment) {
+  public static Subject topic(Hash topic) {
+    return new Subject(topic, false);
+  }
+
+  public static Subject deployment(Hash id) {
+    return new Subject(id, true);
+  }
+
+  /** All whose histories have a receipt, each once. */
+  public static List<Subject> of(Receipt receipt) {
+    Stream<Subject> topics = Topics.of(receipt).stream().distinct().map(Subject::topic);
+    return Stream.concat(Stream.of(deployment(receipt.id())), topics).toList();
+  }
+
+  boolean isIn(Receipt receipt) {
+    return isDeployment ? receipt.id().equals(key) : Topics.of(receipt).contains(key);
+  }
+}
