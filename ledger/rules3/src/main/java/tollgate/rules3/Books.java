@@ -29,7 +29,7 @@ import tollgate.state.Helper;
 import tollgate.state.JudgedIds;
 import tollgate.state.ProgramTable;
 import tollgate.state.PublishedName;
-import tollgate.state.Records;
+import tollgate.state.UnsupportedRulesException;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -37,6 +37,7 @@ import tollgate.state.store.Store;
  * The parts of the state. Each keeps what it needs at hand, and writes its records to the store.
  */
 record Books(
+    Rules3 rules,
     Store store,
     Machine machine,
     JudgedIds judged,
@@ -45,19 +46,28 @@ record Books(
     ProgramTable programs)
     implements Engine {
 
-  static Books open(Commons commons, Budget budget, Records records) {
+  static Books open(Commons commons, Rules3 rules) {
+    Budget budget = rules.budget();
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
-    delayed.restore(records.of(RecordKind.DELAYED));
+    delayed.restore(store.records(RecordKind.DELAYED));
     CarriedRuns carried = new CarriedRuns(store);
-    records.of(RecordKind.RUNNING).forEach(carried::restore);
-    List<byte[]> terms = records.of(RecordKind.MACHINE);
+    store.records(RecordKind.RUNNING).forEach(carried::restore);
+    List<byte[]> terms = store.records(RecordKind.MACHINE);
     Machine machine = terms.isEmpty() ? new Machine(budget) : Machine.restore(budget, terms);
-    return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
+    return new Books(rules, store, machine, commons.judged(), delayed, carried, commons.programs());
   }
 
   @Override
   public Applied apply(Checkpoint previous, Cut cut, Helper helper) {
+    if (cut.timeMs() < rules.fromMs()) {
+      throw new UnsupportedRulesException(
+          "cut "
+              + cut.height()
+              + " ran under rules 1 or 2, which this release does not have. Run "
+              + "release 0.3.0 until it has a snapshot from five minutes past rules3FromMs, or start "
+              + "with no data folder while the other validators have one.");
+    }
     return new CutRun(this, previous, cut).apply(helper);
   }
 

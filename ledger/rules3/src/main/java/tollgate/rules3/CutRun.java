@@ -54,7 +54,7 @@ final class CutRun {
     this.writer = new Receipts(cut.height(), cut.timeMs());
     for (Cut.Lane lane : cut.lanes()) {
       for (Cut.Entry entry : lane.entries()) {
-        if (entry.attached() != null) {
+        if (entry.attached() != null && !isTooNew(entry)) {
           attached.putIfAbsent(entry.attached().hash(), entry.attached());
         }
       }
@@ -111,8 +111,17 @@ final class CutRun {
     return lanes;
   }
 
+  /** Release 0.3.0 cannot read its program, and so leaves it out of the cut. */
+  private boolean isTooNew(Cut.Entry entry) {
+    return entry.attached() != null
+        && entry.attached().version() > books.rules().programVersionMax();
+  }
+
   /** Adds the entry to the candidates, or says why not. */
   private Dropped.@Nullable Reason takeIn(int lane, Cut.Entry entry, List<Candidate> candidates) {
+    if (isTooNew(entry)) {
+      return Dropped.Reason.INVALID;
+    }
     Authorized authorized = entry.authorized();
     Window window = authorized.deployment().window();
     if (cut.timeMs() < window.fromMs()) {

@@ -1,14 +1,23 @@
 package tollgate.rules3;
 
+import tollgate.kernel.ProgramCodec;
 import tollgate.rules3.machine.Budget;
 import tollgate.state.Commons;
 import tollgate.state.Engine;
-import tollgate.state.Records;
 import tollgate.state.Rules;
+import tollgate.state.store.Store;
 
-/** The rules of release 0.3.0, which its networks run until they switch. */
-public record Rules3(Budget budget) implements Rules {
-  public static final Rules3 STANDARD = new Rules3(Budget.DEFAULT);
+/**
+ * The rules of release 0.3.0, which its networks run until they switch.
+ *
+ * @param fromMs the time before which cuts ran under rules 1 or 2, and cannot be run again
+ */
+public record Rules3(Budget budget, long fromMs) implements Rules {
+  public static final Rules3 STANDARD = new Rules3(Budget.DEFAULT, 0);
+
+  public static Rules3 from(long timeMs) {
+    return new Rules3(Budget.DEFAULT, timeMs);
+  }
 
   @Override
   public int version() {
@@ -16,7 +25,17 @@ public record Rules3(Budget budget) implements Rules {
   }
 
   @Override
-  public Engine open(Commons commons, Records records) {
-    return Books.open(commons, budget, records);
+  public int programVersionMax() {
+    return ProgramCodec.LINEAR_VERSION;
+  }
+
+  @Override
+  public void migrate(Store store) {
+    throw new IllegalStateException("no earlier rules are kept");
+  }
+
+  @Override
+  public Engine open(Commons commons) {
+    return Books.open(commons, this);
   }
 }

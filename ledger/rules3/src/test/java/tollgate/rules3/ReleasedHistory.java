@@ -56,7 +56,7 @@ record ReleasedHistory(Rules3 rules, Genesis genesis, List<Cut> cuts, List<Strin
       }
     }
     return new ReleasedHistory(
-        new Rules3(budget(lines.getFirst())), Genesis.of(balances), cuts, checkpoints);
+        new Rules3(budget(lines.getFirst()), 0), Genesis.of(balances), cuts, checkpoints);
   }
 
   private static String text(String name) {

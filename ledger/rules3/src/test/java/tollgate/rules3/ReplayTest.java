@@ -9,6 +9,7 @@ import tollgate.state.Cut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
+import tollgate.state.Rulebook;
 
 /**
  * A failure here means that code which rules 3 shares has changed a result, and that this release
@@ -21,10 +22,11 @@ class ReplayTest {
   @MethodSource("tollgate.rules3.ReleasedHistory#names")
   void everyCheckpointIsTheOneThatTheReleaseMade(String name) {
     ReleasedHistory history = ReleasedHistory.read(name);
-    Ledger ledger = Ledger.create(history.genesis(), history.rules());
+    Rulebook rulebook = Rulebook.of(history.rules());
+    Ledger ledger = Ledger.create(history.genesis(), rulebook);
     for (Cut cut : history.cuts()) {
       if (cut.height() % CUTS_BETWEEN_SNAPSHOTS == 0) {
-        ledger = restored(ledger, history.rules());
+        ledger = restored(ledger, rulebook);
       }
       assertThat(ledger.apply(cut).checkpoint().hash().toString())
           .as("the checkpoint at height %d", cut.height())
@@ -33,11 +35,11 @@ class ReplayTest {
     assertThat(ledger.checkpoint().receiptCount()).isGreaterThan(50);
   }
 
-  private static Ledger restored(Ledger ledger, Rules3 rules) {
+  static Ledger restored(Ledger ledger, Rulebook rulebook) {
     try (LedgerView view = ledger.view()) {
       Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
-      return restorer.finish(rules);
+      return restorer.finish(rulebook);
     }
   }
 }

@@ -17,4 +17,10 @@ public record Applied(
     List<Receipt> receipts,
     ReceiptTree receiptTree,
     List<Dropped> dropped,
-    boolean hasCarriedWork) {}
+    boolean hasCarriedWork) {
+
+  /** With a checkpoint that shows which rules made it. */
+  Applied under(int rules) {
+    return new Applied(checkpoint.under(rules), receipts, receiptTree, dropped, hasCarriedWork);
+  }
+}

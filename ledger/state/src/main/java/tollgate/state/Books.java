@@ -34,13 +34,13 @@ record Books(
     ProgramTable programs)
     implements Engine {
 
-  static Books open(Commons commons, Budget budget, Records records) {
+  static Books open(Commons commons, Budget budget) {
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
-    delayed.restore(records.of(RecordKind.DELAYED));
+    delayed.restore(store.records(RecordKind.DELAYED));
     CarriedRuns carried = new CarriedRuns(store);
-    records.of(RecordKind.RUNNING).forEach(carried::restore);
-    List<byte[]> terms = records.of(RecordKind.MACHINE);
+    store.records(RecordKind.RUNNING).forEach(carried::restore);
+    List<byte[]> terms = store.records(RecordKind.MACHINE);
     Machine machine = terms.isEmpty() ? new Machine(budget) : Machine.restore(budget, terms);
     return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
   }

@@ -1,10 +1,18 @@
 package tollgate.state;
 
+import tollgate.kernel.check.Checker;
+import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /** The parts of the state that every version of the rules keeps in the same way. */
 public record Commons(Store store, JudgedIds judged, ProgramTable programs) {
-  Commons(Store store) {
-    this(store, new JudgedIds(store), new ProgramTable(store));
+  static Commons open(Store store) {
+    JudgedIds judged = new JudgedIds(store);
+    store.records(RecordKind.JUDGED_IDS).forEach(judged::restore);
+    ProgramTable programs = new ProgramTable(store);
+    programs.restore(
+        store.records(RecordKind.PROGRAM).stream().map(it -> Checker.check(it).orThrow()).toList(),
+        store.records(RecordKind.PROGRAM_USE));
+    return new Commons(store, judged, programs);
   }
 }

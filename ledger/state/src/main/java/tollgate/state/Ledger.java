@@ -25,23 +25,27 @@ import tollgate.state.store.Store;
 /** The state after some height. One thread at a time may use it, unless a method says otherwise. */
 public final class Ledger {
   private final Commons commons;
-  private final Engine engine;
+  private final Rulebook rulebook;
+  private Engine engine;
   private Checkpoint checkpoint;
 
   /** How many of each thing the ledger keeps, beside balances and the machine's terms. */
   public record Sizes(int judgedIds, int delayed, int running, int programs, long treeBytes) {}
 
-  Ledger(Commons commons, Engine engine, Checkpoint checkpoint) {
-    this.commons = commons;
-    this.engine = engine;
+  /** Takes up the store that a checkpoint describes, under the rules that it names. */
+  Ledger(Store store, Checkpoint checkpoint, Rulebook rulebook) {
+    Rules rules = rulebook.get(checkpoint.rules());
+    this.commons = Commons.open(store);
+    this.rulebook = rulebook;
+    this.engine = rules.open(commons);
     this.checkpoint = checkpoint;
   }
 
   public static Ledger create(Genesis genesis) {
-    return create(genesis, Rules4.STANDARD);
+    return create(genesis, Rulebook.CURRENT);
   }
 
-  public static Ledger create(Genesis genesis, Rules rules) {
+  public static Ledger create(Genesis genesis, Rulebook rulebook) {
     Store store = new Store();
     DevelopmentPurses development = genesis.development();
     if (development != null) {
@@ -51,12 +55,16 @@ public final class Ledger {
     Supply supply = new Supply(store.purseTotal(), store.purseTotal(), 0, 0);
     Checkpoint first =
         new Checkpoint(0, Hash.ZERO, Hash.ZERO, 0, store.commit(), Hash.ZERO, 0, Hash.ZERO, supply);
-    Commons commons = new Commons(store);
-    return new Ledger(commons, rules.open(commons, Records.NONE), first);
+    return new Ledger(store, first.under(rulebook.first().version()), rulebook);
   }
 
   public Checkpoint checkpoint() {
     return checkpoint;
+  }
+
+  /** The rules in force. */
+  public Rules rules() {
+    return rulebook.get(checkpoint.rules());
   }
 
   /** Runs a cut on this thread alone. */
@@ -66,9 +74,26 @@ public final class Ledger {
 
   /** The same result, sooner if {@code helper} runs the hashing that it is offered. It need not. */
   public Applied apply(Cut cut, Helper helper) {
+    return applyUnder(rules(), cut, helper);
+  }
+
+  /**
+   * Brings the state to the next version of the rules, and runs the cut as their first.
+   *
+   * @throws UnsupportedRulesException if the rulebook lacks them, and then nothing has changed
+   */
+  public Applied switchRulesAndApply(Cut cut, Helper helper) {
+    Rules next = rulebook.get(checkpoint.rules() + 1);
+    next.migrate(commons.store());
+    commons.store().commit();
+    engine = next.open(commons);
+    return applyUnder(next, cut, helper);
+  }
+
+  private Applied applyUnder(Rules rules, Cut cut, Helper helper) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
-    Applied applied = engine.apply(checkpoint, cut, helper);
+    Applied applied = engine.apply(checkpoint, cut, helper).under(rules.version());
     checkpoint = applied.checkpoint();
     return applied;
   }

@@ -1,8 +1,6 @@
 package tollgate.state;
 
-import tollgate.kernel.check.Checker;
 import tollgate.protocol.Checkpoint;
-import tollgate.state.store.RecordKind;
 import tollgate.state.store.StoreLoader;
 
 /**
@@ -37,20 +35,8 @@ public final class Restorer {
     return loader.isComplete();
   }
 
-  public Ledger finish() {
-    return finish(Rules4.STANDARD);
-  }
-
-  public Ledger finish(Rules rules) {
-    Commons commons = new Commons(loader.finish(checkpoint.supply().purses()));
-    commons.store().records(RecordKind.JUDGED_IDS).forEach(commons.judged()::restore);
-    commons
-        .programs()
-        .restore(
-            commons.store().records(RecordKind.PROGRAM).stream()
-                .map(it -> Checker.check(it).orThrow())
-                .toList(),
-            commons.store().records(RecordKind.PROGRAM_USE));
-    return new Ledger(commons, rules.open(commons, commons.store()::records), checkpoint);
+  /** Throws {@link UnsupportedRulesException} if the checkpoint names rules that the book lacks. */
+  public Ledger finish(Rulebook rulebook) {
+    return new Ledger(loader.finish(checkpoint.supply().purses()), checkpoint, rulebook);
   }
 }

@@ -1,5 +1,10 @@
 package tollgate.state;
 
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Invalid;
+import tollgate.protocol.Verdict;
+import tollgate.state.store.Store;
+
 /**
  * One version of the rules by which cuts run. A validator replays its stored cuts, so a version
  * that a release has run never changes.
@@ -7,6 +12,26 @@ package tollgate.state;
 public interface Rules {
   int version();
 
+  /** The newest version of a program's bytes that these rules run. A newer one is invalid. */
+  int programVersionMax();
+
+  /**
+   * Programs are checked by the newest checker, before the rules of their cut are known. This is
+   * the rest of the check.
+   */
+  default Verdict<VerifiedProgram> admit(VerifiedProgram program) {
+    if (program.version() <= programVersionMax()) {
+      return new Verdict.Valid<>(program);
+    }
+    String detail = "it has version %d, and this network's rules %d run none after version %d";
+    return new Invalid.BadProgram(
+            detail.formatted(program.version(), version(), programVersionMax()))
+        .verdict();
+  }
+
+  /** Rewrites the records that the rules before these left, so that {@link #open} takes them. */
+  void migrate(Store store);
+
   /** Takes up a state that these rules wrote. */
-  Engine open(Commons commons, Records records);
+  Engine open(Commons commons);
 }

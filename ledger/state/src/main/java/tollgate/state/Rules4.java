@@ -1,6 +1,12 @@
 package tollgate.state;
 
+import java.util.List;
+import tollgate.kernel.ProgramCodec;
 import tollgate.machine.Budget;
+import tollgate.machine.state.Migration;
+import tollgate.state.store.RecordKind;
+import tollgate.state.store.RecordWrites;
+import tollgate.state.store.Store;
 
 /** The current rules. */
 public record Rules4(Budget budget) implements Rules {
@@ -12,7 +18,23 @@ public record Rules4(Budget budget) implements Rules {
   }
 
   @Override
-  public Engine open(Commons commons, Records records) {
-    return Books.open(commons, budget, records);
+  public int programVersionMax() {
+    return ProgramCodec.NONLINEAR_VERSION;
+  }
+
+  @Override
+  public void migrate(Store store) {
+    var changes = List.copyOf(Migration.fromRules3(store.records(RecordKind.MACHINE)).entrySet());
+    store.writeAll(
+        new RecordWrites(
+            RecordKind.MACHINE,
+            changes.size(),
+            i -> changes.get(i).getKey(),
+            i -> changes.get(i).getValue()));
+  }
+
+  @Override
+  public Engine open(Commons commons) {
+    return Books.open(commons, budget);
   }
 }

@@ -84,7 +84,7 @@ final class Exchange {
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
     this.budget = budget;
-    this.ledger = Ledger.create(Genesis.of(balances), new Rules4(budget));
+    this.ledger = Ledger.create(Genesis.of(balances), Rulebook.of(new Rules4(budget)));
   }
 
   /** For measuring: no copy is restored, and no receipt is kept. */
@@ -309,7 +309,7 @@ final class Exchange {
     try (LedgerView view = ledger.view()) {
       Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
-      return restorer.finish(new Rules4(budget));
+      return restorer.finish(Rulebook.of(new Rules4(budget)));
     }
   }
 }

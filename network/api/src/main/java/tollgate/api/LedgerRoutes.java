@@ -229,7 +229,11 @@ final class LedgerRoutes {
     return ledger
         .program(deployment.programHash())
         .<Verdict<VerifiedProgram>>map(Verdict.Valid::new)
-        .or(() -> deployment.programBytes().map(_ -> Admitted.program(deployment)))
+        .or(
+            () ->
+                deployment
+                    .programBytes()
+                    .map(_ -> Admitted.program(deployment).then(ledger.rules()::admit)))
         .map(program -> program.then(code -> Call.of(deployment.intent(), code)))
         .map(call -> call.then(fits -> new Verdict.Valid<>(ledger.dryRun(fits))));
   }

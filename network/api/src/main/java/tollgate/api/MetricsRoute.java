@@ -64,6 +64,12 @@ final class MetricsRoute {
     text.gauge(
         "history_gaps", "runs of heights above that which are not", status.history().gaps().size());
     text.gauge("snapshot_height", "of the newest snapshot", status.snapshotHeight());
+    text.gauge("rules", "the version of the rules in force", status.rules().inForce());
+    text.gauge("rules_supported", "the newest that this release has", status.rules().supported());
+    text.gauge(
+        "switch_awaits",
+        "validators that do not announce the next rules",
+        status.rules().awaited().size());
     text.gauge("held_back_lanes", "lanes left out for misconduct", status.heldBackLanes().size());
     Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));
   }

@@ -75,6 +75,9 @@ final class StatusRoutes {
             .map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight()))
             .toList(),
         status.mempool(),
+        status.rules().inForce(),
+        status.rules().supported(),
+        status.rules().awaited(),
         phase == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(phase)));
   }
 

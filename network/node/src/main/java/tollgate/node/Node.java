@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ import tollgate.node.link.PartitionedNetwork;
 import tollgate.node.link.Roster;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
+import tollgate.state.Rulebook;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 
@@ -48,6 +50,7 @@ final class Node {
   private Node(NodeFiles files, Consumer<Throwable> halt) throws IOException {
     NodeConfig config = files.config();
     NetworkFile network = files.network();
+    Rulebook rulebook = files.rulebook();
     data = files.openData();
     Genesis genesis = FirstBalances.read(config.network(), network.funding());
     Committee committee = network.newCommittee();
@@ -64,12 +67,12 @@ final class Node {
         Settings.STANDARD
             .withTuning(Tuning.STANDARD.withRemoteRegions(network.remoteRegions()))
             .withRetention(config.retention())
-            .withRulesFromMs(network.rules2FromMs(), network.rules3FromMs());
-    if (network.rules3FromMs() == NetworkFile.NEVER) {
-      LOG.log(
-          Level.WARNING,
-          "the network runs the rules of an earlier release. CHANGELOG.md says how to change that");
-    }
+            .withRulebook(rulebook)
+            .withSwitchWaitMs(
+                config
+                    .switchWait()
+                    .map(Duration::toMillis)
+                    .orElse(Settings.STANDARD.switchWaitMs()));
     validator = new Validator(host, committee, files.key(), genesis, settings);
     LOG.log(
         Level.INFO,

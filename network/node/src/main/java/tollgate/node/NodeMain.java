@@ -7,6 +7,7 @@ import java.util.concurrent.CountDownLatch;
 import tollgate.codec.MalformedException;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
+import tollgate.state.UnsupportedRulesException;
 
 /** The life of a validator's process. */
 public final class NodeMain {
@@ -52,6 +53,10 @@ public final class NodeMain {
 
   private static void halt(Throwable cause) {
     try {
+      if (cause instanceof UnsupportedRulesException) {
+        Logs.lastWords("SEVERE", "stopped: " + cause.getMessage());
+        return;
+      }
       String advice =
           cause instanceof UncheckedIOException
               ? "the disk failed or is full. Make room or replace it, then start again"

@@ -22,10 +22,6 @@ import tollgate.crypto.PublicKey;
 /**
  * The public description of a network. It holds no secret, and is all that a client trusts.
  *
- * @param rules2FromMs the cut time from which the second rules apply: 0 in a network that was
- *     founded with them, and {@link #NEVER} in one of release 0.1.0 until its operators agree on a
- *     time
- * @param rules3FromMs the same for the third rules, which include the second, and release 0.2.0
  * @param validators in committee order
  * @param remoteRegions regions far from the rest, whose validators never lead
  */
@@ -33,14 +29,11 @@ public record NetworkFile(
     Hash networkId,
     long epoch,
     Funding funding,
-    long rules2FromMs,
-    long rules3FromMs,
+    FirstRules firstRules,
     List<Seat> validators,
     Set<String> remoteRegions) {
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
-
-  public static final long NEVER = Long.MAX_VALUE;
 
   private static final String FORMAT = "tollgate-network";
   private static final int VERSION = 1;
@@ -99,7 +92,7 @@ public record NetworkFile(
 
   /** A network that is founded with this release. */
   public NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
-    this(networkId, epoch, funding, 0, 0, validators, Set.of());
+    this(networkId, epoch, funding, FirstRules.CURRENT, validators, Set.of());
   }
 
   /** Reads a network file, or the one in a folder. */
@@ -114,24 +107,33 @@ public record NetworkFile(
         json.get("networkId").hash(),
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
-        json.find("rules2FromMs").map(JsonValue::nat).orElse(NEVER),
-        json.find("rules3FromMs").map(JsonValue::nat).orElse(NEVER),
+        FirstRules.fromJson(json),
         json.get("validators").list(Seat::fromJson),
         Set.copyOf(
             json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())));
   }
 
   public Object toJson() {
-    return Json.object(
-        "format", FORMAT,
-        "version", VERSION,
-        "networkId", networkId,
-        "epoch", epoch,
-        "funding", funding,
-        "rules2FromMs", rules2FromMs == NEVER ? null : rules2FromMs,
-        "rules3FromMs", rules3FromMs == NEVER ? null : rules3FromMs,
-        "remoteRegions", remoteRegions.isEmpty() ? null : List.copyOf(remoteRegions),
-        "validators", validators.stream().map(Seat::toJson).toList());
+    Map<String, @Nullable Object> json =
+        Json.object(
+            "format",
+            FORMAT,
+            "version",
+            VERSION,
+            "networkId",
+            networkId,
+            "epoch",
+            epoch,
+            "funding",
+            funding);
+    json.putAll(firstRules.toJson());
+    json.putAll(
+        Json.object(
+            "remoteRegions",
+            remoteRegions.isEmpty() ? null : List.copyOf(remoteRegions),
+            "validators",
+            validators.stream().map(Seat::toJson).toList()));
+    return json;
   }
 
   /** The text of the file. */
@@ -140,13 +142,11 @@ public record NetworkFile(
   }
 
   public NetworkFile withValidators(List<Seat> seats) {
-    return new NetworkFile(
-        networkId, epoch, funding, rules2FromMs, rules3FromMs, seats, remoteRegions);
+    return new NetworkFile(networkId, epoch, funding, firstRules, seats, remoteRegions);
   }
 
   public NetworkFile withRemoteRegions(Set<String> regions) {
-    return new NetworkFile(
-        networkId, epoch, funding, rules2FromMs, rules3FromMs, validators, regions);
+    return new NetworkFile(networkId, epoch, funding, firstRules, validators, regions);
   }
 
   public Domain domain() {
@@ -157,10 +157,7 @@ public record NetworkFile(
     return validators.stream().map(Seat::member).toList();
   }
 
-  /**
-   * A hash of all that validators must agree on to link. It leaves out the addresses, and a time
-   * for new rules, which they take up one at a time.
-   */
+  /** A hash of all that validators must agree on to link. It leaves out the addresses. */
   public Hash fingerprint() {
     Encoder out = new Encoder().u8(VERSION).hash(networkId).nat(epoch);
     out.nat(funding.developmentPurses()).hash(funding.balancesHash().orElse(Hash.ZERO));
@@ -169,10 +166,7 @@ public record NetworkFile(
       out.bytes(member.voteKey().array()).text(member.region());
     }
     remoteRegions.forEach(region -> out.text("remote").text(region));
-    if (rules2FromMs == 0) {
-      out.text("rules 2");
-    }
-    return (rules3FromMs == 0 ? out.text("rules 3") : out).digest();
+    return firstRules.encode(out).digest();
   }
 
   /** Decompresses every vote key, so keep the result. */

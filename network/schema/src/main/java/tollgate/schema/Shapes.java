@@ -82,6 +82,7 @@ public final class Shapes {
         "receiptsRoot", checkpoint.receiptsRoot(),
         "receiptCount", checkpoint.receiptCount(),
         "pairingHash", checkpoint.pairingHash(),
+        "rules", checkpoint.rules(),
         "supply", checkpoint.supply());
   }
 

@@ -3,6 +3,7 @@ package tollgate.schema;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
 
 /**
  * What a validator says of itself. Nothing here is proved.
@@ -13,6 +14,9 @@ import tollgate.codec.Hash;
  * @param retainedFromHeight the lowest height whose receipts it still has
  * @param gaps the heights above that which it lacks
  * @param pending deployments that it has admitted and that have no receipt yet
+ * @param rules the version in force, or 0 while it has yet to load its state
+ * @param rulesSupported the newest version that its release has
+ * @param switchAwaits while the next rules are being announced, the validators that do not
  * @param error present unless it is ready
  */
 public record Status(
@@ -28,7 +32,13 @@ public record Status(
     long retainedFromHeight,
     List<Gap> gaps,
     long pending,
+    long rules,
+    long rulesSupported,
+    List<PublicKey> switchAwaits,
     Optional<Problem> error) {
+  /** Those of a validator of release 0.3.0. */
+  private static final long RULES_UNSTATED = 3;
+
   /** Consecutive heights, both ends included. */
   public record Gap(long fromHeight, long toHeight) {
     private static Gap fromJson(JsonValue json) {
@@ -50,6 +60,11 @@ public record Status(
         json.get("retainedFromHeight").integer(),
         json.find("gaps").map(all -> all.list(Gap::fromJson)).orElse(List.of()),
         json.get("pending").nat(),
+        json.find("rules").map(JsonValue::nat).orElse(RULES_UNSTATED),
+        json.find("rulesSupported").map(JsonValue::nat).orElse(RULES_UNSTATED),
+        json.find("switchAwaits")
+            .map(all -> all.list(key -> key.textAs(PublicKey::fromHex)))
+            .orElse(List.of()),
         json.find("error").map(_ -> Problem.fromJson(json)));
   }
 }

@@ -15,6 +15,8 @@ class NetworkFileTest {
       "ce4a3289365ae6a2ed7de5f9025c63630c7a8d5b2cba597fc071d65cb981eb4f";
   private static final String SECOND =
       "5f2af6373d706f269e435bbd7f595fb9b3a8b1ef4c13f742202aeda84436e57b";
+  private static final String THIRD =
+      "f1e93c861dc8c72b31dc7e882f56f642599448daa5968ff8419a221c788b5a5c";
 
   @TempDir Path folder;
 
@@ -30,18 +32,17 @@ class NetworkFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, " + NetworkFile.NEVER + ", " + FIRST, "0.2.0, 0, " + SECOND})
+  @CsvSource({"0.1.0, 1, " + FIRST, "0.2.0, 2, " + SECOND, "0.3.0, 3, " + THIRD})
   void aFileOfAnEarlierReleaseKeepsItsRulesAndItsFingerprint(
-      String release, long rules2FromMs, String fingerprint) throws IOException {
+      String release, int rules, String fingerprint) throws IOException {
     NetworkFile released = NetworkFile.read(fileOf(release));
-    assertThat(released.rules2FromMs()).isEqualTo(rules2FromMs);
-    assertThat(released.rules3FromMs()).isEqualTo(NetworkFile.NEVER);
+    assertThat(released.firstRules().version()).isEqualTo(rules);
     assertThat(released.fingerprint()).hasToString(fingerprint);
     assertThat(released.toText()).isEqualTo(Files.readString(fileOf(release)));
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, rules2FromMs, " + FIRST, "0.2.0, rules3FromMs, " + SECOND})
+  @CsvSource({"0.1.0, rules3FromMs, " + FIRST, "0.2.0, rules3FromMs, " + SECOND})
   void aTimeForNewRulesKeepsTheFingerprintButAFoundingWithThemDoesNot(
       String release, String field, String fingerprint) throws IOException {
     NetworkFile changing = with(release, field, 1_800_000_000_000L);

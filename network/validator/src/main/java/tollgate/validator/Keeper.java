@@ -47,7 +47,7 @@ final class Keeper {
     backfill = new Backfill(host, history, peers, metrics);
     server = new HistoryServer(history, peers);
     oldCertificates = new OldCertificates(host.loop(), history, peers, onOldCertificate);
-    snapshots = new Snapshots(host, peers);
+    snapshots = new Snapshots(host, peers, settings.rulebook());
     writer =
         new SnapshotWriter(
             host,

@@ -1,6 +1,8 @@
 package tollgate.validator;
 
+import java.time.Duration;
 import tollgate.consensus.Tuning;
+import tollgate.state.Rulebook;
 import tollgate.validator.history.Retention;
 
 /**
@@ -10,19 +12,25 @@ import tollgate.validator.history.Retention;
  *     fetched only at a height that several peers offer.
  * @param busyPerSecond the deployments a second from which a small committee shares out the
  *     checking of signatures
- * @param rules2FromMs the cut time from which the second rules apply. It must be the same
- *     everywhere
- * @param rules3FromMs the same for the third rules
+ * @param rulebook the rules that this validator can run, from those of the network's genesis
+ * @param switchWaitMs how long after first announcing the next rules it agrees to switch to them
+ *     without the validators that have not
  */
 public record Settings(
     Tuning tuning,
     Retention retention,
     long snapshotIntervalMs,
     int busyPerSecond,
-    long rules2FromMs,
-    long rules3FromMs) {
+    Rulebook rulebook,
+    long switchWaitMs) {
   public static final Settings STANDARD =
-      new Settings(Tuning.STANDARD, Retention.STANDARD, 60_000, 2_000, 0, 0);
+      new Settings(
+          Tuning.STANDARD,
+          Retention.STANDARD,
+          60_000,
+          2_000,
+          Rulebook.CURRENT,
+          Duration.ofDays(3).toMillis());
 
   public Settings {
     if (snapshotIntervalMs <= 0) {
@@ -32,19 +40,22 @@ public record Settings(
 
   public Settings withTuning(Tuning other) {
     return new Settings(
-        other, retention, snapshotIntervalMs, busyPerSecond, rules2FromMs, rules3FromMs);
+        other, retention, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs);
   }
 
   public Settings withRetention(Retention other) {
-    return new Settings(
-        tuning, other, snapshotIntervalMs, busyPerSecond, rules2FromMs, rules3FromMs);
+    return new Settings(tuning, other, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs);
   }
 
   public Settings withSnapshotIntervalMs(long other) {
-    return new Settings(tuning, retention, other, busyPerSecond, rules2FromMs, rules3FromMs);
+    return new Settings(tuning, retention, other, busyPerSecond, rulebook, switchWaitMs);
   }
 
-  public Settings withRulesFromMs(long second, long third) {
-    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, second, third);
+  public Settings withRulebook(Rulebook other) {
+    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, other, switchWaitMs);
+  }
+
+  public Settings withSwitchWaitMs(long other) {
+    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, rulebook, other);
   }
 }

@@ -43,6 +43,8 @@ import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
+import tollgate.validator.rules.Announcement;
+import tollgate.validator.rules.Switcher;
 import tollgate.validator.snapshot.Recovery;
 
 /** One validator. It joins the parts, and holds no rule of its own. */
@@ -58,6 +60,7 @@ public final class Validator implements Network.Receiver {
   private final BlockChecks checks;
   private final Executor executor;
   private final Certifier certifier = new Certifier(this::onCertified, this::onDrift);
+  private final Switcher switcher;
   private final Keeper keeper;
   private final Recovery recovery;
   private final Lane lane;
@@ -83,6 +86,8 @@ public final class Validator implements Network.Receiver {
     var seat = new BlockChecks.Seat(committee, self, settings.busyPerSecond());
     checks = new BlockChecks(host, seat, verdicts, metrics, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted);
+    var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
+    switcher = new Switcher(host, committee, signer, policy);
     Peers peers = new Peers(host, committee, self);
     keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
@@ -119,6 +124,8 @@ public final class Validator implements Network.Receiver {
       consensus.onFrame(peer, frame);
     } else if (frame[0] == Endorsement.KIND) {
       checks.onEndorsement(peer, frame);
+    } else if (Announcement.isFrame(frame)) {
+      switcher.onFrame(peer, frame);
     } else {
       keeper.onFrame(peer, frame, recovery);
     }
@@ -177,7 +184,8 @@ public final class Validator implements Network.Receiver {
         keeper.history.coverage(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
-        lane.conduct().heldBack());
+        lane.conduct().heldBack(),
+        switcher.status());
   }
 
   public Metrics metrics() {
@@ -191,6 +199,10 @@ public final class Validator implements Network.Receiver {
     }
     recovery.tick();
     reads.tick();
+    if (executor.ledger().isPresent()
+        && switcher.tick(executor.executedRules(), executor.executedTimeMs())) {
+      consensus.offer();
+    }
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent());
@@ -244,7 +256,7 @@ public final class Validator implements Network.Receiver {
   private final class Ordered implements Application {
     @Override
     public Optional<byte[]> nextPayload(int bytesMax) {
-      return lane.nextPayload(bytesMax, checks::vouchFor);
+      return switcher.nextPayload().or(() -> lane.nextPayload(bytesMax, checks::vouchFor));
     }
 
     @Override

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Status;
 import tollgate.protocol.Checkpoint;
 import tollgate.validator.history.Coverage;
+import tollgate.validator.rules.RulesStatus;
 
 /**
  * Where a validator stands.
@@ -26,7 +27,8 @@ public record ValidatorStatus(
     Coverage history,
     long snapshotHeight,
     int mempool,
-    List<Integer> heldBackLanes) {
+    List<Integer> heldBackLanes,
+    RulesStatus rules) {
 
   /** The certified height, or 0. */
   public long height() {

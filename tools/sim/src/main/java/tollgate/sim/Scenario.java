@@ -12,6 +12,7 @@ import tollgate.consensus.Tuning;
 import tollgate.sim.faults.Fault;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.faults.Nemesis;
+import tollgate.state.Rulebook;
 import tollgate.validator.Settings;
 import tollgate.validator.history.Retention;
 
@@ -46,7 +47,13 @@ public record Scenario(
     // These rates are low, so half the seeds count any rate as busy, and share out signatures.
     int busyPerSecond = seed % 2 == 0 ? 0 : Settings.STANDARD.busyPerSecond();
     Settings settings =
-        new Settings(tuning(random), RETENTION, random.nextLong(2_000, 8_000), busyPerSecond, 0, 0);
+        new Settings(
+            tuning(random),
+            RETENTION,
+            random.nextLong(2_000, 8_000),
+            busyPerSecond,
+            Rulebook.CURRENT,
+            Settings.STANDARD.switchWaitMs());
     List<Fault> faults = shuffled(List.of(Fault.values()), random);
     return new Scenario(
         seed,

@@ -3,6 +3,7 @@ package tollgate.node.config;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -14,6 +15,8 @@ import tollgate.validator.history.Retention;
  * One validator's private settings. In the file, paths are relative to the file's own folder.
  *
  * @param retention how much history to keep
+ * @param switchWait how long to wait for validators that do not announce the next rules, if not as
+ *     long as usual
  */
 public record NodeConfig(
     Path network,
@@ -21,6 +24,7 @@ public record NodeConfig(
     Path data,
     Listen listen,
     Retention retention,
+    Optional<Duration> switchWait,
     Development development) {
   /** The file's usual name. */
   public static final String NAME = "config.json";
@@ -51,6 +55,7 @@ public record NodeConfig(
         Path.of("data"),
         Listen.AS_LISTED,
         Retention.STANDARD,
+        Optional.empty(),
         development);
   }
 
@@ -64,27 +69,40 @@ public record NodeConfig(
   public String toText() {
     return Json.toIndentedText(
         Json.object(
-            "format", FORMAT,
-            "version", VERSION,
-            "network", network,
-            "key", key,
-            "data", data,
-            "peerListen", listen.peers().map(Addresses::toText),
-            "apiListen", listen.api().map(Addresses::toText),
-            "apiTls", listen.apiTls(),
-            "archive", retention.isArchive(),
+            "format",
+            FORMAT,
+            "version",
+            VERSION,
+            "network",
+            network,
+            "key",
+            key,
+            "data",
+            data,
+            "peerListen",
+            listen.peers().map(Addresses::toText),
+            "apiListen",
+            listen.api().map(Addresses::toText),
+            "apiTls",
+            listen.apiTls(),
+            "archive",
+            retention.isArchive(),
             "historyMiB",
-                retention.isArchive() || retention.equals(Retention.STANDARD)
-                    ? null
-                    : retention.budgetBytes() >> 20,
-            "development", development));
+            retention.isArchive() || retention.equals(Retention.STANDARD)
+                ? null
+                : retention.budgetBytes() >> 20,
+            "switchWaitSeconds",
+            switchWait.map(Duration::toSeconds),
+            "development",
+            development));
   }
 
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
     json.checkFormat(FORMAT, VERSION);
     refuseOthers(
         json,
-        "format version network key data peerListen apiListen apiTls archive historyMiB development");
+        "format version network key data peerListen apiListen apiTls archive historyMiB "
+            + "switchWaitSeconds development");
     Listen listen =
         new Listen(
             json.find("peerListen").map(text -> text.textAs(Addresses::parse)),
@@ -96,6 +114,7 @@ public record NodeConfig(
         path.apply(json.get("data")),
         listen,
         readRetention(json),
+        json.find("switchWaitSeconds").map(NodeConfig::readSeconds),
         json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF));
   }
 
@@ -111,6 +130,13 @@ public record NodeConfig(
       throw budget.complaint("must be from 1 to " + Integer.MAX_VALUE);
     }
     return new Retention(Retention.STANDARD.keepMsMin(), budget.nat() << 20);
+  }
+
+  private static Duration readSeconds(JsonValue json) {
+    if (json.nat() > Integer.MAX_VALUE) {
+      throw json.complaint("must be at most " + Integer.MAX_VALUE);
+    }
+    return Duration.ofSeconds(json.nat());
   }
 
   private static Pem readPem(JsonValue json, Function<JsonValue, Path> path) {

@@ -4,10 +4,10 @@ import java.io.IOException;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.node.host.DataFolder;
-import tollgate.node.host.FileDisk;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.state.Rulebook;
 import tollgate.validator.Validator;
 
 /** A config with the files that it names, read and checked against each other. */
@@ -35,19 +35,13 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
     return network.validators().get(index);
   }
 
+  /** Refuses a network whose rules this release does not have. */
+  public Rulebook rulebook() {
+    return Rulebooks.of(network.firstRules(), System.currentTimeMillis());
+  }
+
   public DataFolder openData() throws IOException {
-    DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
-    try {
-      FileDisk folder = new FileDisk(config.data());
-      boolean hasCuts = !data.disk().names().isEmpty();
-      long nowMs = System.currentTimeMillis();
-      new RulesStamp(2).update(folder, hasCuts, network.rules2FromMs(), nowMs);
-      new RulesStamp(3).update(folder, hasCuts, network.rules3FromMs(), nowMs);
-      return data;
-    } catch (RuntimeException e) {
-      data.close();
-      throw e;
-    }
+    return DataFolder.open(config.data(), network.fingerprint(), key.identity());
   }
 
   /**

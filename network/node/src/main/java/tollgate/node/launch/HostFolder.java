@@ -125,6 +125,7 @@ public final class HostFolder {
             Optional.of(at(options.listen(), Addresses.of(seat.api()))),
             Optional.empty()),
         options.archive() ? Retention.ARCHIVE : Retention.STANDARD,
+        Optional.empty(),
         new NodeConfig.Development(options.regionDelays(), Optional.empty()));
   }
 

@@ -7,6 +7,7 @@ import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Verdict;
 import tollgate.state.Ledger;
+import tollgate.state.Rules;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Verdicts;
@@ -20,7 +21,7 @@ sealed interface Inspection {
   record Answered(Submission submission, Admission admission) implements Inspection {}
 
   /** The payer holds something, so the signatures are worth checking. */
-  record Funded(Submission submission, long balance, Optional<VerifiedProgram> known)
+  record Funded(Submission submission, long balance, Optional<VerifiedProgram> known, Rules rules)
       implements Inspection {}
 
   record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
@@ -33,12 +34,15 @@ sealed interface Inspection {
       return new Answered(submission, new Admission.Admitted(id, false));
     }
     return new Funded(
-        submission, ledger.balance(submission.payer()), ledger.program(deployment.programHash()));
+        submission,
+        ledger.balance(submission.payer()),
+        ledger.program(deployment.programHash()),
+        ledger.rules());
   }
 
   /** The second check, on the door's worker. */
   default Inspection withProofs(Verdicts verdicts) {
-    if (!(this instanceof Funded(Submission submission, long balance, var known))) {
+    if (!(this instanceof Funded(Submission submission, long balance, var known, Rules rules))) {
       return this;
     }
     if (balance == 0) {
@@ -48,7 +52,9 @@ sealed interface Inspection {
       return new Answered(submission, new Admission.NotAdmitted(PROGRAM_NEEDED));
     }
     Verdict<Pending> verdict =
-        verdicts.check(submission.bytes().array()).then(entry -> price(submission, entry, known));
+        verdicts
+            .check(submission.bytes().array())
+            .then(entry -> price(submission, entry, known, rules));
     return switch (verdict) {
       case Verdict.Rejected<Pending>(var reason) ->
           new Answered(submission, new Admission.Rejected(reason));
@@ -60,9 +66,11 @@ sealed interface Inspection {
   }
 
   private static Verdict<Pending> price(
-      Submission submission, Entry entry, Optional<VerifiedProgram> known) {
+      Submission submission, Entry entry, Optional<VerifiedProgram> known, Rules rules) {
     VerifiedProgram program = entry.attached() != null ? entry.attached() : known.orElseThrow();
-    return Admitted.check(entry.authorized(), program)
+    return rules
+        .admit(program)
+        .then(_ -> Admitted.check(entry.authorized(), program))
         .then(
             admitted ->
                 new Verdict.Valid<>(

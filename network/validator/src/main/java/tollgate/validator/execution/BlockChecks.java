@@ -20,6 +20,7 @@ import tollgate.host.Loop;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
+import tollgate.validator.rules.SwitchCertificate;
 
 /**
  * Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. A block
@@ -55,6 +56,7 @@ public final class BlockChecks {
   public record Seat(Committee committee, int self, int busyPerSecond) {}
 
   private final Loop loop;
+  private final Committee committee;
   private final Verdicts verdicts;
   private final Metrics metrics;
   private final Consumer<CheckedBlock> onChecked;
@@ -70,6 +72,7 @@ public final class BlockChecks {
   public BlockChecks(
       Host host, Seat seat, Verdicts verdicts, Metrics metrics, Consumer<CheckedBlock> onChecked) {
     this.loop = host.loop();
+    this.committee = seat.committee();
     this.verdicts = verdicts;
     this.metrics = metrics;
     this.onChecked = onChecked;
@@ -198,6 +201,11 @@ public final class BlockChecks {
   }
 
   private CheckedBlock perform(Check check) {
+    if (SwitchCertificate.isPayload(check.block.payload())) {
+      SwitchCertificate valid =
+          SwitchCertificate.check(check.block.payload(), committee).orElse(null);
+      return new CheckedBlock(check.block.lane(), List.of(), valid == null ? 1 : 0, valid);
+    }
     return check.isEndorsed ? verdicts.checkEndorsed(check.block) : verdicts.check(check.block);
   }
 

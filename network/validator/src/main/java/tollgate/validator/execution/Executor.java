@@ -50,6 +50,7 @@ public final class Executor {
   private long finalHeight;
   private long executedHeight;
   private long executedTimeMs;
+  private int executedRules;
 
   public Executor(Loop loop, BlockChecks checks, Consumer<Executed> onExecuted) {
     this.loop = loop;
@@ -71,6 +72,7 @@ public final class Executor {
   /** Takes the ledger for the last {@link #restartAt}. Until then, cuts wait. */
   public void install(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {
     run = new Run(ledger, pinner);
+    executedRules = ledger.checkpoint().rules();
     runChecked();
   }
 
@@ -97,6 +99,11 @@ public final class Executor {
 
   public long executedTimeMs() {
     return executedTimeMs;
+  }
+
+  /** The version of the rules that the last cut ran under, or 0 until there has been a ledger. */
+  public int executedRules() {
+    return executedRules;
   }
 
   public void onFinal(FinalCut cut) {
@@ -150,7 +157,11 @@ public final class Executor {
     Checkpoint previous = on.ledger().checkpoint();
     tollgate.consensus.Cut agreed = cut.anchor().cut();
     Cut next = new Cut(agreed.height(), agreed.hash(), agreed.timeMs(), lanes(blocks));
-    Applied applied = on.ledger().apply(next, isLarge(blocks) ? loop::offer : Helper.NONE);
+    Helper helper = isLarge(blocks) ? loop::offer : Helper.NONE;
+    Applied applied =
+        blocks.stream().anyMatch(block -> block.switchesTo(previous.rules() + 1, next.timeMs()))
+            ? on.ledger().switchRulesAndApply(next, helper)
+            : on.ledger().apply(next, helper);
     return new Executed(
         cut.anchor(),
         blocks,
@@ -171,6 +182,7 @@ public final class Executor {
     }
     executedHeight = executed.height();
     executedTimeMs = executed.checkpoint().timeMs();
+    executedRules = executed.checkpoint().rules();
     runChecked();
     onExecuted.accept(executed);
   }

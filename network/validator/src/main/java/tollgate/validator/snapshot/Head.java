@@ -12,20 +12,29 @@ import tollgate.state.Restorer;
 
 /** All of a snapshot but its chunks. */
 record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
-  private static final int VERSION = 1;
+  private static final int VERSION_OF_RULES_3 = 1;
+
+  /**
+   * Release 0.3.0 refuses this one by its version, and so never takes up a state of later rules.
+   */
+  private static final int VERSION = 2;
 
   static Head of(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
     return new Head(anchor, certified, Bytes.wrap(view.manifest()));
   }
 
   static Head decode(Decoder in) {
-    in.version(VERSION, "a snapshot");
+    int version = in.u8();
+    if (version != VERSION && version != VERSION_OF_RULES_3) {
+      throw new MalformedException("a snapshot has the unknown version " + version);
+    }
     return new Head(
         Anchor.decode(in), CertifiedCheckpoint.decode(in), Bytes.wrap(in.bytes(in.remaining())));
   }
 
   byte[] toBytes() {
-    Encoder out = certified.encode(anchor.encode(new Encoder().u8(VERSION)));
+    int version = certified.checkpoint().rules() == 3 ? VERSION_OF_RULES_3 : VERSION;
+    Encoder out = certified.encode(anchor.encode(new Encoder().u8(version)));
     return out.bytes(manifest.array()).toArray();
   }
 

@@ -258,7 +258,9 @@ public final class Recovery {
 
   private void buildGenesis() {
     state = State.LOADING;
-    host.loop().work(Loop.Worker.EXECUTE, () -> Ledger.create(genesis), this::install);
+    host.loop()
+        .work(
+            Loop.Worker.EXECUTE, () -> Ledger.create(genesis, snapshots.rulebook()), this::install);
   }
 
   private void install(Ledger ledger) {

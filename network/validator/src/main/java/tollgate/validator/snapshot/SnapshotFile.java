@@ -10,6 +10,7 @@ import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
 import tollgate.state.Restorer;
+import tollgate.state.Rulebook;
 import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
 
@@ -54,7 +55,7 @@ record SnapshotFile(Disk disk, long height) {
   }
 
   /** Empty if it is abandoned on the way. Throws {@link MalformedException} if it is damaged. */
-  Optional<Restored> restore(Committee committee, BooleanSupplier isAbandoned) {
+  Optional<Restored> restore(Committee committee, Rulebook rulebook, BooleanSupplier isAbandoned) {
     try (FramedFile file = new FramedFile(disk, NAMES.of(height))) {
       List<Long> offsets = offsets(file);
       Head head = Decoder.whole(file.read(offsets.getFirst()), Head::decode);
@@ -65,7 +66,7 @@ record SnapshotFile(Disk disk, long height) {
         }
         restorer.add(chunk, file.read(offsets.get(1 + chunk)));
       }
-      return Optional.of(new Restored(restorer.finish(), head.anchor()));
+      return Optional.of(new Restored(restorer.finish(rulebook), head.anchor()));
     }
   }
 

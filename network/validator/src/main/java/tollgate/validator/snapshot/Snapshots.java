@@ -26,6 +26,7 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
+import tollgate.state.Rulebook;
 import tollgate.validator.files.FramedFile;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
@@ -41,6 +42,7 @@ public final class Snapshots {
 
   private final Host host;
   private final Peers peers;
+  private final Rulebook rulebook;
   private final NavigableMap<Long, Long> inUseUntilMicros = new TreeMap<>();
   private final List<List<Long>> offers;
   private final long[] liveOffers;
@@ -48,7 +50,8 @@ public final class Snapshots {
   private final Announcer announcer;
   private final BitSet askers = new BitSet();
 
-  public Snapshots(Host host, Peers peers) {
+  public Snapshots(Host host, Peers peers, Rulebook rulebook) {
+    this.rulebook = rulebook;
     this.host = host;
     this.peers = peers;
     this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
@@ -69,6 +72,10 @@ public final class Snapshots {
     live.hold(view, anchor, certified);
     askers.stream().forEach(peer -> peers.send(peer, ourOffers(false)));
     askers.clear();
+  }
+
+  Rulebook rulebook() {
+    return rulebook;
   }
 
   public void tick() {
@@ -251,7 +258,7 @@ public final class Snapshots {
     while (!heights.isEmpty()) {
       SnapshotFile file = new SnapshotFile(host.disk(), heights.getLast());
       try {
-        return file.restore(peers.committee(), isAbandoned);
+        return file.restore(peers.committee(), rulebook, isAbandoned);
       } catch (MalformedException damage) {
         LOG.log(
             WARNING,

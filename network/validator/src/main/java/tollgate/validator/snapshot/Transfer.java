@@ -267,7 +267,7 @@ public final class Transfer {
     } else {
       loop.work(
           Loop.Worker.EXECUTE,
-          into.restorer()::finish,
+          () -> into.restorer().finish(snapshots.rulebook()),
           ledger ->
               loop.work(
                   Loop.Worker.BULK,

@@ -20,6 +20,7 @@ import tollgate.state.Cut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
+import tollgate.state.Rulebook;
 
 /** One run of a plan through a ledger, on the calling thread. Its first third is a warm-up. */
 public final class LedgerBench {
@@ -118,7 +119,7 @@ public final class LedgerBench {
     start = System.nanoTime();
     Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
     IntStream.range(0, chunks.size()).forEach(i -> restorer.add(i, chunks.get(i)));
-    Ledger restored = restorer.finish();
+    Ledger restored = restorer.finish(Rulebook.CURRENT);
     double restoreMs = msSince(start);
     Invariant.check(restored.census().equals(ledger.census()), "a snapshot restores the terms");
     return new Snapshot(

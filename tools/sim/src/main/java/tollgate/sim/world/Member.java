@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.crypto.FakeSignatures;
@@ -12,6 +13,8 @@ import tollgate.host.Network;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Genesis;
+import tollgate.state.UnsupportedRulesException;
+import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.metrics.Count;
 
@@ -29,7 +32,9 @@ public final class Member {
   private final int index;
   private final Map<Count, Long> earlierCounts = new EnumMap<>(Count.class);
   private MemoryDisk disk = new MemoryDisk();
+  private Settings settings;
   private Life life;
+  private @Nullable String whyStopped;
   private @Nullable Mouth liar;
   private boolean isTampered;
   private long skewMicros;
@@ -38,6 +43,7 @@ public final class Member {
   Member(Cluster cluster, int index) {
     this.cluster = cluster;
     this.index = index;
+    this.settings = cluster.settings();
     Validator.format(disk);
     life = launch(cluster.genesis());
   }
@@ -106,6 +112,17 @@ public final class Member {
     restart(cluster.genesis());
   }
 
+  /** Starts it again as another release, or with another config. */
+  public void restartWith(Settings other) {
+    settings = other;
+    restart();
+  }
+
+  /** What it said, if it has stopped for lack of the network's rules. */
+  public Optional<String> whyStopped() {
+    return Optional.ofNullable(whyStopped);
+  }
+
   /** With a genesis that is not the network's, it will drift. */
   public void restart(Genesis genesis) {
     kill();
@@ -162,13 +179,13 @@ public final class Member {
   }
 
   private Life launch(Genesis genesis) {
+    whyStopped = null;
     FakeLoop loop = new FakeLoop(cluster.world());
     loop.setClockSkewMicros(skewMicros);
     loop.setOnFailure(this::onHalt);
     Host host = new Host(loop, network(), disk, cluster.world().random().split());
     Validator validator =
-        new Validator(
-            host, cluster.committee(), FakeSignatures.signer(index), genesis, cluster.settings());
+        new Validator(host, cluster.committee(), FakeSignatures.signer(index), genesis, settings);
     validator.subscribe(cut -> cluster.referee().onCertified(index, cut.record().checkpoint()));
     cluster.links().attach(index, loop, validator);
     loop.after(0, validator::start);
@@ -198,7 +215,9 @@ public final class Member {
 
   /** A liar's own code may well trip over what the liar said. */
   private void onHalt(RuntimeException failure) {
-    if (!isLiar() && !(failure instanceof UncheckedIOException)) {
+    if (failure instanceof UnsupportedRulesException) {
+      whyStopped = failure.getMessage();
+    } else if (!isLiar() && !(failure instanceof UncheckedIOException)) {
       throw new BrokenPromise("validator " + index + " halted: " + failure, failure);
     }
   }

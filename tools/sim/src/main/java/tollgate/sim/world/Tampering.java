@@ -11,7 +11,7 @@ final class Tampering {
 
   /** Keeps the supply as it is, so that only the comparison with the quorum can notice. */
   static boolean moveOneToken(Ledger ledger) {
-    Store store = (Store) field(field(ledger, "books"), "store");
+    Store store = (Store) field(field(ledger, "commons"), "store");
     store.move(DevelopmentPurses.purse(0, 0).address(), 1, 0);
     store.move(DevelopmentPurses.purse(1, 0).address(), 0, 1);
     store.commit();
