@@ -1,13 +1,15 @@
-import { checkHash, demand, type Hash } from "./codec.js";
+import { checkHash, Decoder, demand, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Deployment, Import, Name } from "./deployment.js";
 import { Follower, type News, pathOf, type Subject } from "./events.js";
 import { carry, type Job, type Timing } from "./failover.js";
+import { type History, verifyHistory } from "./history.js";
 import type { Network } from "./network.js";
 import { parseJson, Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
-import { type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
+import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
+import { toAddress } from "./text.js";
 
 const RECEIPT_WAIT_MS = 10_000;
 const BALANCE_AGE_MS_MAX = 30_000;
@@ -90,6 +92,23 @@ export class Client {
     return carry(job, this.#peers, this.#options);
   }
 
+  /** What would happen now, by one validator's word. It changes nothing, and needs no signatures. */
+  async dryRun(deployment: Deployment): Promise<Receipt> {
+    const request = { path: "/v1/dry-runs", body: deployment.toBytes() };
+    return this.#read(async (peer, signal) =>
+      Decoder.whole(await peer.fetch(request, signal), decodeReceipt),
+    );
+  }
+
+  /** A page of up to 200 receipts about a purse or a name, newest first. */
+  async history(subject: Subject, { cursor = "", limit = 20 } = {}): Promise<History> {
+    const from = cursor === "" ? "" : `&cursor=${encodeURIComponent(cursor)}`;
+    const path = `${pathOf(subject)}/history?limit=${limit}${from}`;
+    return this.#read(async (peer, signal) =>
+      verifyHistory(await peer.fetch({ path }, signal), subject, this.#committee),
+    );
+  }
+
   /** A deployment's receipt, which may not be final. The error `unknown` proves nothing. */
   async receipt(id: Hash): Promise<Certified<Receipt>> {
     const path = `/v1/deployments/${checkHash(id)}`;
@@ -104,7 +123,7 @@ export class Client {
     return this.#read(async (peer, signal) => {
       const balance = verifyBalance(await peer.fetch({ path }, signal), this.#committee);
       demand(
-        balance.address === address && balance.height >= minHeight,
+        balance.address === toAddress(address) && balance.height >= minHeight,
         "the balance is not the one that was asked for",
       );
       if (Date.now() - balance.timeMs > BALANCE_AGE_MS_MAX) {
@@ -125,7 +144,7 @@ export class Client {
       const pin = parseJson(await peer.fetch(request, signal))
         .get("deployment")
         .hash();
-      return { publisher: name.publisher, label: name.label, pin };
+      return { publisher: toAddress(name.publisher), label: name.label, pin };
     });
   }
 

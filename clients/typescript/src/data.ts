@@ -1,5 +1,6 @@
 import { hex } from "@scure/base";
-import { checkHash, Decoder, demand, Encoder, type Hash, MalformedError } from "./codec.js";
+import { Decoder, demand, Encoder, MalformedError } from "./codec.js";
+import { toAddress } from "./text.js";
 
 /**
  * An argument of a program. `null` is `Nil`, an array is a list, and an `Int` is a `bigint`, so
@@ -17,9 +18,9 @@ export type Data =
   | { readonly set: readonly Data[] }
   | { readonly map: readonly (readonly [Data, Data])[] };
 
-/** An address as an argument. */
-export function address(hash: Hash): Data {
-  return hex.decode(checkHash(hash));
+/** An address as an argument: a `tg1…`, or the unchecked hexadecimal that this package gives. */
+export function address(text: string): Data {
+  return hex.decode(toAddress(text));
 }
 
 const KINDS = [

@@ -6,6 +6,7 @@ import { Json } from "./json.js";
 import { type PublicKey, SIGNATURE_BYTES, type SigningKey, verifies } from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
+import { toPublicKey } from "./text.js";
 
 const VERSION = 1;
 const FORMAT = "tollgate-deployment";
@@ -118,10 +119,11 @@ export class Deployment {
   }
 
   /** Adds a signature that was made elsewhere, such as in a hardware key. */
-  withSignature(signer: PublicKey, signature: Uint8Array): Deployment {
+  withSignature(key: PublicKey, signature: Uint8Array): Deployment {
+    const signer = toPublicKey(key);
     const index = this.intent.signers.indexOf(signer);
-    demand(index >= 0, `key ${signer} is not a signer of this deployment`);
-    demand(verifies(signer, this.statement, signature), `that is no signature by key ${signer}`);
+    demand(index >= 0, `key ${key} is not a signer of this deployment`);
+    demand(verifies(signer, this.statement, signature), `that is no signature by key ${key}`);
     return new Deployment(this.intent, this.signatures.with(index, signature), this.program);
   }
 

@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkHash, demand, Encoder, type Hash } from "./codec.js";
+import { demand, Encoder, type Hash } from "./codec.js";
 import type { Committee } from "./committee.js";
 import type { Name } from "./deployment.js";
 import { Itinerary, pauseMs } from "./failover.js";
@@ -7,10 +7,11 @@ import { Json } from "./json.js";
 import type { Peer } from "./peer.js";
 import { type Certified, verifyReceipt } from "./proofs.js";
 import type { Receipt } from "./receipt.js";
+import { toAddress } from "./text.js";
 
 const MESSAGE_CHARS_MAX = 16 * 1024 * 1024;
 
-/** A purse's address, or a published name. */
+/** A purse's address in either form, or a published name. */
 export type Subject = Hash | Name;
 
 export interface News {
@@ -21,8 +22,8 @@ export interface News {
 
 export function pathOf(subject: Subject): string {
   return typeof subject === "string"
-    ? `/v1/purses/${checkHash(subject)}`
-    : `/v1/names/${checkHash(subject.publisher)}/${encodeURIComponent(subject.label)}`;
+    ? `/v1/purses/${toAddress(subject)}`
+    : `/v1/names/${toAddress(subject.publisher)}/${encodeURIComponent(subject.label)}`;
 }
 
 /** A height, and an index among its receipts. A bare height is past them all. */
@@ -42,12 +43,12 @@ function isPast(cursor: string, earlier: string): boolean {
 
 function topicOf(subject: Subject): Hash {
   return typeof subject === "string"
-    ? subject
-    : new Encoder().hash(subject.publisher).text(subject.label).digest();
+    ? toAddress(subject)
+    : new Encoder().hash(toAddress(subject.publisher)).text(subject.label).digest();
 }
 
 /** The validators' rule for what is in a subject's history. */
-function isAbout(subject: Subject, receipt: Receipt): boolean {
+export function isAbout(subject: Subject, receipt: Receipt): boolean {
   const refusal = receipt.status === "refused" ? receipt.refusal : undefined;
   return [
     ...[...receipt.debits, ...receipt.credits].map(({ purse }) => purse),

@@ -8,6 +8,7 @@ export { Committee } from "./committee.js";
 export { address, type Data } from "./data.js";
 export { Deployment, type Import, type Intent, type Name, type Window } from "./deployment.js";
 export type { News, Subject } from "./events.js";
+export type { History } from "./history.js";
 export { type PublicKey, SigningKey } from "./key.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
 export { ApiError, type ErrorCode } from "./problem.js";
@@ -24,3 +25,4 @@ export {
   type Receipt,
   type Refusal,
 } from "./receipt.js";
+export { formatAddress, formatPublicKey, parseAddress, parsePublicKey } from "./text.js";

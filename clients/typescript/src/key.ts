@@ -5,6 +5,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex, utf8 } from "@scure/base";
 import { demand, type Hash } from "./codec.js";
 import { Json } from "./json.js";
+import { toPublicKey } from "./text.js";
 
 /** An Ed25519 public key, in hexadecimal. */
 export type PublicKey = Hash;
@@ -27,7 +28,7 @@ export class SigningKey {
   static parse(text: string): SigningKey {
     const json = Json.parseFile(text, "tollgate-key");
     const key = new SigningKey(json.get("seed").hex());
-    demand(key.publicKey === json.get("publicKey").hash(), "the key file is damaged");
+    demand(key.publicKey === toPublicKey(json.get("publicKey").text()), "the key file is damaged");
     return key;
   }
 

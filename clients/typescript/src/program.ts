@@ -1,11 +1,12 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
-import { type Data, encodeArguments, kindOf } from "./data.js";
+import { address, type Data, encodeArguments, kindOf } from "./data.js";
 import { Deployment, type Import, type Window } from "./deployment.js";
 import { Json } from "./json.js";
 import { type PublicKey, SigningKey } from "./key.js";
 import type { Domain } from "./network.js";
 import { Purse } from "./purse.js";
+import { parseAddress, toPublicKey } from "./text.js";
 
 const LIFETIME_MS = 60_000;
 /** How far a cut's time may be behind this machine's clock without it noticing. */
@@ -42,6 +43,8 @@ export interface Call {
   readonly imports?: Readonly<Record<string, Import>>;
   /** Left out, it opens now and lasts a minute. */
   readonly window?: Window;
+  /** Left out, it is random. The same call with the same nonce and window has the same id. */
+  readonly nonce?: bigint;
 }
 
 /** A program that `tollgate build` has proved. This reads its interface, and not its proof. */
@@ -86,7 +89,7 @@ export class Program {
       networkId: network.networkId,
       epoch: network.epoch,
       ...(call.window ?? { fromMs: nowMs - CLOCK_SLACK_MS, untilMs: nowMs + LIFETIME_MS }),
-      nonce: new Decoder(randomBytes(8)).fixed64(),
+      nonce: call.nonce ?? new Decoder(randomBytes(8)).fixed64(),
       program: this.hash,
       arguments: encodeArguments(this.#arguments(call)),
       signers: [...new Set([...call.signers.map(publicKeyOf), ...owners])],
@@ -104,6 +107,7 @@ export class Program {
     return this.parameters.map(({ name, sort }) => {
       if (!given.has(name) && sort === "Nat" && LEDGER_PARAMETERS.has(name)) return 0n;
       const value = required("parameter", name, given);
+      if (sort === "Address" && typeof value === "string") return address(parseAddress(value));
       demand(SORTS[sort](value), `parameter ${name} must be of sort ${sort}`);
       return value;
     });
@@ -124,7 +128,7 @@ export class Program {
 }
 
 function publicKeyOf(signer: SigningKey | PublicKey): PublicKey {
-  return signer instanceof SigningKey ? signer.publicKey : signer;
+  return signer instanceof SigningKey ? signer.publicKey : toPublicKey(signer);
 }
 
 function declared<T>(

@@ -20,21 +20,24 @@ export interface Balance {
 
 /** The receipt in a proof. Throws unless the committee issued it. The caller checks its id. */
 export function verifyReceipt(proof: Uint8Array, committee: Committee): Certified<Receipt> {
-  return Decoder.whole(proof, (from) => {
-    from.version(VERSION, "the certified receipt");
-    const [receipt, bytes] = from.withBytes(decodeReceipt);
-    const root = from
-      .list(() => ({ isLeft: from.bool(), sibling: from.hash() }))
-      .reduce(
-        (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
-        Encoder.tagged("R").raw(bytes).digest(),
-      );
-    demand(
-      committee.readCertified(from).receiptsRoot === root,
-      "the receipt is not in its checkpoint",
+  return { ...Decoder.whole(proof, (from) => readReceipt(from, committee)), proof };
+}
+
+/** Reads a receipt and its proof, and throws unless the committee issued it. */
+export function readReceipt(from: Decoder, committee: Committee): Receipt {
+  from.version(VERSION, "the certified receipt");
+  const [receipt, bytes] = from.withBytes(decodeReceipt);
+  const root = from
+    .list(() => ({ isLeft: from.bool(), sibling: from.hash() }))
+    .reduce(
+      (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
+      Encoder.tagged("R").raw(bytes).digest(),
     );
-    return { ...receipt, proof };
-  });
+  demand(
+    committee.readCertified(from).receiptsRoot === root,
+    "the receipt is not in its checkpoint",
+  );
+  return receipt;
 }
 
 /** The balance in a proof. Throws unless it was true. The caller checks its address and age. */

@@ -1,7 +1,8 @@
 import { utf8 } from "@scure/base";
-import { checkHash, type Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { type Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { Json } from "./json.js";
 import type { PublicKey } from "./key.js";
+import { toAddress, toPublicKey } from "./text.js";
 
 const KEYS_MAX = 32;
 const LABEL_BYTES_MAX = 64;
@@ -18,9 +19,9 @@ export class Purse {
     readonly label = "",
     readonly program?: Hash,
   ) {
-    this.keys = keys.map(checkHash).sort();
+    this.keys = keys.map(toPublicKey).sort();
     demand(keys.length <= KEYS_MAX, `a purse has at most ${KEYS_MAX} keys`);
-    demand(new Set(keys).size === keys.length, "a purse lists each key once");
+    demand(new Set(this.keys).size === keys.length, "a purse lists each key once");
     demand(threshold >= 1 && threshold <= keys.length, "a purse needs from one to all of its keys");
     demand(utf8.decode(label).length <= LABEL_BYTES_MAX, "a purse's label has at most 64 bytes");
     const policy = this.#encodePolicy(Encoder.tagged("P"), []).digest();
@@ -40,11 +41,11 @@ export class Purse {
       json
         .get("keys")
         .list()
-        .map((key) => key.hash()),
+        .map((key) => key.text()),
       json.get("label").text(),
       json.find("program")?.hash(),
     );
-    demand(purse.address === json.get("address").hash(), "the purse file was changed");
+    demand(purse.address === toAddress(json.get("address").text()), "the purse file was changed");
     return purse;
   }
 

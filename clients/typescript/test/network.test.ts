@@ -14,6 +14,8 @@ import {
   Client,
   type Data,
   Deployment,
+  formatAddress,
+  formatPublicKey,
   type Options,
   Purse,
   SigningKey,
@@ -63,6 +65,38 @@ async function clientWith(t: TestContext, standIns: StandIn[], options: Partial<
   const settings = { prefer: [0, 1, 2, 3], hedgeMs: 200, patienceMs: 60_000, ...options };
   return { client: new Client({ ...net.network, validators }, settings), asked };
 }
+
+test("a typed address is paid after a dry run that moves nothing, and a key is not", async () => {
+  const payee = formatAddress(newPayee());
+  const pay = (to: Data) =>
+    transfer.call(net.network, { signers: [alice], arguments: { to, amount: 9n } });
+  const key = formatPublicKey(bob.publicKey);
+  assert.throws(() => pay(key), /is a public key/);
+  assert.throws(() => address(key), /is a public key/);
+  assert.throws(() => pay(bob.publicKey), /no checksum/);
+  assert.throws(() => new Purse(1, [payee]), /is an address/);
+  const tried = await net.client.dryRun(pay(payee));
+  assert.deepEqual([tried.status, tried.charge.paid], ["executed", 9n]);
+  const { height } = await net.deploy(transfer, paying(payee, 4n));
+  assert.equal((await net.client.balance(payee, height)).tokens, 4n);
+});
+
+test("a purse's history comes in pages, newest first, and another's is not believed", async (t) => {
+  const payee = newPayee();
+  const older = await net.deploy(transfer, paying(payee));
+  const newer = await net.deploy(transfer, paying(payee));
+  const purses = `${at(net.network.validators, 1).api}/v1/purses`;
+  await fetch(`${purses}/${payee}?minHeight=${newer.height}`);
+  const headers = { accept: "application/octet-stream" };
+  const others = await fetch(`${purses}/${addressOf(alice)}/history?limit=50`, { headers });
+  const { client } = await clientWith(t, [sending(new Uint8Array(await others.arrayBuffer()))]);
+  assert.deepEqual((await client.history(newPayee())).items, []);
+  const first = await client.history(formatAddress(payee), { limit: 1 });
+  const second = await client.history(payee, { cursor: first.cursor });
+  const ids = [first, second].map(({ items }) => items.map(({ receipt }) => receipt.id));
+  assert.deepEqual(ids, [[newer.id], [older.id]]);
+  assert.equal(second.more, false);
+});
 
 test("a payment runs once however often it is sent, and the command line accepts it", async () => {
   const payee = newPayee();

@@ -1,14 +1,18 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { hex, utf8 } from "@scure/base";
+import { bech32m, hex, utf8 } from "@scure/base";
 import { Decoder, demand, Encoder, hashOf } from "../src/codec.js";
 import { decodeCheckpoint } from "../src/committee.js";
 import { type Data, decodeArguments, encodeArguments } from "../src/data.js";
 import {
   Committee,
   Deployment,
+  formatAddress,
+  formatPublicKey,
   MalformedError,
+  parseAddress,
+  parsePublicKey,
   Purse,
   SigningKey,
   verifyBalance,
@@ -190,5 +194,20 @@ test("limits hold at their edges", () => {
   for (const [max, build] of edges) {
     build(max);
     assert.throws(() => build(max + 1), MalformedError);
+  }
+});
+
+test("addresses and public keys have the text forms of the vectors", () => {
+  const lines = readFileSync("vectors/addresses.txt", "utf8").trim().split("\n");
+  for (const line of lines.filter((each) => !each.startsWith("#"))) {
+    const [kind, first = "", ...rest] = line.split(" ");
+    if (kind === "forms") {
+      assert.deepEqual([formatAddress(first), formatPublicKey(first)], rest);
+      assert.deepEqual([parseAddress(at(rest, 0)), parsePublicKey(at(rest, 1))], [first, first]);
+    } else if (kind === "refused") {
+      assert.throws(() => parseAddress(first), { message: new RegExp(rest.join(" ")) });
+    } else {
+      assert.equal(bech32m.decodeUnsafe(first) !== undefined, kind === "valid", line);
+    }
   }
 });

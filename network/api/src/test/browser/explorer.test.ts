@@ -3,7 +3,13 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
-import { address, Purse, SigningKey } from "../../../../../clients/typescript/src/index.js";
+import {
+  address,
+  formatAddress,
+  formatPublicKey,
+  Purse,
+  SigningKey,
+} from "../../../../../clients/typescript/src/index.js";
 import { Devnet } from "../../../../../clients/typescript/test/devnet.js";
 import { launchChromium } from "./chromium.js";
 
@@ -109,6 +115,26 @@ visit("a payment is found by its id, purse and height", async (page) => {
   assert.ok(charge.includes(`burnt as fuel${paid.charge.spent}held`), charge);
   assert.ok(charge.includes("to other purses12,345"), charge);
 });
+
+visit(
+  "an address is found and shown in its checked form, and a key is told apart",
+  async (page) => {
+    const payee = formatAddress(new Purse(1, [alice.publicKey], "checked").address);
+    const paid = await net.deploy(transfer, {
+      signers: [alice],
+      arguments: { to: payee, amount: 77n },
+    });
+    await search(page, payee, paid.height);
+    await cardOf(page, "History").getByRole("cell", { name: "+77" }).waitFor();
+    await page.locator(".heading", { hasText: payee }).waitFor();
+    await search(page, paid.id);
+    await cardOf(page, "Movements").getByTitle(payee).waitFor();
+    await search(page, formatPublicKey(alice.publicKey));
+    await page.getByText("is a public key, not an address").waitFor();
+    await search(page, payee.slice(0, -1));
+    await page.getByText("is mistyped").waitFor();
+  },
+);
 
 visit("a long history comes in pages", async (page) => {
   const payee = new Purse(1, [alice.publicKey], "busy").address;

@@ -30,7 +30,7 @@
  *
  * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], fuel: string, source: string}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
- * @typedef {{balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
+ * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
  * @typedef {{deployment: string, messages: {fields: string[], toll: string}[], program: Program}} Published
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint

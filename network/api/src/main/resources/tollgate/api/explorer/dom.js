@@ -1,5 +1,7 @@
 // Every page is built here, from elements and text nodes. No string is ever parsed as markup.
 
+import { formatAddress } from "./address.js";
+
 /** @typedef {Node | string | false | undefined} Child */
 
 /** Characters that could hide or reorder the text around them. */
@@ -61,7 +63,8 @@ export function link(route, ...children) {
  * @param {string} hash
  */
 export function hashLink(kind, hash) {
-  return Object.assign(link([kind, hash], el("code", `${hash.slice(0, 12)}…`)), { title: hash });
+  const text = kind === "purse" ? formatAddress(hash) : hash;
+  return Object.assign(link([kind, text], el("code", `${text.slice(0, 12)}…`)), { title: text });
 }
 
 /** @param {number} height */

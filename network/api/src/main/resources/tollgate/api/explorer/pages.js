@@ -1,4 +1,5 @@
 // A page for each thing that can be looked up.
+import { formatAddress } from "./address.js";
 import { api, ifKnown } from "./api.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
 import {
@@ -59,10 +60,8 @@ export async function programPage(hash) {
 
 /** @param {string} address */
 export async function pursePage(address) {
-  const [purse, history] = await Promise.all([
-    api.purse(address),
-    historyCard(["purses", address], address),
-  ]);
+  const purse = await api.purse(address);
+  const history = await historyCard(["purses", address], purse.address);
   const holdings = purse.holdings.map(({ amount, kind, deployment, program, line }) => [
     hashLink("deployment", deployment),
     kind,
@@ -70,7 +69,7 @@ export async function pursePage(address) {
     count(amount),
   ]);
   return [
-    heading("Purse", address),
+    heading("Purse", formatAddress(purse.address)),
     el(
       "div.figures.card",
       figure("Balance", count(purse.balance)),
@@ -136,16 +135,18 @@ export async function cutPage(height) {
 }
 
 /**
- * A height, `publisher/label`, or a hash, which may be of three things.
+ * A height, an address, `publisher/label`, or a hash, which may be of three things.
  * @param {string} query
  */
 export async function searchPage(query) {
   if (/^\d[\d,]{0,18}$/.test(query)) return cutPage(query.replaceAll(",", ""));
-  const [, digits, label] = /^([0-9a-f]{64})(?:\/(.*))?$/is.exec(query) ?? [];
-  if (!digits)
-    throw new Error(`“${query}” is not a height, 64 hexadecimal digits, or publisher/label`);
-  const hash = digits.toLowerCase();
+  const [, word, label] = /^([0-9a-f]{64}|tg\w+)(?:\/(.*))?$/is.exec(query) ?? [];
+  if (!word)
+    throw new Error(`“${query}” is not a height, an address (tg1…), a hash, or publisher/label`);
+  const hash = word.toLowerCase();
   if (label !== undefined) return namePage(hash, label);
+  // The validator checks it, and says whether it is mistyped or a public key.
+  if (hash.startsWith("tg")) return pursePage(hash);
   const known = (await ifKnown(deploymentPage(hash))) ?? (await ifKnown(programPage(hash)));
   // Every address has a balance, so an id that is not known here looks like an empty purse.
   return (
