@@ -26,6 +26,13 @@
       <groupId>tech.pegasys</groupId>
       <artifactId>jblst</artifactId>
       <version>0.3.17</version>
+      <exclusions>
+        <!-- It lists Guava, and none of its classes uses it. -->
+        <exclusion>
+          <groupId>com.google.guava</groupId>
+          <artifactId>guava</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>
