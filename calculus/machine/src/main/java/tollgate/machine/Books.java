@@ -115,7 +115,7 @@ final class Books {
     for (Value value : values) {
       if (report().hasRoom()) {
         meter.count(value.bytes() / 2);
-        report().print(Printer.print(value), isError);
+        report().print(Printer.escaped(value), isError);
       }
     }
   }

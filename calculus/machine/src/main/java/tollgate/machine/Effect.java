@@ -33,7 +33,7 @@ sealed interface Effect {
 
   record Rehome(Stack stack, Hash home) implements Effect {}
 
-  record Emit(List<Hash> topics, String text) implements Effect {}
+  record Emit(Hash topic, String text) implements Effect {}
 
   record Publish(String label, Name name) implements Effect {}
 

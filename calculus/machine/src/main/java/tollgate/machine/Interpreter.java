@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -263,17 +262,13 @@ final class Interpreter {
     Value audience = evaluator.evaluate(emit.audience());
     Value value = evaluator.evaluate(emit.value());
     activation.step(emit.at(), Steps.EFFECT);
-    String text = cut.primitives().print(value);
+    String text = cut.primitives().escaped(value);
     if (!Sorts.isGround(value)) {
       throw new Fault(Fault.Reason.WRONG_TYPE, "an event may hold no name and no process");
     }
-    List<Hash> topics = new ArrayList<>();
-    if (!(audience instanceof Value.Nil)) {
-      topics.add(Operands.address(audience));
-    }
-    topics.addAll(author.topics());
-    cut.meter().charge((long) Meter.STEP_TICKS * topics.size());
-    activation.add(new Effect.Emit(topics.isEmpty() ? List.of(author.deployer()) : topics, text));
+    Hash topic = audience instanceof Value.Nil ? author.ownTopic() : Operands.address(audience);
+    cut.meter().charge(Meter.STEP_TICKS * (1L + author.labels().size()));
+    activation.add(new Effect.Emit(topic, text));
   }
 
   private static long amount(Linear form, IntToLongFunction sizeOf) {

@@ -8,7 +8,8 @@ import tollgate.codec.Hash;
  *
  * @param charge the fate so far of the deployment's own tokens; all zero in phase {@code LATER}
  * @param credits what these steps put into purses, each purse once: deposits, and tokens gone home
- * @param output what these steps sent to {@code rho:io:stdout}, as Rholang prints it
+ * @param output what these steps sent to {@code rho:io:stdout}, {@linkplain
+ *     tollgate.machine.value.Printer#escaped escaped}
  * @param errorOutput likewise for {@code rho:io:stderr}
  */
 public record Progress(
@@ -50,6 +51,7 @@ public record Progress(
    *     published name
    * @param emitter the deployment that wrote the code which announced it
    * @param signer that deployment's first signer
+   * @param labels what it published, whose followers hear the event too
    */
-  public record Event(Hash topic, String text, Hash emitter, Hash signer) {}
+  public record Event(Hash topic, String text, Hash emitter, Hash signer, List<String> labels) {}
 }

@@ -102,8 +102,7 @@ final class Publisher {
       case Effect.Deposit deposit -> books.deposit(deposit.stack(), deposit.purse());
       case Effect.Drop drop -> books.sendHome(drop.stack());
       case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
-      case Effect.Emit emit ->
-          emit.topics().forEach(topic -> books.report().emit(topic, emit.text(), author));
+      case Effect.Emit emit -> books.report().emit(emit.topic(), emit.text(), author);
       case Effect.Publish name ->
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->

@@ -73,7 +73,7 @@ final class Report {
   void emit(Hash topic, String text, Author author) {
     if (hasRoom()) {
       textChars += LINE_OVERHEAD_CHARS + text.length();
-      events.add(new Progress.Event(topic, text, author.id(), author.deployer()));
+      events.add(new Progress.Event(topic, text, author.id(), author.deployer(), author.labels()));
     }
   }
 

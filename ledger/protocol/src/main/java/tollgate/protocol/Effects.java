@@ -1,24 +1,29 @@
 package tollgate.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
 
 /**
  * What the steps that a deployment set off had to say, whoever wrote their code.
  *
- * @param output what they sent to {@code rho:io:stdout}, as Rholang prints it
- * @param errorOutput likewise for {@code rho:io:stderr}
- * @param names the published names that the deployment imported or published
+ * @param stdout the certified text of each value that they sent to {@code rho:io:stdout}
+ * @param stderr likewise for {@code rho:io:stderr}
+ * @param names the published names that the deployment imported or published, and those of each
+ *     program that emitted
  */
 public record Effects(
-    List<String> output,
-    List<String> errorOutput,
+    List<String> stdout,
+    List<String> stderr,
     List<Event> events,
     List<Fault> faults,
-    List<Name> names) {
+    List<Name> names,
+    Notes notes) {
   public static final Effects NONE =
       new Effects(List.of(), List.of(), List.of(), List.of(), List.of());
 
@@ -28,6 +33,7 @@ public record Effects(
    * A value announced to whoever follows {@code topic}, which is an address. Any program can
    * announce anything to any topic, so believe it only for its emitter.
    *
+   * @param value its certified text. Read it with {@link Effects#dataOf}
    * @param emitter absent in cuts that ran under the rules of 0.1.0
    */
   public record Event(Hash topic, String value, @Nullable Emitter emitter) {
@@ -56,6 +62,47 @@ public record Effects(
     }
   }
 
+  /** Effects with no notes, as under rules 3. */
+  public Effects(
+      List<String> stdout,
+      List<String> stderr,
+      List<Event> events,
+      List<Fault> faults,
+      List<Name> names) {
+    this(stdout, stderr, events, faults, names, Notes.NONE);
+  }
+
+  /** What was printed, as Rholang prints it. That is for people: it escapes nothing. */
+  public List<String> output() {
+    return printed(stdout);
+  }
+
+  public List<String> errorOutput() {
+    return printed(stderr);
+  }
+
+  /** The value that one of these events announced. Empty if it was emitted under rules 3. */
+  public Optional<Data> dataOf(Event event) {
+    return dataOf(event.value());
+  }
+
+  /**
+   * The value behind a line of {@link #stdout} or {@link #stderr}. Empty if it held a name or a
+   * process, or was printed under rules 3.
+   */
+  public Optional<Data> dataOf(String text) {
+    return notes.isTyped() ? ValueText.parse(text) : Optional.empty();
+  }
+
+  /** The names as they are encoded, with the notes. */
+  public List<Name> namesAndNotes() {
+    return notes.appendTo(names);
+  }
+
+  private List<String> printed(List<String> lines) {
+    return notes.isTyped() ? lines.stream().map(ValueText::unescape).toList() : lines;
+  }
+
   boolean nameEmitters() {
     for (int i = 0; i < events.size(); i++) {
       if (events.get(i).emitter() != null) {
@@ -66,20 +113,21 @@ public record Effects(
   }
 
   static Effects decode(Decoder in, boolean withEmitters) {
-    return new Effects(
-        in.list(in.remaining(), Effects::text),
-        in.list(in.remaining(), Effects::text),
-        in.list(in.remaining(), next -> decodeEvent(next, withEmitters)),
-        in.list(in.remaining(), Effects::decodeFault),
-        in.list(in.remaining(), Name::decode));
+    List<String> stdout = in.list(in.remaining(), Effects::text);
+    List<String> stderr = in.list(in.remaining(), Effects::text);
+    List<Event> events = in.list(in.remaining(), next -> decodeEvent(next, withEmitters));
+    List<Fault> faults = in.list(in.remaining(), Effects::decodeFault);
+    List<Name> names = new ArrayList<>(in.list(in.remaining(), Name::decode));
+    Notes notes = Notes.takeFrom(names);
+    return new Effects(stdout, stderr, events, faults, List.copyOf(names), notes);
   }
 
   Encoder encode(Encoder out, boolean withEmitters) {
-    return out.list(output, (line, next) -> next.text(line))
-        .list(errorOutput, (line, next) -> next.text(line))
+    return out.list(stdout, (line, next) -> next.text(line))
+        .list(stderr, (line, next) -> next.text(line))
         .list(events, (event, next) -> encodeEvent(event, next, withEmitters))
         .list(faults, Effects::encodeFault)
-        .list(names, Name::encode);
+        .list(namesAndNotes(), Name::encode);
   }
 
   private static Event decodeEvent(Decoder in, boolean withEmitter) {

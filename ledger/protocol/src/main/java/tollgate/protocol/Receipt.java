@@ -127,6 +127,28 @@ public record Receipt(
     return out;
   }
 
+  /**
+   * Whether its run began in an earlier cut, whose receipt has the debits. See {@link WholeRun}.
+   */
+  public boolean hasEarlier() {
+    boolean isOfRun = status != Status.REFUSED && status != Status.FOLLOW_UP;
+    return isOfRun
+        && (effects.notes().previousHeight() > 0 || (bound > 0 && movements.debits().isEmpty()));
+  }
+
+  /**
+   * Whether this comes right after another receipt of its run. It names that one's height, except
+   * under rules 3, and its count of steps goes on from that one's.
+   */
+  public boolean follows(Receipt earlier) {
+    long previousHeight = effects.notes().previousHeight();
+    return hasEarlier()
+        && earlier.id.equals(id)
+        && earlier.status == Status.RUNNING
+        && (previousHeight == 0 ? earlier.height < height : earlier.height == previousHeight)
+        && earlier.reductions + movements.burnt() == reductions;
+  }
+
   public byte[] toBytes() {
     return encode(new Encoder(384)).toArray();
   }

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Notes;
 import tollgate.protocol.Receipt;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /**
  * The runs that outlast their first cut, each as its receipt so far. Their output and faults are
- * kept back for the final receipt, which is the one that clients wait for.
+ * kept back for the final receipt, which is the one that clients wait for. Output that grows past a
+ * limit goes out in a running receipt instead, as events always do.
  */
 final class CarriedRuns {
   static final int OUTPUT_CHARS_MAX = 256 * 1024;
@@ -26,7 +28,6 @@ final class CarriedRuns {
   static final long KEPT_BYTES_MAX = 16 << 20;
 
   static final long LITTLE_BYTES = 1024;
-  static final String OUTPUT_CUT_SHORT = "(the rest of the output is over the limit)";
 
   private static final int LINE_OVERHEAD_CHARS = 8;
 
@@ -41,29 +42,21 @@ final class CarriedRuns {
     this.store = store;
   }
 
-  /** Both cuts' output and faults, up to the limits, and the later one's events. */
-  static Effects joined(Effects earlier, Effects later) {
+  /** What was kept back of a run, followed by a later cut's effects. */
+  static Effects joined(Receipt soFar, Effects later) {
+    Effects earlier = soFar.effects();
     List<Effects.Fault> faults = new ArrayList<>(earlier.faults());
     later.faults().stream().limit(Math.max(0, FAULTS_MAX - faults.size())).forEach(faults::add);
+    boolean hasLines = lines(earlier).findAny().isPresent();
+    // Lines that were kept back under rules 3 are not typed, so neither is a receipt with them.
+    boolean isTyped = (hasLines ? earlier : later).notes().isTyped();
     return new Effects(
-        joined(earlier.output(), later.output()),
-        joined(earlier.errorOutput(), later.errorOutput()),
+        concat(earlier.stdout(), isTyped ? later.stdout() : later.output()),
+        concat(earlier.stderr(), isTyped ? later.stderr() : later.errorOutput()),
         later.events(),
         faults,
-        earlier.names());
-  }
-
-  private static List<String> joined(List<String> earlier, List<String> later) {
-    List<String> lines = new ArrayList<>(earlier);
-    long chars = lines.stream().mapToLong(line -> LINE_OVERHEAD_CHARS + line.length()).sum();
-    for (String line : later) {
-      if (!lines.isEmpty() && lines.getLast().equals(OUTPUT_CUT_SHORT)) {
-        break;
-      }
-      chars += LINE_OVERHEAD_CHARS + line.length();
-      lines.add(chars <= OUTPUT_CHARS_MAX ? line : OUTPUT_CUT_SHORT);
-    }
-    return lines;
+        later.names(),
+        new Notes(isTyped, soFar.height()));
   }
 
   boolean contains(Hash id) {
@@ -83,14 +76,28 @@ final class CarriedRuns {
     Receipt before = forget(soFar.id());
     Effects all = soFar.effects();
     Effects kept =
-        new Effects(all.output(), all.errorOutput(), List.of(), all.faults(), all.names());
-    if (bytesOf(kept) > Math.max(LITTLE_BYTES, KEPT_BYTES_MAX - keptBytes)) {
-      kept = cutShort(kept, before == null ? null : before.effects());
-    }
-    Receipt stored = with(soFar, kept);
+        new Effects(
+            all.stdout(),
+            all.stderr(),
+            List.of(),
+            all.faults(),
+            (before == null ? all : before.effects()).names(),
+            all.notes());
+    boolean fits =
+        lines(all).mapToLong(line -> LINE_OVERHEAD_CHARS + line.length()).sum() <= OUTPUT_CHARS_MAX
+            && bytesOf(kept) <= Math.max(LITTLE_BYTES, KEPT_BYTES_MAX - keptBytes);
+    Receipt stored = with(soFar, fits ? kept : faultsOf(kept, before));
     remember(stored);
     store.put(RecordKind.RUNNING, soFar.id(), stored.toBytes());
-    return with(soFar, new Effects(List.of(), List.of(), all.events(), List.of(), all.names()));
+    return with(
+        soFar,
+        new Effects(
+            fits ? List.of() : all.stdout(),
+            fits ? List.of() : all.stderr(),
+            all.events(),
+            List.of(),
+            all.names(),
+            all.notes()));
   }
 
   void end(Hash id) {
@@ -113,28 +120,25 @@ final class CarriedRuns {
     return old;
   }
 
-  /** What was kept already, and the first fault, which decides the receipt's status. */
-  private static Effects cutShort(Effects all, @Nullable Effects kept) {
+  /** The faults that were kept already, or the first, which decides the receipt's status. */
+  private static Effects faultsOf(Effects all, @Nullable Receipt before) {
+    int count = Math.max(1, before == null ? 0 : before.effects().faults().size());
     return new Effects(
-        cutShort(all.output(), kept == null ? 0 : kept.output().size()),
-        cutShort(all.errorOutput(), kept == null ? 0 : kept.errorOutput().size()),
-        List.of(),
-        all.faults().stream().limit(Math.max(1, kept == null ? 0 : kept.faults().size())).toList(),
-        all.names());
+        List.of(), List.of(), List.of(), all.faults().stream().limit(count).toList(), all.names());
   }
 
-  private static List<String> cutShort(List<String> lines, int count) {
-    return lines.size() == count
-        ? lines
-        : Stream.concat(lines.stream().limit(count), Stream.of(OUTPUT_CUT_SHORT)).toList();
+  private static Stream<String> lines(Effects effects) {
+    return Stream.concat(effects.stdout().stream(), effects.stderr().stream());
+  }
+
+  private static List<String> concat(List<String> earlier, List<String> later) {
+    return Stream.concat(earlier.stream(), later.stream()).toList();
   }
 
   /** Of the heap: a character takes up to two bytes, and up to three more in the record. */
   private static long bytesOf(Effects effects) {
     return (long) FAULT_BYTES * effects.faults().size()
-        + Stream.concat(effects.output().stream(), effects.errorOutput().stream())
-            .mapToLong(line -> LINE_BYTES + 5L * line.length())
-            .sum();
+        + lines(effects).mapToLong(line -> LINE_BYTES + 5L * line.length()).sum();
   }
 
   private static Receipt with(Receipt soFar, Effects effects) {

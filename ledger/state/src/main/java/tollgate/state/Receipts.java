@@ -2,8 +2,10 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.machine.Notice;
@@ -15,6 +17,7 @@ import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
+import tollgate.protocol.Notes;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
@@ -65,7 +68,7 @@ record Receipts(long height, long timeMs) {
 
   /** For a later cut of the same run. It adds to the output and faults so far. */
   Receipt continued(Receipt soFar, Progress progress) {
-    Effects effects = CarriedRuns.joined(soFar.effects(), effects(progress, List.of()));
+    Effects effects = CarriedRuns.joined(soFar, effects(progress, soFar.effects().names()));
     return new Receipt(
         soFar.id(),
         status(progress, effects),
@@ -116,15 +119,32 @@ record Receipts(long height, long timeMs) {
   }
 
   private Effects effects(Progress progress, List<Name> names) {
+    boolean hasValues =
+        !(progress.output().isEmpty()
+            && progress.errorOutput().isEmpty()
+            && progress.events().isEmpty());
     return new Effects(
         progress.output(),
         progress.errorOutput(),
-        map(progress.events(), this::event),
+        map(progress.events(), Receipts::event),
         map(progress.notices(), Receipts::fault),
-        names);
+        withEmitters(names, progress.events()),
+        new Notes(hasValues, 0));
   }
 
-  private Effects.Event event(Progress.Event event) {
+  /** Whoever follows a name hears of each receipt that lists it. */
+  private static List<Name> withEmitters(List<Name> names, List<Progress.Event> events) {
+    if (events.isEmpty()) {
+      return names;
+    }
+    Set<Name> all = new LinkedHashSet<>(names);
+    for (Progress.Event event : events) {
+      event.labels().forEach(label -> all.add(new Name(event.signer(), label)));
+    }
+    return List.copyOf(all);
+  }
+
+  private static Effects.Event event(Progress.Event event) {
     return new Effects.Event(
         event.topic(), event.text(), new Effects.Emitter(event.emitter(), event.signer()));
   }

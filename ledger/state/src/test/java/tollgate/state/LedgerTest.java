@@ -28,6 +28,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
+import tollgate.protocol.Notes;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.prover.Prover;
@@ -146,9 +147,10 @@ class LedgerTest {
     var fault = new Effects.Fault(Effects.Fault.Kind.FAULT, "overflow", "", Hash.ZERO, 1, 1);
     List<Effects.Fault> faults = Collections.nCopies(CarriedRuns.FAULTS_MAX / 2, fault);
     Effects half = new Effects(List.of(), List.of(), List.of(), faults, List.of());
-    Effects full = CarriedRuns.joined(half, half);
+    Effects full = CarriedRuns.joined(running(Hash.ZERO, half), half);
     assertThat(full.faults()).hasSize(CarriedRuns.FAULTS_MAX);
-    assertThat(CarriedRuns.joined(full, half)).isEqualTo(full);
+    assertThat(CarriedRuns.joined(running(Hash.ZERO, full), half).faults())
+        .isEqualTo(full.faults());
   }
 
   @Test
@@ -159,21 +161,9 @@ class LedgerTest {
     for (int i = 0; i < fits + 2; i++) {
       List<String> output = List.of(i <= fits ? line : "little");
       Hash id = new Hash(i, 0, 0, 0);
-      carried.carry(
-          new Receipt(
-              id,
-              Receipt.Status.RUNNING,
-              1,
-              1,
-              id,
-              0,
-              0,
-              Charge.NONE,
-              Movements.NONE,
-              new Effects(output, List.of(), List.of(), List.of(), List.of()),
-              null));
-      assertThat(carried.soFar(id).effects().output())
-          .isEqualTo(i == fits ? List.of(CarriedRuns.OUTPUT_CUT_SHORT) : output);
+      Receipt published = carried.carry(running(id, printing(output)));
+      assertThat(carried.soFar(id).effects().output()).isEqualTo(i == fits ? List.of() : output);
+      assertThat(published.effects().output()).isEqualTo(i == fits ? output : List.of());
     }
   }
 
@@ -202,19 +192,40 @@ class LedgerTest {
     assertThat(last.effects().output()).hasSize(40);
     assertThat(last)
         .usingRecursiveComparison()
-        .ignoringFields("height", "timeMs", "movements")
+        .ignoringFields("height", "timeMs", "movements", "effects.notes.previousHeight")
         .isEqualTo(atOnce);
   }
 
   @Test
-  void aCarriedRunsOutputIsCapped() {
-    List<String> line = List.of("x".repeat(CarriedRuns.OUTPUT_CHARS_MAX / 2 - 8));
-    Effects half = new Effects(line, List.of(), List.of(), List.of(), List.of());
-    Effects full = CarriedRuns.joined(half, half);
-    assertThat(full.output()).isEqualTo(Collections.nCopies(2, line.getFirst()));
-    assertThat(CarriedRuns.joined(CarriedRuns.joined(full, half), half).output())
-        .hasSize(3)
-        .endsWith(CarriedRuns.OUTPUT_CUT_SHORT);
+  void outputThatIsTooLongToKeepBackGoesOutInARunningReceipt() {
+    CarriedRuns carried = new CarriedRuns(new Store());
+    Effects half = printing(List.of("x".repeat(CarriedRuns.OUTPUT_CHARS_MAX / 2 - 8)));
+    carried.carry(running(Hash.ZERO, half));
+    List<Integer> linesPublished = new ArrayList<>();
+    for (int cut = 0; cut < 3; cut++) {
+      Effects all = CarriedRuns.joined(carried.soFar(Hash.ZERO), half);
+      linesPublished.add(carried.carry(running(Hash.ZERO, all)).effects().output().size());
+    }
+    assertThat(linesPublished).containsExactly(0, 3, 0);
+    assertThat(carried.soFar(Hash.ZERO).effects().output()).hasSize(1);
+  }
+
+  @Test
+  void outputKeptBackUnderRules3IsNotPassedOffAsTyped() {
+    String forged = "(\"a\", \"b\")";
+    Effects old = new Effects(List.of(forged), List.of(), List.of(), List.of(), List.of());
+    Effects all = CarriedRuns.joined(running(Hash.ZERO, old), printing(List.of("\"\\\"\"")));
+    assertThat(all.dataOf(forged)).isEmpty();
+    assertThat(all.output()).containsExactly(forged, "\"\"\"");
+  }
+
+  private static Effects printing(List<String> lines) {
+    return new Effects(lines, List.of(), List.of(), List.of(), List.of(), new Notes(true, 0));
+  }
+
+  private static Receipt running(Hash id, Effects effects) {
+    return new Receipt(
+        id, Receipt.Status.RUNNING, 1, 1, id, 0, 0, Charge.NONE, Movements.NONE, effects, null);
   }
 
   @Test

@@ -2,10 +2,8 @@ package tollgate.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
@@ -37,10 +35,12 @@ final class ReceiptRoutes {
 
   private final ValidatorProxy validator;
   private final Watchers watchers;
+  private final RunReplies runs;
 
   ReceiptRoutes(ValidatorProxy validator, Watchers watchers) {
     this.validator = validator;
     this.watchers = watchers;
+    this.runs = new RunReplies(validator);
   }
 
   void addTo(Router router) {
@@ -64,7 +64,7 @@ final class ReceiptRoutes {
           }
           exchange.setTimer(waitMs, () -> find(id, exchange, reply));
           Consumer<CertifiedReceipt> onFinal =
-              proof -> replyWith(proof, List.of(), request, exchange);
+              proof -> runs.reply(proof, List.of(), request, exchange);
           exchange.onFinish(validator.await(id, exchange.guard(onFinal))::cancel);
         });
   }
@@ -83,25 +83,12 @@ final class ReceiptRoutes {
   private void replyWith(Trail trail, Request request, Exchange exchange) {
     List<CertifiedReceipt> receipts = trail.receipts();
     if (!receipts.isEmpty()) {
-      replyWith(receipts.getFirst(), receipts.subList(1, receipts.size()), request, exchange);
+      runs.reply(receipts.getFirst(), receipts.subList(1, receipts.size()), request, exchange);
     } else if (trail.isPending()) {
       exchange.fail(Problem.PENDING);
     } else {
       exchange.fail(unknown(validator.status().history()));
     }
-  }
-
-  private static void replyWith(
-      CertifiedReceipt receipt, List<CertifiedReceipt> later, Request request, Exchange exchange) {
-    Replies.reply(
-        request,
-        exchange,
-        receipt::encode,
-        () -> {
-          Map<String, @Nullable Object> json = Shapes.of(receipt);
-          json.put("followUps", later.isEmpty() ? null : later.stream().map(Shapes::of).toList());
-          return json;
-        });
   }
 
   private void checkpoint(Request request, Exchange exchange) {

@@ -22,9 +22,11 @@ final class SubmissionRoutes {
   private static final int ACCEPTED = 202;
 
   private final Submissions submissions;
+  private final RunReplies runs;
 
   SubmissionRoutes(ValidatorProxy validator, Executor loop) {
     this.submissions = new Submissions(validator, loop);
+    this.runs = new RunReplies(validator);
   }
 
   void addTo(Router router) {
@@ -77,12 +79,12 @@ final class SubmissionRoutes {
     }
   }
 
-  private static void replyWith(
+  private void replyWith(
       Answer answer, Submissions.Progress progress, Request request, Exchange exchange) {
     switch (answer) {
       case Answer.Rejected(_, Problem problem) -> exchange.fail(problem);
       case Answer.Certified(_, CertifiedReceipt receipt) ->
-          Replies.reply(request, exchange, receipt::encode, () -> Shapes.of(receipt));
+          runs.reply(receipt, List.of(), request, exchange);
       case Answer.Pending _ ->
           exchange.reply(ACCEPTED, MediaType.JSON, Json.toBytes(toJson(answer, progress)));
     }

@@ -9,16 +9,12 @@ import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Hash;
-import tollgate.crypto.PublicKey;
 
 /**
  * Writes plain Java values as JSON: maps, collections, records, text, numbers and booleans.
@@ -26,9 +22,13 @@ import tollgate.crypto.PublicKey;
  * <p>Hashes, keys and bytes become hexadecimal, and enum constants their names in kebab case. A
  * field that is null or an empty {@link Optional} is left out. This uses Jackson's streaming layer
  * alone, because starting its object mapper would double the run time of a short command.
+ *
+ * <p>JavaScript rounds a number past 2^53. So a document whose fields hold any ends with one more,
+ * {@link #EXACT}: a copy of those fields, in which such numbers are strings of digits.
  */
 public final class Json {
   public static final int DEPTH_MAX = 200;
+  public static final String EXACT = "exact";
 
   static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -36,18 +36,6 @@ public final class Json {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(DEPTH_MAX).build())
           .build();
-
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
-      new ClassValue<>() {
-        @Override
-        protected RecordComponent[] computeValue(Class<?> type) {
-          RecordComponent[] components = type.getRecordComponents();
-          for (RecordComponent component : components) {
-            component.getAccessor().setAccessible(true);
-          }
-          return components;
-        }
-      };
 
   private Json() {}
 
@@ -87,64 +75,10 @@ public final class Json {
         out.setPrettyPrinter(
             new DefaultPrettyPrinter().withArrayIndenter(new DefaultIndenter("  ", "\n")));
       }
-      write(value, out);
+      new JsonWriter(out).writeDocument(value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
-  }
-
-  private static void write(@Nullable Object value, JsonGenerator out) throws IOException {
-    switch (value) {
-      case null -> out.writeNull();
-      case String text -> out.writeString(text);
-      case Long number -> out.writeNumber(number);
-      case Number number when !Double.isFinite(number.doubleValue()) ->
-          out.writeString(number.toString());
-      case Number number -> out.writeNumber(number.toString());
-      case Boolean flag -> out.writeBoolean(flag);
-      case Enum<?> constant -> out.writeString(word(constant));
-      case Optional<?> optional -> write(optional.orElse(null), out);
-      case Hash _, PublicKey _, Path _ -> out.writeString(value.toString());
-      case JsonValue parsed -> write(parsed.plain(), out);
-      case Map<?, ?> map -> writeMap(map, out);
-      case Record record -> writeRecord(record, out);
-      case Iterable<?> items -> {
-        out.writeStartArray();
-        for (Object item : items) {
-          write(item, out);
-        }
-        out.writeEndArray();
-      }
-      default -> out.writeString(value.toString());
-    }
-  }
-
-  private static void writeMap(Map<?, ?> map, JsonGenerator out) throws IOException {
-    out.writeStartObject();
-    for (Map.Entry<?, ?> entry : map.entrySet()) {
-      writeField(String.valueOf(entry.getKey()), entry.getValue(), out);
-    }
-    out.writeEndObject();
-  }
-
-  private static void writeRecord(Record record, JsonGenerator out) throws IOException {
-    out.writeStartObject();
-    for (RecordComponent component : COMPONENTS.get(record.getClass())) {
-      try {
-        writeField(component.getName(), component.getAccessor().invoke(record), out);
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalStateException(e);
-      }
-    }
-    out.writeEndObject();
-  }
-
-  private static void writeField(String name, @Nullable Object value, JsonGenerator out)
-      throws IOException {
-    if (value != null && !(value instanceof Optional<?> optional && optional.isEmpty())) {
-      out.writeFieldName(name);
-      write(value, out);
-    }
   }
 }

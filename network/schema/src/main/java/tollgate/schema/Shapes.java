@@ -1,7 +1,10 @@
 package tollgate.schema;
 
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
@@ -10,54 +13,82 @@ import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.WholeRun;
 
 /**
  * The JSON of the ledger's types, the same from the API and from the command line. A certified one
  * has a {@code proof}: its whole binary encoding, of which the other fields are a readable copy.
+ *
+ * <p>The {@code verify} of 0.3.0 compares each field that it knows with the proof, whole. So news
+ * goes in new fields at the top, and never inside an old one.
  */
 public final class Shapes {
   private Shapes() {}
 
   public static Map<String, @Nullable Object> of(Receipt receipt) {
     Refusal refusal = receipt.refusal();
-    return Json.object(
-        "id",
-        receipt.id(),
-        "status",
-        receipt.status(),
-        "height",
-        receipt.height(),
-        "timeMs",
-        receipt.timeMs(),
-        "program",
-        receipt.program(),
-        "bound",
-        receipt.bound(),
-        "reductions",
-        receipt.reductions(),
-        "surcharge",
-        receipt.surcharge().tokens() == 0 ? null : receipt.surcharge(),
-        "charge",
-        receipt.charge(),
-        "output",
-        receipt.effects().output(),
-        "errorOutput",
-        receipt.effects().errorOutput(),
-        "events",
-        receipt.effects().events(),
-        "faults",
-        receipt.effects().faults(),
-        "names",
-        receipt.effects().names(),
-        "debits",
-        receipt.movements().debits(),
-        "credits",
-        receipt.movements().credits(),
-        "refusal",
-        refusal == null ? null : of(refusal));
+    Map<String, @Nullable Object> json =
+        Json.object(
+            "id",
+            receipt.id(),
+            "status",
+            receipt.status(),
+            "height",
+            receipt.height(),
+            "timeMs",
+            receipt.timeMs(),
+            "program",
+            receipt.program(),
+            "bound",
+            receipt.bound(),
+            "reductions",
+            receipt.reductions(),
+            "surcharge",
+            receipt.surcharge().tokens() == 0 ? null : receipt.surcharge(),
+            "charge",
+            receipt.charge(),
+            "output",
+            receipt.effects().output(),
+            "errorOutput",
+            receipt.effects().errorOutput(),
+            "events",
+            receipt.effects().events(),
+            "faults",
+            receipt.effects().faults(),
+            "names",
+            receipt.effects().namesAndNotes(),
+            "debits",
+            receipt.movements().debits(),
+            "credits",
+            receipt.movements().credits(),
+            "refusal",
+            refusal == null ? null : of(refusal),
+            "earlierReceipts",
+            receipt.hasEarlier() ? "/v1/deployments/" + receipt.id() + "/history" : null);
+    return receipt.effects().notes().isTyped() ? withData(json, List.of(receipt.effects())) : json;
+  }
+
+  /** A run's last receipt, and if it has earlier ones, those and what they all add up to. */
+  public static Map<String, @Nullable Object> of(WholeRun run) {
+    Map<String, @Nullable Object> json = of(run.last());
+    List<CertifiedReceipt> earlier = run.parts().subList(0, run.parts().size() - 1);
+    if (!earlier.isEmpty()) {
+      List<Effects> effects = run.effects();
+      Map<String, @Nullable Object> whole =
+          Json.object(
+              "debits", run.debits(),
+              "credits", run.credits(),
+              "output", effects.stream().flatMap(each -> each.output().stream()).toList(),
+              "errorOutput", effects.stream().flatMap(each -> each.errorOutput().stream()).toList(),
+              "events", effects.stream().flatMap(each -> each.events().stream()).toList());
+      withData(whole, effects).put("earlier", earlier.stream().map(Shapes::of).toList());
+      json.put("wholeRun", whole);
+    }
+    return json;
   }
 
   public static Map<String, @Nullable Object> of(CertifiedReceipt certified) {
@@ -112,6 +143,26 @@ public final class Shapes {
 
   public static String base64(byte[] bytes) {
     return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  /** Adds the values of the output and the events, in their order. */
+  private static Map<String, @Nullable Object> withData(
+      Map<String, @Nullable Object> json, List<Effects> parts) {
+    json.put("outputData", dataOf(parts, Effects::stdout));
+    json.put("errorOutputData", dataOf(parts, Effects::stderr));
+    json.put(
+        "eventData",
+        dataOf(parts, part -> part.events().stream().map(Effects.Event::value).toList()));
+    return json;
+  }
+
+  private static List<@Nullable Object> dataOf(
+      List<Effects> parts, Function<Effects, List<String>> texts) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Effects part : parts) {
+      texts.apply(part).forEach(text -> values.add(DataJson.of(part.dataOf(text), text)));
+    }
+    return values;
   }
 
   private static Map<String, @Nullable Object> of(Refusal refusal) {

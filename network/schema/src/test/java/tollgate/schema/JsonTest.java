@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +22,11 @@ class JsonTest {
             ErrorCode.NOT_READY,
             Bytes.ofText("a"),
             Optional.empty(),
-            List.of(Long.MAX_VALUE, 0.5, Double.POSITIVE_INFINITY));
+            List.of(7L, 0.5, Double.POSITIVE_INFINITY));
     assertThat(Json.toText(sample))
         .isEqualTo(
             """
-            {"code":"not-ready","bytes":"61","numbers":[9223372036854775807,0.5,"Infinity"]}\
+            {"code":"not-ready","bytes":"61","numbers":[7,0.5,"Infinity"]}\
             """);
   }
 
@@ -64,5 +65,18 @@ class JsonTest {
     assertThat(JsonValue.parse(deepest)).hasToString(deepest);
     assertThatThrownBy(() -> JsonValue.parse("[" + deepest + "]"))
         .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void fieldsWithNumbersThatJavaScriptWouldRoundAreRepeatedInDigits() {
+    long safe = (1L << 53) - 1;
+    assertThat(Json.toText(Json.object("a", safe, "b", -safe))).doesNotContain("exact");
+    assertThat(
+            Json.toText(
+                Json.object("a", 1, "b", List.of(2, Map.of("c", safe + 1)), "d", Long.MIN_VALUE)))
+        .isEqualTo(
+            """
+            {"a":1,"b":[2,{"c":9007199254740992}],"d":-9223372036854775808,\
+            "exact":{"b":[2,{"c":"9007199254740992"}],"d":"-9223372036854775808"}}""");
   }
 }

@@ -80,6 +80,12 @@ public final class Primitives {
     return Printer.print(value);
   }
 
+  /** A value as a receipt shows it. */
+  public String escaped(Value value) {
+    meter.chargeWalk(PRINT_TICKS_PER_VISIT * value.bytes());
+    return Printer.escaped(value);
+  }
+
   private static Value arithmetic(Op op, long a, long b) {
     if (b == 0 && (op == Op.DIVIDE || op == Op.REMAINDER)) {
       throw new Fault(Fault.Reason.DIVISION_BY_ZERO, "division by zero");

@@ -62,6 +62,11 @@ public final class Author extends Shared {
     return topics;
   }
 
+  /** Where an event with no audience goes: to its first published name, or else its deployer. */
+  public Hash ownTopic() {
+    return labels.isEmpty() ? deployer() : topics().getFirst();
+  }
+
   public List<String> labels() {
     return labels;
   }

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 
-/** Prints values as Rholang does. Text is put between quotes as it is, with nothing escaped. */
+/** Prints values as Rholang does, or escaped so that no two pieces of data look alike. */
 public final class Printer {
   private static final List<String> BUNDLE_HEADS =
       List.of("bundle0 ", "bundle+ ", "bundle- ", "bundle  ");
@@ -13,12 +13,27 @@ public final class Printer {
   /** The hexadecimal digits that tell programs apart in an opaque part. */
   private static final int PROGRAM_DIGITS = 8;
 
+  private static final int INT_DIGITS_MAX = 19;
+
   private final StringBuilder out = new StringBuilder();
 
-  private Printer() {}
+  private final boolean escapes;
 
+  private Printer(boolean escapes) {
+    this.escapes = escapes;
+  }
+
+  /** Text is put between quotes as it is. */
   public static String print(Value value) {
-    return new Printer().write(value).toString();
+    return new Printer(false).write(value).toString();
+  }
+
+  /**
+   * The text for a receipt: the same, with a backslash before a string's or a URI's own delimiter,
+   * a backslash, and bytes that would read as an Int or as nothing.
+   */
+  public static String escaped(Value value) {
+    return new Printer(true).write(value).toString();
   }
 
   private StringBuilder write(Value value) {
@@ -26,9 +41,9 @@ public final class Printer {
       case Value.Nil _ -> out.append("Nil");
       case Value.Bool bool -> out.append(bool.value());
       case Value.Int number -> out.append(number.value());
-      case Value.Text text -> out.append('"').append(text.value()).append('"');
-      case Value.Uri uri -> out.append('`').append(uri.text().value()).append('`');
-      case Value.Blob blob -> out.append(HexFormat.of().formatHex(blob.array()));
+      case Value.Text text -> writeBetween('"', text.value());
+      case Value.Uri uri -> writeBetween('`', uri.text().value());
+      case Value.Blob blob -> writeHex(HexFormat.of().formatHex(blob.array()));
       case Value.Items list -> writeItems(list.kind(), list.items());
       case Value.MapOf map -> writeMap(map);
       case Name name -> out.append("Unforgeable(0x").append(name.id()).append(')');
@@ -51,6 +66,17 @@ public final class Printer {
               .append(')');
       case Stack _, Stack.Tokens _ -> throw new IllegalArgumentException("stacks are not data");
     };
+  }
+
+  private StringBuilder writeBetween(char delimiter, String text) {
+    String mark = String.valueOf(delimiter);
+    String content = escapes ? text.replace("\\", "\\\\").replace(mark, "\\" + mark) : text;
+    return out.append(delimiter).append(content).append(delimiter);
+  }
+
+  private StringBuilder writeHex(String hex) {
+    boolean isMisread = hex.length() <= INT_DIGITS_MAX && hex.chars().allMatch(Character::isDigit);
+    return out.append(escapes && isMisread ? "\\" : "").append(hex);
   }
 
   private StringBuilder writeItems(Kind kind, Rope items) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
@@ -20,17 +21,19 @@ public final class Lookups {
   static final int FOLLOW_UPS_MAX = 64;
 
   static final int RECORDS_MAX = 1024;
+
+  /** A large receipt counts as many. */
   static final int RECEIPTS_READ_MAX = 5_000;
+
+  private static final int USUAL_RECEIPT_BYTES = 512;
   private static final int RECEIPTS_CACHED_MAX = 2_000;
 
   /** However large they are. Under overload cuts swell, and clients who resend ask for them. */
   private static final int CUTS_CACHED_MIN = 8;
 
   /** A record with all that its receipts' proofs need. Audits ask for neighbours in turn. */
-  private record Opened(CutRecord record, ReceiptTree tree, CertifiedCheckpoint certified) {
-    int size() {
-      return record.receipts().size() + certified.chain().size();
-    }
+  private record Opened(
+      CutRecord record, ReceiptTree tree, CertifiedCheckpoint certified, int size) {
 
     CertifiedReceipt proof(int index) {
       return new CertifiedReceipt(record.receipts().get(index), tree.path(index), certified);
@@ -72,6 +75,7 @@ public final class Lookups {
   /** An id's final receipt and its follow-ups, oldest first, or else its latest receipt. */
   public List<CertifiedReceipt> receiptsOf(Hash id) {
     List<CertifiedReceipt> newestFirst = new ArrayList<>();
+    int weight = 0;
     for (Volume volume : shelf.volumesWith(id).reversed()) {
       for (long height : shelf.read(volume, each -> each.heightsOf(id)).reversed()) {
         for (CertifiedReceipt found : receiptsAt(height, id).reversed()) {
@@ -79,8 +83,9 @@ public final class Lookups {
             newestFirst.add(found);
             return newestFirst.reversed();
           }
-          if (newestFirst.size() < FOLLOW_UPS_MAX) {
+          if (newestFirst.size() < FOLLOW_UPS_MAX && weight < RECEIPTS_READ_MAX) {
             newestFirst.add(found);
+            weight += weightOf(List.of(found.receipt()));
           }
         }
       }
@@ -107,7 +112,7 @@ public final class Lookups {
             && receipts < RECEIPTS_READ_MAX;
         at++) {
       records.add(shelf.read(at, true));
-      receipts += records.getLast().receipts().size();
+      receipts += weightOf(records.getLast().receipts());
     }
     return records;
   }
@@ -135,6 +140,13 @@ public final class Lookups {
     }
     boolean isLast = span.equals(order.arrange(kept.spans()).getLast());
     return new Page(search.items, isLast ? null : order.endOf(span), kept, null);
+  }
+
+  private static int weightOf(List<Receipt> receipts) {
+    Encoder scratch = new Encoder(USUAL_RECEIPT_BYTES);
+    return receipts.stream()
+        .mapToInt(each -> 1 + each.encode(scratch.reset()).size() / USUAL_RECEIPT_BYTES)
+        .sum();
   }
 
   private List<CertifiedReceipt> receiptsAt(long height, Hash id) {
@@ -167,7 +179,11 @@ public final class Lookups {
     CertifiedCheckpoint certified =
         checkpoint(height)
             .orElseThrow(() -> new MalformedException("height " + height + " lacks a certificate"));
-    return new Opened(record, record.receiptTree(), certified);
+    return new Opened(
+        record,
+        record.receiptTree(),
+        certified,
+        weightOf(record.receipts()) + certified.chain().size());
   }
 
   /** One page in the making. */
