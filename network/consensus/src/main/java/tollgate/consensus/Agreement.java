@@ -22,6 +22,7 @@ final class Agreement {
   private final Lanes lanes;
   private final VoteLog voteLog;
   private final Recovery recovery;
+  private final Vigil vigil;
   private final Consumer<Certificate> onCertified;
   private final Relay relay;
   private final OwnVotes ownVotes;
@@ -40,6 +41,7 @@ final class Agreement {
       Lanes lanes,
       VoteLog voteLog,
       Recovery recovery,
+      Vigil vigil,
       Consumer<Certificate> onCertified) {
     this.context = context;
     this.order = order;
@@ -47,10 +49,11 @@ final class Agreement {
     this.lanes = lanes;
     this.voteLog = voteLog;
     this.recovery = recovery;
+    this.vigil = vigil;
     this.onCertified = onCertified;
     relay = new Relay(context, certificates, lanes.rosters(), this::onCertificate);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
-    voter = new Voter(context, order, voteLog, ownVotes);
+    voter = new Voter(context, order, voteLog, ownVotes, vigil.record());
     patience = new Patience(context, order);
     resignation = new Resignation(context, certificates, patience);
     attendance = new Attendance(context, certificates);
@@ -83,9 +86,7 @@ final class Agreement {
 
   void onProposal(int sender, Proposal proposal) {
     Cut cut = proposal.cut();
-    if (!takeCertificates(sender, proposal.certificates())
-        || cut.view() <= order.chain().tip().cut().view()
-        || !context.terms().isNear(cut.view(), certificates.currentView())) {
+    if (!takeCertificates(sender, proposal.certificates()) || !isWorthHolding(cut)) {
       return;
     }
     Cut known = order.chain().proposal(cut.view());
@@ -114,12 +115,12 @@ final class Agreement {
     if (votes.count() >= context.committee().quorum()) {
       takeCertificates(sender, List.of(votes));
     } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
+      vigil.sightings().onVote(sender, votes);
       relay.onVotes(sender, votes);
     }
   }
 
   void onAppeal(int sender, Appeal appeal) {
-    order.clocks().onReport(sender, appeal.clockMs());
     if (takeCertificates(sender, appeal.certificates())) {
       appeal.votes().stream()
           .takeWhile(_ -> !context.peers().isBlamed(sender))
@@ -130,6 +131,10 @@ final class Agreement {
   /** Verifies and takes those that are news, and says whether all of those were sound. */
   boolean takeCertificates(int sender, List<Votes> claimed) {
     for (Votes votes : claimed) {
+      vigil.onClaim(sender, votes);
+      if (context.peers().isBlamed(sender) || context.peers().isMuted()) {
+        return false;
+      }
       if (certificates.isNews(votes.ballot())) {
         var certificate = context.committee().certify(votes);
         if (certificate.isEmpty()) {
@@ -152,8 +157,8 @@ final class Agreement {
     }
   }
 
-  void onFinalCut() {
-    relay.onRoster();
+  void onFinalCut(long height) {
+    relay.onRoster(Kind.CHECKPOINT, height);
   }
 
   void onTick() {
@@ -161,7 +166,7 @@ final class Agreement {
     proposer.onTick();
     if (context.microsSince(newsMicros) > REMIND_MICROS) {
       newsMicros = context.nowMicros() - REMIND_MICROS / 2;
-      context.peers().send(context.peers().pickAny(), new Ask(0, false));
+      context.peers().send(context.peers().pickAny(), Ask.NEWS);
     }
     if (recovery.mayVote() && !wasVoting) {
       wasVoting = true;
@@ -212,7 +217,8 @@ final class Agreement {
     order.chain().addProposal(cut);
     lanes.onProposal(cut);
     patience.onProposal(cut.view());
-    relay.onRoster();
+    relay.onRoster(Kind.NOTARIZE, cut.view());
+    relay.onRoster(Kind.FINALIZE, cut.view());
   }
 
   private void onCertificate(Certificate certificate) {
@@ -222,6 +228,11 @@ final class Agreement {
     }
     long viewBefore = certificates.currentView();
     certificates.add(certificate);
+    if (ballot.kind() == Kind.SKIP) {
+      // Those who voted to skip had voted no further than this, and no quorum can do without them.
+      long firstDeadView = context.terms().reachOf(ballot.number()) + 1;
+      order.chain().dropProposals(firstDeadView, context.terms().viewAfter(ballot));
+    }
     if (ballot.kind() == Kind.SKIP && certificates.currentView() > viewBefore) {
       attendance.onSkip(certificate.votes().voters());
       lanes.rosters().onSkip(certificates.currentView(), certificate.votes().voters());
@@ -231,6 +242,7 @@ final class Agreement {
     if (ballot.kind() != Kind.CHECKPOINT) {
       newsMicros = context.nowMicros();
       voteLog.append(new VoteLog.Entry.Certified(certificate.votes()));
+      vigil.onCertificate(certificate);
       recovery.onCertificate(certificate.votes());
       patience.onView(certificates.currentView());
     }
@@ -246,6 +258,17 @@ final class Agreement {
     }
     onCertified.accept(certificate);
     act();
+  }
+
+  /** Any other cut that turns out to matter is fetched, so a past leader cannot fill our memory. */
+  private boolean isWorthHolding(Cut cut) {
+    long view = cut.view();
+    return view > order.chain().tip().cut().view()
+        && cut.height() <= view
+        && context.terms().isNear(view, certificates.currentView())
+        && (certificates.isNotarized(cut.link())
+            || (!certificates.isSkipped(view)
+                && view >= certificates.currentView() - Terms.NEAR_VIEWS));
   }
 
   private boolean isNear(Ballot ballot) {

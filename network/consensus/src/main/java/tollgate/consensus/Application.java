@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.util.Optional;
 import tollgate.crypto.Certificate;
+import tollgate.crypto.Votes;
 
 /** What consensus orders payloads for. Every call is made on the loop. */
 public interface Application {
@@ -21,6 +22,12 @@ public interface Application {
 
   /** A checkpoint certified above all before it. It may be ahead of execution, and skip heights. */
   void onCheckpoint(Certificate certificate);
+
+  /** A peer shows a checkpoint that is no news, unless it is another history's. Unverified. */
+  default void onOldCheckpoint(int peer, Votes claimed) {}
+
+  /** Two finalizations conflict. Consensus has stopped, and must not run on this disk again. */
+  default void onFork(Fork fork) {}
 
   /**
    * Peers no longer hold the cuts that we need next. Fetch a snapshot, and call {@link

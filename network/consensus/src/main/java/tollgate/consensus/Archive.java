@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.host.Log;
@@ -21,7 +22,11 @@ final class Archive {
   private static final int BLOCKS = 2;
 
   /** Where a height lies. Any thread may read from it. */
-  record Place(long height, long view, long cutPosition, long blocksPosition) {}
+  record Place(long height, Cut.Link link, long cutPosition, long blocksPosition) {
+    long view() {
+      return link.view();
+    }
+  }
 
   private final Log log;
   private final List<Place> places = new ArrayList<>();
@@ -37,10 +42,10 @@ final class Archive {
               if (record[0] == CUT) {
                 Cut cut = decodeCut(record);
                 headless.clear();
-                headless.add(new Place(cut.height(), cut.view(), position, 0));
+                headless.add(new Place(cut.height(), cut.link(), position, 0));
               } else if (!headless.isEmpty()) {
                 Place cut = headless.removeFirst();
-                index(new Place(cut.height, cut.view, cut.cutPosition, position));
+                index(new Place(cut.height, cut.link, cut.cutPosition, position));
               }
             },
             onDamage);
@@ -52,11 +57,11 @@ final class Archive {
   }
 
   long newestView() {
-    return places.isEmpty() ? 0 : places.getLast().view;
+    return places.isEmpty() ? 0 : places.getLast().view();
   }
 
   Optional<Place> atHeight(long height) {
-    return height < lowestHeight() || height > places.getLast().height
+    return places.isEmpty() || height < lowestHeight() || height > places.getLast().height
         ? Optional.empty()
         : Optional.of(places.get((int) (height - lowestHeight())));
   }
@@ -64,15 +69,25 @@ final class Archive {
   Optional<Place> atView(long view) {
     int index =
         Collections.binarySearch(
-            places, new Place(0, view, 0, 0), Comparator.comparingLong(Place::view));
+            places,
+            new Place(0, new Cut.Link(view, Hash.ZERO), 0, 0),
+            Comparator.comparingLong(Place::view));
     return index < 0 ? Optional.empty() : Optional.of(places.get(index));
+  }
+
+  /** Whether a cut lies among the views that we hold, and yet is not one of ours. */
+  boolean excludes(Cut.Link cut) {
+    return !places.isEmpty()
+        && places.getFirst().view() <= cut.view()
+        && cut.view() <= newestView()
+        && atView(cut.view()).filter(place -> place.link.equals(cut)).isEmpty();
   }
 
   void append(FinalCut cut) {
     long cutPosition = log.append(cut.cut().encode(new Encoder().u8(CUT)).toArray());
     long blocksPosition =
         log.append(new Encoder(4096).u8(BLOCKS).list(cut.blocks(), Block::encode).toArray());
-    index(new Place(cut.cut().height(), cut.cut().view(), cutPosition, blocksPosition));
+    index(new Place(cut.cut().height(), cut.cut().link(), cutPosition, blocksPosition));
   }
 
   /** Stops serving heights below one, and returns the job that frees their space. */

@@ -22,6 +22,10 @@ final class BlockStore {
 
   private static final int LANE_BYTES_MIN = 1 << 20;
   private static final int ALL_LANES_BYTES = 32 << 20;
+
+  /** Beside what liars can put in their own lanes: six terms' worth of cuts that are voted for. */
+  private static final int PROPOSED_BYTES_MAX = 80 << 20;
+
   private static final long LIFE_MICROS = 10_000_000;
 
   record Held(Block block, long arrivedMicros) {}
@@ -36,6 +40,7 @@ final class BlockStore {
   private final List<Lane> lanes;
   private final Map<Block.Id, Held> byId = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Block.Id>> promisedByView = new TreeMap<>();
+  private long heldBytes;
   private long arrivals;
 
   BlockStore(Context context, Application application) {
@@ -85,6 +90,11 @@ final class BlockStore {
         && lane.bytes + block.sizeBytes() <= laneBytesMax();
   }
 
+  /** Whether to fetch blocks for cuts that may never be notarized. */
+  boolean hasRoomForProposals() {
+    return heldBytes < (long) laneBytesMax() * context.committee().faultsMax() + PROPOSED_BYTES_MAX;
+  }
+
   /** Keeps a block whose signature holds. */
   void add(Block block) {
     Held held = new Held(block, context.nowMicros());
@@ -92,6 +102,7 @@ final class BlockStore {
       Lane lane = lanes.get(block.lane());
       lane.bySequence.putIfAbsent(block.id().sequence(), held);
       lane.bytes += block.sizeBytes();
+      heldBytes += block.sizeBytes();
       arrivals++;
       application.onBlock(block);
     }
@@ -112,6 +123,7 @@ final class BlockStore {
       Lane lane = lanes.get(block.lane());
       lane.bySequence.remove(block.id().sequence(), held);
       lane.bytes -= block.sizeBytes();
+      heldBytes -= block.sizeBytes();
     }
   }
 

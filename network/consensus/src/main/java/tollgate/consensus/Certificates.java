@@ -12,6 +12,9 @@ import tollgate.crypto.Votes;
 
 /** The certificates that still matter, and the view to which they have brought us. */
 final class Certificates {
+  /** So many fit in a frame beside a full cut, in the largest committee. */
+  private static final int FRONTIER_SKIPS_MAX = 2048;
+
   private final Terms terms;
   private final NavigableMap<Long, Certificate> notarizationsByView = new TreeMap<>();
   private final NavigableMap<Long, Certificate> lowestSkipsByTerm = new TreeMap<>();
@@ -63,9 +66,14 @@ final class Certificates {
 
   /** Whether votes for the ballot could still move us on. */
   boolean isOpen(Ballot ballot) {
-    return switch (ballot.kind()) {
-      case NOTARIZE, SKIP -> ballot.number() >= currentView;
-      case FINALIZE, CHECKPOINT -> isNews(ballot);
+    return ballot.number() >= firstOpen(ballot.kind());
+  }
+
+  long firstOpen(Ballot.Kind kind) {
+    return switch (kind) {
+      case NOTARIZE, SKIP -> currentView;
+      case FINALIZE -> finalView() + 1;
+      case CHECKPOINT -> certifiedHeight() + 1;
     };
   }
 
@@ -100,6 +108,15 @@ final class Certificates {
     return true;
   }
 
+  /** Whether a term has been skipped, and nothing finalized since. */
+  boolean hasFailedSinceFinal() {
+    return !lowestSkipsByTerm.isEmpty();
+  }
+
+  @Nullable Certificate finalization() {
+    return finalization;
+  }
+
   /** All that brings another validator to our view and lets it judge the next proposal. */
   List<Votes> frontier() {
     List<Votes> frontier = new ArrayList<>();
@@ -111,12 +128,13 @@ final class Certificates {
     }
     long notarizedView = notarization == null ? finalView() : notarization.ballot().number();
     lowestSkipsByTerm.tailMap(terms.termOf(notarizedView + 1)).values().stream()
-        .limit(Message.ITEMS_MAX - frontier.size())
+        .limit(FRONTIER_SKIPS_MAX)
         .forEach(skip -> frontier.add(skip.votes()));
     return frontier;
   }
 
-  private boolean isSkipped(long view) {
+  /** Whether a skip covers a view. */
+  boolean isSkipped(long view) {
     Certificate skip = lowestSkipsByTerm.get(terms.termOf(view));
     return skip != null && skip.ballot().number() <= view;
   }

@@ -28,7 +28,7 @@ final class Chain {
   private static final int BACKLOG_CUTS_MAX = 12_000;
 
   private final Certificates certificates;
-  private final Deque<Cut> decided = new ArrayDeque<>();
+  private final NavigableMap<Long, Cut> decidedByView = new TreeMap<>();
   private final Deque<Cut> walk = new ArrayDeque<>();
   private final Map<Cut.Link, Cut> open = new LinkedHashMap<>();
   private final NavigableMap<Long, Cut> proposalsByView = new TreeMap<>();
@@ -51,7 +51,7 @@ final class Chain {
   }
 
   int backlogCuts() {
-    return decided.size();
+    return decidedByView.size();
   }
 
   /** Whether we know every cut up to the newest finalization. */
@@ -75,10 +75,25 @@ final class Chain {
 
   /** Any cut that has not been delivered. */
   @Nullable Cut find(Cut.Link link) {
-    Cut cut = get(link);
-    return cut != null || link.view() > tip.cut().view()
-        ? cut
-        : decided.stream().filter(each -> each.link().equals(link)).findAny().orElse(null);
+    Cut decided = decidedByView.get(link.view());
+    return decided != null && decided.link().equals(link) ? decided : get(link);
+  }
+
+  /** Whether a cut lies between the delivered one and the tip, and yet is not one of ours. */
+  boolean excludes(Cut.Link cut) {
+    return delivered.cut().view() <= cut.view()
+        && cut.view() <= tip.cut().view()
+        && !cut.equals(delivered.cut().link())
+        && find(cut) == null;
+  }
+
+  /** Forgets the proposals from one view up to another, none of which can be notarized. */
+  void dropProposals(long fromView, long untilView) {
+    if (fromView < untilView) {
+      Map<Long, Cut> dropped = proposalsByView.subMap(fromView, untilView);
+      dropped.values().forEach(cut -> open.remove(cut.link()));
+      dropped.clear();
+    }
   }
 
   void addProposal(Cut cut) {
@@ -113,45 +128,55 @@ final class Chain {
         .flatMap(tip.sequences()::after);
   }
 
-  /** Decides as many cuts as the newest finalization and the cuts that we hold allow. */
-  void decide() {
+  /**
+   * Decides as many cuts as the newest finalization and the cuts that we hold allow.
+   *
+   * @return false if that finalization does not descend from our tip
+   */
+  boolean decide() {
     for (Cut.Link next = nextOnWalk(); next != null; next = nextOnWalk()) {
       if (next.view() <= tip.cut().view()) {
-        Invariant.check(next.equals(tip.cut().link()), "final cuts form one chain");
+        if (!next.equals(tip.cut().link())) {
+          return false;
+        }
         while (!walk.isEmpty()) {
           append(walk.removeFirst());
         }
       } else if (open.containsKey(next)) {
+        if (open.get(next).height() <= tip.height()) {
+          return false;
+        }
         walk.addFirst(open.get(next));
       } else {
-        return;
+        break;
       }
     }
+    return true;
   }
 
   /** Decides a cut that follows the tip and is known to be final. */
   void append(Cut cut) {
     Invariant.check(cut.parent().equals(tip.cut().link()), "a final cut follows the one before");
-    decided.add(cut);
+    decidedByView.put(cut.view(), cut);
     moveTip(tip.then(cut));
   }
 
   @Nullable Cut nextToDeliver() {
-    return decided.peekFirst();
+    return decidedByView.isEmpty() ? null : decidedByView.firstEntry().getValue();
   }
 
   Anchor markDelivered() {
-    delivered = delivered.then(decided.removeFirst());
+    delivered = delivered.then(decidedByView.pollFirstEntry().getValue());
     return delivered;
   }
 
   /** Carries on from a snapshot, which is older than the delivered cut after a repair of drift. */
   void restartFrom(Anchor anchor) {
     if (anchor.height() < delivered.height() || anchor.height() >= tip.height()) {
-      decided.clear();
+      decidedByView.clear();
       moveTip(anchor);
     }
-    decided.removeIf(cut -> cut.height() <= anchor.height());
+    decidedByView.headMap(anchor.cut().view(), true).clear();
     walk.clear();
     delivered = anchor;
   }
@@ -182,14 +207,15 @@ final class Chain {
 
   /** The cuts whose blocks are worth fetching now, oldest first. */
   Stream<Cut> upcoming() {
-    return isLinkedUp() && decided.size() < LOOKAHEAD_CUTS
+    return isLinkedUp() && decidedByView.size() < LOOKAHEAD_CUTS
         ? undelivered()
-        : decided.stream().limit(LOOKAHEAD_CUTS);
+        : decidedByView.values().stream().limit(LOOKAHEAD_CUTS);
   }
 
   /** The cuts whose blocks we keep: the next decided ones, and all that are open. */
   Stream<Cut> undelivered() {
-    return Stream.concat(decided.stream().limit(4 * LOOKAHEAD_CUTS), open.values().stream());
+    return Stream.concat(
+        decidedByView.values().stream().limit(4 * LOOKAHEAD_CUTS), open.values().stream());
   }
 
   private Cut.@Nullable Link nextOnWalk() {

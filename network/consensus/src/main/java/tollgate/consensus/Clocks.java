@@ -1,17 +1,24 @@
 package tollgate.consensus;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * Our wall clock beside the committee's median. Peers report theirs whenever the network is stuck,
- * so a validator whose vote is needed cannot hold everyone up with a bad clock.
+ * Our wall clock, and what peers have lately said of theirs. A voter trusts only its own. The
+ * others tell a leader which time a quorum will vote for.
  */
 final class Clocks {
-  private static final long REPORT_LIFE_MICROS = 60_000_000;
+  /** How far a cut's time may be ahead of a voter's clock. */
+  static final long EARLY_MS = 500;
+
+  private static final long REPORT_LIFE_MICROS = 10_000_000;
   private static final long CLOCK_MS_MAX = 1L << 48;
 
   private final Context context;
+
+  /** From our monotonic clock, so that a jump of our wall clock does not move the others. */
   private final long[] offsetsMs;
+
   private final long[] reportedMicros;
 
   Clocks(Context context) {
@@ -30,25 +37,49 @@ final class Clocks {
     return Math.max(0, context.loop().wallMicros() / 1000);
   }
 
-  /** The median of all clocks, in which ours stands in for those not reported lately. */
-  long medianMs() {
-    long nowMicros = context.nowMicros();
-    long[] clocksMs = new long[offsetsMs.length];
-    Arrays.fill(clocksMs, ownMs());
-    for (int peer = 0; peer < clocksMs.length; peer++) {
-      if (nowMicros - reportedMicros[peer] < REPORT_LIFE_MICROS) {
-        clocksMs[peer] = offsetsMs[peer] + nowMicros / 1000;
-      }
-    }
-    Arrays.sort(clocksMs);
-    return clocksMs[clocksMs.length / 2];
+  /** Those who are linked and have reported lately, and ourselves. */
+  IntStream known() {
+    return IntStream.range(0, offsetsMs.length)
+        .filter(
+            member ->
+                member == context.self()
+                    || (context.microsSince(reportedMicros[member]) < REPORT_LIFE_MICROS
+                        && context.peers().isLinked(member)));
   }
 
-  boolean eitherHasReached(long timeMs) {
-    return ownMs() >= timeMs || medianMs() >= timeMs;
+  /** A known member's clock, less the time that its report took to come. */
+  long readingMs(int member) {
+    return member == context.self() ? ownMs() : offsetsMs[member] + context.nowMicros() / 1000;
   }
 
-  boolean bothHavePassed(long timeMs) {
-    return ownMs() > timeMs && medianMs() > timeMs;
+  /** Whether to vote for a cut's time. The least step needs no clock, so none can stop cuts. */
+  boolean allowsStep(long parentMs, long timeMs) {
+    return timeMs > parentMs && (timeMs == parentMs + 1 || timeMs - EARLY_MS <= ownMs());
+  }
+
+  /**
+   * The time for a cut of ours: what a quorum's clocks have reached.
+   *
+   * @param needsEveryone whether to wait for the slowest, in case faster ones will not vote
+   */
+  long timeAfter(long parentMs, boolean needsEveryone) {
+    long[] readingsMs = sortedReadingsMs();
+    int slowest = needsEveryone ? 0 : Math.max(0, readingsMs.length - context.committee().quorum());
+    long reachedMs = readingsMs[slowest];
+    long ownMs = ownMs();
+    // Reports are late by their journey, so our own clock is the better one if it is near.
+    boolean isOwnNear = Math.abs(ownMs - reachedMs) <= EARLY_MS / 2;
+    return Math.max(parentMs + 1, isOwnNear ? ownMs : reachedMs);
+  }
+
+  /** Whether our own clock and those of a quorum have passed a time. */
+  boolean havePassed(long timeMs) {
+    return ownMs() > timeMs
+        && known().filter(member -> readingMs(member) > timeMs).count()
+            >= context.committee().quorum();
+  }
+
+  private long[] sortedReadingsMs() {
+    return known().mapToLong(this::readingMs).sorted().toArray();
   }
 }

@@ -15,6 +15,7 @@ public final class Consensus {
   private final Context context;
   private final Application application;
   private @Nullable Run run;
+  private long votedView;
 
   public Consensus(
       Host host, Committee committee, Signer signer, Tuning tuning, Application application) {
@@ -45,12 +46,32 @@ public final class Consensus {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor);
-    run.begin();
+    run.begin(votedView);
+  }
+
+  /**
+   * Before the start: says that this key has voted in a view, as {@link Status#votedView} once
+   * showed. A disk that does not reach so far is old.
+   */
+  public void expectVoteIn(long view) {
+    votedView = view;
+  }
+
+  /** Stops for good. Nothing more is sent, decided or delivered. */
+  public void stop() {
+    context.peers().mute();
+  }
+
+  /** Says that two processes take turns to link to us with a peer's key. */
+  public void onTwin(int peer) {
+    if (run != null) {
+      run.onTwin(peer);
+    }
   }
 
   /** Takes a frame whose first byte is below {@link Message#TAG_END}. */
   public void onFrame(int peer, byte[] frame) {
-    if (run == null || context.peers().isBlamed(peer)) {
+    if (run == null || context.peers().isMuted() || context.peers().isBlamed(peer)) {
       return;
     }
     Message message;

@@ -61,7 +61,8 @@ final class Fetcher {
   }
 
   void onCuts(int sender, Cuts message) {
-    if (message.lowestHeight() > chain.delivered().height() + 1) {
+    boolean isAwaited = !cutWants.isEmpty() || !wants.isEmpty();
+    if (isAwaited && message.lowestHeight() > chain.delivered().height() + 1) {
       sayHistoryIsGone.set(sender);
     }
     Cut.Link expected = null;
@@ -106,7 +107,9 @@ final class Fetcher {
     int any = context.peers().pickAny();
     for (Cut cut : chain.upcoming().limit(2 * Chain.LOOKAHEAD_CUTS).toList()) {
       List<Block.Id> missing = cut.blocks().stream().filter(id -> blocks.get(id) == null).toList();
-      boolean isOutOfReach = cut.view() > context.terms().reachOf(currentView);
+      boolean isOutOfReach =
+          cut.view() > context.terms().reachOf(currentView)
+              || (cut.view() > chain.tip().cut().view() && !blocks.hasRoomForProposals());
       if (missing.isEmpty() || isOutOfReach || delivery.isArchived(cut.height())) {
         continue;
       }

@@ -41,21 +41,23 @@ final class Librarian {
   void onWantCuts(int peer, WantCuts want) {
     Batch batch = new Batch();
     Cut.Link next = want.newest();
+    // The cut that is named goes in any case. If it is that low, the asker is on another branch.
+    long aboveHeight = Math.min(want.aboveHeight(), heightOf(next) - 1);
     for (Cut cut = chain.find(next);
-        cut != null && cut.height() > want.aboveHeight() && batch.hasRoom();
+        cut != null && cut.height() > aboveHeight && batch.hasRoom();
         cut = chain.find(next)) {
       batch.add(cut);
       next = cut.parent();
     }
     List<Archive.Place> places = new ArrayList<>();
     for (Optional<Archive.Place> place = archive.atView(next.view());
-        place.isPresent() && place.get().height() > want.aboveHeight() && places.size() < CUTS_MAX;
+        place.isPresent() && place.get().height() > aboveHeight && places.size() < CUTS_MAX;
         place = archive.atHeight(place.get().height() - 1)) {
       places.add(place.get());
     }
     long lowestHeight = lowestHeight();
     if (places.isEmpty()) {
-      context.peers().send(peer, new Cuts(batch.cuts, lowestHeight));
+      context.peers().reply(peer, new Cuts(batch.cuts, lowestHeight));
       return;
     }
     readFor(
@@ -80,10 +82,10 @@ final class Librarian {
       }
     }
     if (!inMemory.blocks.isEmpty()) {
-      context.peers().send(peer, new Blocks(Hop.LAST, inMemory.blocks));
+      context.peers().reply(peer, new Blocks(Hop.LAST, inMemory.blocks));
     }
     if (want.wanted().stream().anyMatch(wanted -> wanted.height() < lowestHeight())) {
-      context.peers().send(peer, new Cuts(List.of(), lowestHeight()));
+      context.peers().reply(peer, new Cuts(List.of(), lowestHeight()));
     }
     if (!shelved.isEmpty()) {
       readFor(peer, () -> read(shelved));
@@ -123,8 +125,15 @@ final class Librarian {
             },
             answer -> {
               readers.clear(peer);
-              answer.ifPresent(message -> context.peers().send(peer, message));
+              answer.ifPresent(message -> context.peers().reply(peer, message));
             });
+  }
+
+  private long heightOf(Cut.Link link) {
+    return Optional.ofNullable(chain.find(link))
+        .map(Cut::height)
+        .or(() -> archive.atView(link.view()).map(Archive.Place::height))
+        .orElse(Long.MAX_VALUE);
   }
 
   private long lowestHeight() {

@@ -63,8 +63,18 @@ public sealed interface Message {
   /** A leader gives up its term, since it may not vote yet or too few others will. */
   record Decline(long term) implements Message {}
 
-  /** Asks for an {@link Answer}. A validator that is joining also asks the leader to hurry. */
-  record Ask(long nonce, boolean isJoining) implements Message {}
+  /**
+   * Asks for an {@link Answer}. A validator that is joining also asks the leader to hurry.
+   *
+   * @param nonce negative from a validator that knows the frames which release 0.3.0 did not
+   */
+  record Ask(long nonce, boolean isJoining) implements Message {
+    /** For news, or a sign of life. */
+    static final Ask NEWS = new Ask(-1, false);
+
+    /** For a clock. The answer is timed. */
+    static final Ask POLL = new Ask(-2, false);
+  }
 
   record Answer(long nonce, Standing standing, List<Votes> certificates, long clockMs)
       implements Message {}
@@ -79,6 +89,12 @@ public sealed interface Message {
   record Wanted(long height, List<Block.Id> blocks) {}
 
   record WantBlocks(List<Wanted> wanted) implements Message {}
+
+  /** Goes ahead of the answer to a validator that is joining: its newest vote that we have seen. */
+  record Sighting(Votes votes) implements Message {}
+
+  /** Says that two processes link to the sender with the receiver's key. */
+  record Twin() implements Message {}
 
   default byte[] toFrame() {
     Encoder out = new Encoder(256);
@@ -112,6 +128,8 @@ public sealed interface Message {
           case WantBlocks m ->
               out.u8(11)
                   .list(m.wanted, (w, to) -> to.nat(w.height).list(w.blocks, Block.Id::encode));
+          case Sighting m -> m.votes.encode(out.u8(12));
+          case Twin _ -> out.u8(13);
         };
     return whole.toArray();
   }
@@ -148,6 +166,8 @@ public sealed interface Message {
               in.list(
                   Chain.LOOKAHEAD_CUTS * 2,
                   from -> new Wanted(from.nat(), from.list(Cut.BLOCKS_MAX, Block.Id::decode))));
+      case 12 -> new Sighting(Votes.decode(in));
+      case 13 -> new Twin();
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

@@ -117,7 +117,7 @@ final class Patience {
     return progressMicros > termStartMicros
         && context.microsSince(termStartMicros) > NEGLECT_MICROS
         && (ownBlockWaitedMicros > NEGLECT_MICROS
-            || order.clocks().bothHavePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+            || order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
   }
 
   boolean isOverdue() {

@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import tollgate.host.Host;
 
@@ -13,6 +14,12 @@ final class Peers {
   private static final System.Logger LOG = System.getLogger(Peers.class.getName());
   private static final long IGNORE_MICROS = 10_000_000;
 
+  /** What all peers together may ask of us in a second, though each may have a megabyte. */
+  private static final int ALL_REPLY_BYTES_PER_SECOND = 128 << 20;
+
+  private static final int REPLY_OVERHEAD_BYTES = 4 << 10;
+  private static final long REPLY_BURST_MICROS = 4_000_000;
+
   private final Host host;
   private final int self;
   private final int[] everyone;
@@ -20,6 +27,10 @@ final class Peers {
   private final int[] nearbyReversed;
   private final long[] heardMicros;
   private final long[] blamedMicros;
+  private final long[] paidUntilMicros;
+  private final int replyBytesPerSecond;
+  private final BitSet knowNewFrames = new BitSet();
+  private boolean isMuted;
 
   Peers(Host host, int self, int size, Groups groups) {
     this.host = host;
@@ -32,6 +43,8 @@ final class Peers {
     blamedMicros = new long[size];
     Arrays.fill(heardMicros, LONG_AGO);
     Arrays.fill(blamedMicros, LONG_AGO);
+    paidUntilMicros = heardMicros.clone();
+    replyBytesPerSecond = Math.max(1 << 20, ALL_REPLY_BYTES_PER_SECOND / size);
   }
 
   int self() {
@@ -44,9 +57,43 @@ final class Peers {
 
   /** Sends to each of these but ourselves. */
   void send(int[] peers, Message message) {
+    send(peers, message.toFrame());
+  }
+
+  /** Sends what a peer asked for, at the cost of its share. */
+  void reply(int peer, Message message) {
     byte[] frame = message.toFrame();
+    long costMicros = (REPLY_OVERHEAD_BYTES + frame.length) * 1_000_000L / replyBytesPerSecond;
+    paidUntilMicros[peer] = Math.max(paidUntilMicros[peer], host.loop().nowMicros()) + costMicros;
+    send(new int[] {peer}, frame);
+  }
+
+  /** Whether a peer has some of its share left. A small request can call for a large reply. */
+  boolean mayAsk(int peer) {
+    return paidUntilMicros[peer] - host.loop().nowMicros() < REPLY_BURST_MICROS;
+  }
+
+  void onAsk(int peer, Message.Ask ask) {
+    knowNewFrames.set(peer, ask.nonce() < 0);
+  }
+
+  /** Release 0.3.0 knows frames 1 to 11, and ignores for a while whoever sends it another. */
+  boolean knowsNewFrames(int peer) {
+    return knowNewFrames.get(peer);
+  }
+
+  /** Nothing more leaves, not even a vote that waits for its sync. */
+  void mute() {
+    isMuted = true;
+  }
+
+  boolean isMuted() {
+    return isMuted;
+  }
+
+  private void send(int[] peers, byte[] frame) {
     for (int peer : peers) {
-      if (peer != self) {
+      if (peer != self && !isMuted) {
         host.network().send(peer, frame);
       }
     }

@@ -16,6 +16,15 @@ final class Picker {
   /** Bundles can overtake each other, so a lane's missing block gets a little time. */
   private static final long GAP_MICROS = 150_000;
 
+  /** What we put in a cut. A larger one would take too long to run, so the next comes sooner. */
+  private static final long CUT_BYTES_MAX = 512 << 10;
+
+  /**
+   * After this many terms with nothing final, cuts are empty until one is. Voters may have no room
+   * for blocks, since they must keep those of every cut that they voted for.
+   */
+  private static final int FAILED_TERMS_MAX = 6;
+
   private static final long ATTACH_MICROS = 3_000_000;
 
   private final Context context;
@@ -41,8 +50,12 @@ final class Picker {
   /** Lanes take turns, one block each, so that a full cut is shared fairly. */
   List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
     long openBytes = openPath.stream().mapToLong(Cut::sizeBytes).sum();
+    long failedTerms =
+        context.terms().termOf(view) - context.terms().termOf(order.chain().tip().cut().view());
     long roomBytes =
-        Math.min(Cut.BYTES_MAX, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - openBytes);
+        failedTerms > FAILED_TERMS_MAX
+            ? 0
+            : Math.min(CUT_BYTES_MAX, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - openBytes);
     Deque<Iterator<Block>> turns = new ArrayDeque<>();
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
@@ -65,6 +78,11 @@ final class Picker {
       }
     }
     return picked;
+  }
+
+  /** Whether a cut of ours may have left blocks out for lack of room. */
+  boolean isFull(Cut cut) {
+    return cut.sizeBytes() > CUT_BYTES_MAX * 3 / 4;
   }
 
   /** Notes the lanes whose blocks did not reach a voter. */

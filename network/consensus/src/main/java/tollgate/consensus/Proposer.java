@@ -3,9 +3,11 @@ package tollgate.consensus;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Message.Proposal;
@@ -88,17 +90,21 @@ final class Proposer {
     relayed.add(new Sent(proposal, context.nowMicros()));
   }
 
-  /** Passes on only what we have verified, once, since we take the blame for it. */
+  /**
+   * Passes on only what we have verified, once, since we take the blame for it. Only the cut's own
+   * blocks go with it, as those are sure to fit in a frame.
+   */
   void forward(Proposal proposal, Roster roster) {
     int place = roster.placeOf(context.self(), context.ownGroup(), Duty.PROPOSAL);
     if (place >= 0 && proposal.cut().view() != forwardedView) {
       forwardedView = proposal.cut().view();
+      Set<Block.Id> named = new HashSet<>(proposal.cut().blocks());
       List<Block> held =
           proposal.blocks().stream()
               .map(Block::id)
+              .filter(named::remove)
               .map(order.blocks()::get)
               .filter(Objects::nonNull)
-              .distinct()
               .toList();
       context
           .peers()
@@ -140,14 +146,16 @@ final class Proposer {
                 view,
                 parent.link(),
                 parent.height() + 1,
-                Math.max(parent.timeMs() + 1, order.clocks().medianMs()),
+                order
+                    .clocks()
+                    .timeAfter(parent.timeMs(), order.certificates().hasFailedSinceFinal()),
                 ids,
                 before.get().after(ids).orElseThrow().digest(),
                 attendance.present()));
     proposedView = view;
     proposedMicros = context.nowMicros();
     long paceMicros = context.pace().stretch(context.tuning().cutMicros());
-    dueMicros = proposedMicros + paceMicros;
+    dueMicros = proposedMicros + (picker.isFull(cut) ? paceMicros / 4 : paceMicros);
     context.counters().time("cut_pace", paceMicros);
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
     List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();

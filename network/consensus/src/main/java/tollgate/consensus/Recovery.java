@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.BitSet;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Answer;
@@ -24,8 +23,8 @@ final class Recovery {
   private static final long STALL_MICROS = 2_000_000;
   private static final long NO_FENCE = Long.MAX_VALUE;
 
-  /** What the disk said at the start: the votes that it held above its last final view. */
-  record Memory(boolean isIntact, long finalView, Set<Ballot> votes) {}
+  /** How long to wait for peers that are silent, when everyone who answers may have an old disk. */
+  private static final long DOUBT_MICROS = 10_000_000;
 
   /** How far history has come here. */
   interface Progress {
@@ -39,7 +38,7 @@ final class Recovery {
   private final Context context;
   private final Certificates certificates;
   private final VoteLog voteLog;
-  private final Memory memory;
+  private final BitSet answered = new BitSet();
   private final long nonce;
   private final long startMicros;
   private final BitSet answeredReady = new BitSet();
@@ -53,17 +52,19 @@ final class Recovery {
   private long firstVotableView;
   private long askedMicros = Peers.LONG_AGO;
   private long finalizedMicros;
+  private long quorumMicros;
 
-  Recovery(Context context, Certificates certificates, VoteLog voteLog, Memory memory, long nonce) {
+  Recovery(
+      Context context, Certificates certificates, VoteLog voteLog, boolean isIntact, long nonce) {
     this.context = context;
     this.certificates = certificates;
     this.voteLog = voteLog;
-    this.memory = memory;
     this.nonce = nonce;
     startMicros = context.nowMicros();
     nextToAskAgain = context.self();
     finalizedMicros = startMicros;
-    if (!memory.isIntact) {
+    quorumMicros = startMicros;
+    if (!isIntact) {
       becomeLost("its disk is empty or damaged");
     }
   }
@@ -88,7 +89,11 @@ final class Recovery {
 
   /** Counts an answer whose certificates we have already taken in. */
   void onAnswer(int peer, Answer answer) {
-    if (answer.nonce() == nonce && answer.standing() != Standing.LOST) {
+    if (answer.nonce() != nonce) {
+      return;
+    }
+    answered.set(peer);
+    if (answer.standing() != Standing.LOST) {
       answeredUnlost.set(peer);
       if (answer.standing() == Standing.READY) {
         answeredReady.set(peer);
@@ -107,19 +112,27 @@ final class Recovery {
         passingView = ballot.number();
       }
     }
-    if (standing == Standing.INTACT
-        && !isTrustingDisk
-        && ballot.kind() != Ballot.Kind.CHECKPOINT
-        && votes.voters().get(context.self())
-        && ballot.number() > memory.finalView
-        && !memory.votes.contains(ballot)) {
-      becomeLost("a certificate holds a vote that its disk lacks");
+  }
+
+  /** Takes proof that the disk lacks a vote which our key has cast. */
+  void onOldDisk(String evidence) {
+    if (standing == Standing.INTACT) {
+      // Peers whose answers did for an intact disk do not for a lost one.
+      fence = NO_FENCE;
+      passingView = null;
+      if (answeredReady.cardinality() >= context.committee().quorum()) {
+        raiseFence();
+      }
+      becomeLost("its disk is old: " + evidence);
     }
   }
 
   void onTick(Progress progress) {
     if (standing == Standing.READY) {
       return;
+    }
+    if (!hasUnlostQuorum()) {
+      quorumMicros = context.nowMicros();
     }
     if (standing == Standing.INTACT && hasWaitedForReadyPeers()) {
       raiseFence();
@@ -153,29 +166,38 @@ final class Recovery {
   private boolean isNeeded(Progress progress) {
     return context.microsSince(finalizedMicros) > STALL_MICROS
         && hasUnlostQuorum()
-        && progress.hasCaughtUp();
+        && progress.hasCaughtUp()
+        && (hasHeardEveryQuorum() || context.microsSince(quorumMicros) > DOUBT_MICROS);
+  }
+
+  /** Whether any quorum that ever voted has a member here who would have told us so. */
+  private boolean hasHeardEveryQuorum() {
+    return answeredReady.cardinality() > context.committee().faultsMax()
+        || answered.cardinality() == context.committee().size() - 1;
   }
 
   private void ask() {
     askedMicros = context.nowMicros();
     Ask ask = new Ask(nonce, true);
-    if (fence == NO_FENCE) {
+    boolean isInDoubt = standing == Standing.INTACT && !hasHeardEveryQuorum();
+    if (fence == NO_FENCE || isInDoubt) {
       context.peers().send(takePeersToAsk(), ask);
-    } else if (!isTrustingDisk) {
+    }
+    if (fence != NO_FENCE && !mayVote()) {
       context.peers().send(context.terms().leaderOf(certificates.currentView()), ask);
     }
   }
 
   /** Those newly linked, and in turn some of the others whose answer we still need. */
   private int[] takePeersToAsk() {
-    BitSet answered = standing == Standing.LOST ? answeredReady : answeredUnlost;
+    BitSet done = standing == Standing.LOST ? answeredReady : answeredUnlost;
     int size = context.committee().size();
     int first = nextToAskAgain;
     int repeats = 0;
     IntStream.Builder peers = IntStream.builder();
     for (int i = 0; i < size; i++) {
       int peer = (first + i) % size;
-      boolean isWanted = context.peers().isLinked(peer) && !answered.get(peer);
+      boolean isWanted = context.peers().isLinked(peer) && !done.get(peer);
       if (isWanted && !asked.get(peer)) {
         peers.add(peer);
       } else if (isWanted && repeats++ < REPEATED_ASKS_MAX) {

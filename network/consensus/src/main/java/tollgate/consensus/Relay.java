@@ -2,10 +2,11 @@ package tollgate.consensus;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,17 @@ final class Relay {
   /** How long to wait when a third of the group is missing, which may be for good. */
   private static final long GIVE_UP_MICROS = 100_000;
 
+  /** How many open ballots of one kind a sender may vote on, beside those that we vote on. */
+  private static final int BALLOTS_EACH_MAX = 64;
+
   private record Slot(Ballot.Kind kind, long number) {}
+
+  private static final Comparator<Slot> BY_KIND_AND_NUMBER =
+      Comparator.comparing(Slot::kind).thenComparingLong(Slot::number);
 
   private static final class Count {
     final Tally tally;
+    final BitSet senders = new BitSet();
     int sharedVoters;
     long waitMicros = Long.MAX_VALUE;
 
@@ -46,8 +54,8 @@ final class Relay {
   private final Certificates certificates;
   private final Rosters rosters;
   private final Consumer<Certificate> onFormed;
-  private final Map<Ballot, Count> counts = new LinkedHashMap<>();
-  private final Map<Slot, Map<Integer, Hash>> choices = new HashMap<>();
+  private final NavigableMap<Slot, Map<Hash, Count>> counts = new TreeMap<>(BY_KIND_AND_NUMBER);
+  private final int[][] ballotsByKindAndSender;
 
   Relay(
       Context context, Certificates certificates, Rosters rosters, Consumer<Certificate> onFormed) {
@@ -55,6 +63,7 @@ final class Relay {
     this.certificates = certificates;
     this.rosters = rosters;
     this.onFormed = onFormed;
+    ballotsByKindAndSender = new int[Ballot.Kind.values().length][context.committee().size()];
   }
 
   /** Takes a single vote or a group's sum, for a ballot that is open and near. */
@@ -65,17 +74,17 @@ final class Relay {
       context.peers().blame(sender, "votes from outside its group");
       return;
     }
-    if (!isWithinShare(sender, votes)) {
+    Count count = countFor(sender, ballot);
+    if (count == null) {
       return;
     }
-    Count count = counts.computeIfAbsent(ballot, _ -> new Count(new Tally(context, ballot)));
     count.tally.add(sender, votes);
     count.tally.certificate().ifPresentOrElse(this::onQuorum, () -> considerSharing(count));
   }
 
   /** Votes can arrive before the cut that puts us on duty for them. */
-  void onRoster() {
-    List.copyOf(counts.values()).forEach(this::considerSharing);
+  void onRoster(Ballot.Kind kind, long number) {
+    counts.getOrDefault(new Slot(kind, number), Map.of()).values().forEach(this::considerSharing);
   }
 
   /** Hands a new certificate to our group, if we are on duty, and forgets the ballots it closes. */
@@ -84,10 +93,14 @@ final class Relay {
     if (place >= 0) {
       context.peers().sendToGroup(new Vote(certificate.votes()), place);
     }
-    counts.keySet().removeIf(ballot -> !certificates.isOpen(ballot));
-    choices
-        .keySet()
-        .removeIf(at -> !certificates.isOpen(new Ballot(at.kind, at.number, Hash.ZERO)));
+    for (Ballot.Kind kind : Ballot.Kind.values()) {
+      var closed = counts.subMap(new Slot(kind, 0), new Slot(kind, certificates.firstOpen(kind)));
+      int[] ballots = ballotsByKindAndSender[kind.ordinal()];
+      closed.values().stream()
+          .flatMap(rivals -> rivals.values().stream())
+          .forEach(count -> count.senders.stream().forEach(sender -> ballots[sender]--));
+      closed.clear();
+    }
   }
 
   /** Our place among our group's relays for a ballot, or -1. */
@@ -103,15 +116,26 @@ final class Relay {
     return context.usesRelays() ? rosters.of(ballot) : null;
   }
 
-  /** A sender may open one tally in a slot, so that a liar cannot fill our memory with them. */
-  private boolean isWithinShare(int sender, Votes votes) {
-    Ballot ballot = votes.ballot();
-    if (counts.containsKey(ballot)) {
-      return true;
-    }
+  /** Null if the sender has had its share, so that liars cannot fill our memory with tallies. */
+  private @Nullable Count countFor(int sender, Ballot ballot) {
     Slot slot = new Slot(ballot.kind(), ballot.number());
-    return choices.computeIfAbsent(slot, _ -> new HashMap<>()).putIfAbsent(sender, ballot.digest())
-        == null;
+    Count count = counts.getOrDefault(slot, Map.of()).get(ballot.digest());
+    if (count != null && count.senders.get(sender)) {
+      return count;
+    }
+    int[] ballots = ballotsByKindAndSender[ballot.kind().ordinal()];
+    boolean isOurs =
+        sender == context.self() || (count != null && count.senders.get(context.self()));
+    if (!isOurs && ballots[sender] >= BALLOTS_EACH_MAX) {
+      return null;
+    }
+    if (count == null) {
+      count = new Count(new Tally(context, ballot));
+      counts.computeIfAbsent(slot, _ -> new LinkedHashMap<>()).put(ballot.digest(), count);
+    }
+    count.senders.set(sender);
+    ballots[sender]++;
+    return count;
   }
 
   private void onQuorum(Certificate certificate) {

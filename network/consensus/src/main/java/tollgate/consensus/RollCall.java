@@ -34,7 +34,7 @@ final class RollCall {
       int leader = context.terms().leaderOfTerm(term + i);
       firstAskedMicros.putIfAbsent(leader, calledMicros);
       if (isUnanswered(leader, 0)) {
-        context.peers().send(leader, new Ask(0, false));
+        context.peers().send(leader, Ask.NEWS);
       }
     }
   }

@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.consensus.VoteLog.Entry;
 import tollgate.crypto.Ballot;
@@ -30,6 +29,8 @@ final class Run implements Recovery.Progress {
   private final Lanes lanes;
   private final Librarian librarian;
   private final Recovery recovery;
+  private final Vigil vigil;
+  private final ClockWatch clockWatch;
   private final Agreement agreement;
   private long historyGoneMicros = Peers.LONG_AGO;
   private boolean isDelivering;
@@ -50,18 +51,19 @@ final class Run implements Recovery.Progress {
     List<Ballot> votes = restore(entries);
     // If the archive no longer joins the snapshot, cuts that the vote log let go of are lost.
     boolean isIntact = voteLog.wasIntact() && chain.tip().cut().view() >= archive.newestView();
-    Recovery.Memory memory =
-        new Recovery.Memory(isIntact, chain.tip().cut().view(), Set.copyOf(votes));
-    recovery =
-        new Recovery(
-            context, certificates, voteLog, memory, host.random().nextLong(1, Long.MAX_VALUE));
+    long nonce = host.random().nextLong(Long.MIN_VALUE, Message.Ask.POLL.nonce());
+    recovery = new Recovery(context, certificates, voteLog, isIntact, nonce);
+    VoteRecord record = new VoteRecord(context.self(), chain.tip().cut().view(), votes);
+    vigil = new Vigil(context, application, order, archive, recovery, record);
+    clockWatch = new ClockWatch(context, order);
     lanes = new Lanes(context, application, order, delivery);
     librarian = new Librarian(context, chain, order.blocks(), archive);
-    agreement = new Agreement(context, order, lanes, voteLog, recovery, this::onCertified);
+    agreement = new Agreement(context, order, lanes, voteLog, recovery, vigil, this::onCertified);
     agreement.restore(votes);
   }
 
-  void begin() {
+  void begin(long votedView) {
+    vigil.expectVoteIn(votedView);
     context.loop().after(0, this::onTick);
   }
 
@@ -69,7 +71,15 @@ final class Run implements Recovery.Progress {
     switch (message) {
       case Message.Vote vote -> agreement.onVotes(peer, vote.votes());
       case Message.Proposal proposal -> agreement.onProposal(peer, proposal);
-      case Message.Appeal appeal -> agreement.onAppeal(peer, appeal);
+      case Message.Appeal appeal -> {
+        clockWatch.onReport(peer, appeal.clockMs(), /* isPolled= */ false);
+        agreement.onAppeal(peer, appeal);
+      }
+      case Message.Sighting sighting -> vigil.onSighting(peer, sighting.votes());
+      case Message.Twin _ -> vigil.twins().onTold(peer);
+      case Message.Ask _, Message.WantCuts _, Message.WantBlocks _
+          when !context.peers().mayAsk(peer) ->
+          context.counters().count("requests_refused");
       case Message.Presence presence -> agreement.onPresence(peer, presence);
       case Message.Decline decline -> agreement.onDecline(peer, decline);
       case Message.Ask ask -> onAsk(peer, ask);
@@ -90,6 +100,10 @@ final class Run implements Recovery.Progress {
     }
   }
 
+  void onTwin(int peer) {
+    vigil.twins().onSeen(peer);
+  }
+
   void offer() {
     if (recovery.mayVote()) {
       lanes.offer();
@@ -106,8 +120,10 @@ final class Run implements Recovery.Progress {
   }
 
   void jumpTo(Anchor anchor) {
-    chain.restartFrom(anchor);
-    delivery.replayArchive();
+    if (vigil.admits(anchor.cut())) {
+      chain.restartFrom(anchor);
+      delivery.replayArchive();
+    }
   }
 
   void pruneBelow(long height) {
@@ -126,6 +142,8 @@ final class Run implements Recovery.Progress {
         agreement.leader(),
         chain.delivered().height(),
         certificates.certifiedHeight(),
+        vigil.record().syncedView(),
+        new Warnings(vigil.twins().current(), clockWatch.differing(), clockWatch.leadMs()),
         context.counters().snapshot());
   }
 
@@ -172,6 +190,9 @@ final class Run implements Recovery.Progress {
   }
 
   private void onTick() {
+    if (context.peers().isMuted()) {
+      return;
+    }
     context.loop().after(TICK_MICROS, this::onTick);
     deliver();
     Standing before = recovery.standing();
@@ -182,6 +203,7 @@ final class Run implements Recovery.Progress {
     delivery.syncIfDue(recovery.hasPassedFence());
     agreement.onTick();
     lanes.onTick();
+    clockWatch.onTick(recovery.mayVote());
     if (lanes.fetcher().isHistoryGone()
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();
@@ -190,19 +212,25 @@ final class Run implements Recovery.Progress {
   }
 
   private void onAsk(int peer, Message.Ask ask) {
+    context.peers().onAsk(peer, ask);
     if (ask.isJoining()) {
       agreement.hurry();
+      vigil
+          .sightings()
+          .of(peer)
+          .filter(_ -> context.peers().knowsNewFrames(peer))
+          .ifPresent(votes -> context.peers().reply(peer, new Message.Sighting(votes)));
     }
     context
         .peers()
-        .send(
+        .reply(
             peer,
             new Message.Answer(
                 ask.nonce(), recovery.standing(), certificates.frontier(), order.clocks().ownMs()));
   }
 
   private void onAnswer(int peer, Message.Answer answer) {
-    order.clocks().onReport(peer, answer.clockMs());
+    clockWatch.onReport(peer, answer.clockMs(), answer.nonce() == Message.Ask.POLL.nonce());
     if (agreement.takeCertificates(peer, answer.certificates())) {
       recovery.onAnswer(peer, answer);
     }
@@ -227,13 +255,16 @@ final class Run implements Recovery.Progress {
     if (isDelivering) {
       return;
     }
+    vigil.decide();
+    if (context.peers().isMuted()) {
+      return;
+    }
     isDelivering = true;
-    chain.decide();
     delivery.deliver(
         cut -> {
           context.pace().onFinal(cut.cut().height(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
-          agreement.onFinalCut();
+          agreement.onFinalCut(cut.cut().height());
           application.onFinal(cut);
         });
     isDelivering = false;

@@ -6,6 +6,7 @@ import java.util.Map;
  * Where consensus stands.
  *
  * @param finalHeight the last height handed to the application
+ * @param votedView the highest view in which the disk holds a vote of this run's, or 0
  * @param counters running totals since the start, by a name fit for metrics. A stage's total time
  *     ends in {@code _micros}, beside its {@code _count}.
  */
@@ -15,4 +16,6 @@ public record Status(
     int leader,
     long finalHeight,
     long certifiedHeight,
+    long votedView,
+    Warnings warnings,
     Map<String, Long> counters) {}

@@ -8,7 +8,7 @@ import tollgate.crypto.Committee;
 /** The arithmetic of views: a term is a run of views with one leader. */
 public final class Terms {
   /** How far past our own view we keep what peers say. */
-  private static final int NEAR_VIEWS = 64;
+  static final int NEAR_VIEWS = 64;
 
   private final int termViews;
   private final int aheadViews;

@@ -13,18 +13,17 @@ import tollgate.crypto.Votes;
 
 /** The voting rules, on which safety rests. Each vote is on disk before it leaves. */
 final class Voter {
-  /** How far a cut's time may be ahead of our clock. */
-  private static final long EARLY_MS = 500;
-
   private final Context context;
   private final Order order;
   private final VoteLog voteLog;
   private final OwnVotes ownVotes;
+  private final VoteRecord record;
   private final NavigableMap<Long, Hash> notarizeVotes = new TreeMap<>();
   private final NavigableSet<Long> skipVotes = new TreeSet<>();
   private long lastFinalizeVote;
 
-  Voter(Context context, Order order, VoteLog voteLog, OwnVotes ownVotes) {
+  Voter(Context context, Order order, VoteLog voteLog, OwnVotes ownVotes, VoteRecord record) {
+    this.record = record;
     this.context = context;
     this.order = order;
     this.voteLog = voteLog;
@@ -130,8 +129,7 @@ final class Voter {
     if (parent == null
         || !mayBuildOn(cut.parent(), cut.view())
         || cut.height() != parent.height() + 1
-        || cut.timeMs() <= parent.timeMs()
-        || !order.clocks().eitherHasReached(cut.timeMs() - EARLY_MS)) {
+        || !order.clocks().allowsStep(parent.timeMs(), cut.timeMs())) {
       return Optional.empty();
     }
     return order.blocks().getAll(cut.blocks()).filter(_ -> hasRisingSequences(cut));
@@ -147,8 +145,10 @@ final class Voter {
 
   private void cast(Ballot ballot) {
     remember(ballot);
+    record.onCast(ballot);
     voteLog.append(new VoteLog.Entry.Cast(ballot));
     Votes vote = ownVotes.sign(ballot);
+    voteLog.whenSynced(() -> record.onSynced(ballot));
     voteLog.whenSynced(() -> ownVotes.send(vote));
   }
 }

@@ -40,7 +40,9 @@ final class FormatsTest {
           new Message.Answer(-1, Standing.INTACT, VOTES, 1000),
           new Message.WantCuts(CUT.link(), 4),
           new Message.Cuts(List.of(CUT), 2),
-          new Message.WantBlocks(List.of(new Message.Wanted(5, CUT.blocks()))));
+          new Message.WantBlocks(List.of(new Message.Wanted(5, CUT.blocks()))),
+          new Message.Sighting(VOTES.getFirst()),
+          new Message.Twin());
 
   private static Block block(byte[] payload) {
     return Block.sign(1, 2, payload, new Domain(Hash.ZERO, 0), FakeSignatures.signer(1));

@@ -1,0 +1,179 @@
+package tollgate.consensus;
+
+import java.lang.System.Logger.Level;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Asks peers in turn for their clocks, and says in the log when clocks are wrong. */
+final class ClockWatch {
+  private static final System.Logger LOG = System.getLogger(ClockWatch.class.getName());
+
+  /** How often a validator that needs everyone's clock asks each. */
+  private static final long ROUND_MICROS = 3_000_000;
+
+  private static final long IDLE_ASK_MICROS = 1_000_000;
+  private static final long REVIEW_MICROS = 1_000_000;
+  private static final long REPEAT_MICROS = 60_000_000;
+  private static final long PEER_OFF_MS = 2_000;
+
+  /** The time of a final cut is a little old, and more so under faults. */
+  private static final long LEDGER_OFF_MS = 5_000;
+
+  private static final long NOT_ASKED = Long.MAX_VALUE;
+  private static final int NAMED_MAX = 10;
+
+  private final Context context;
+  private final Order order;
+  private final Clocks clocks;
+  private final long[] askedMicros;
+
+  /** How late each peer's last report may have been. A late one must not pass for a slow clock. */
+  private final long[] doubtMs;
+
+  private int nextToAsk;
+  private long lastAskMicros;
+  private long reviewedMicros;
+  private long reviewedOwnMs;
+  private long reviewedView;
+  private long loggedMicros = Peers.LONG_AGO;
+  private long lastLeadMs;
+  private long leadMs;
+  private List<Integer> differing = List.of();
+
+  ClockWatch(Context context, Order order) {
+    this.context = context;
+    this.order = order;
+    this.clocks = order.clocks();
+    askedMicros = new long[context.committee().size()];
+    doubtMs = new long[askedMicros.length];
+    Arrays.fill(askedMicros, NOT_ASKED);
+    nextToAsk = context.self();
+    lastAskMicros = context.nowMicros();
+    reviewedMicros = lastAskMicros;
+    reviewedOwnMs = clocks.ownMs();
+  }
+
+  /** The peers whose clocks are seconds from ours. */
+  List<Integer> differing() {
+    return differing;
+  }
+
+  /** How far our clock is ahead of the time of new cuts, or 0 if it is near. */
+  long leadMs() {
+    return leadMs;
+  }
+
+  /** Takes a clock from any message. {@code isPolled} says that it answers a question of ours. */
+  void onReport(int peer, long clockMs, boolean isPolled) {
+    long beforeMs = clocks.readingMs(peer);
+    clocks.onReport(peer, clockMs);
+    if (isPolled && askedMicros[peer] != NOT_ASKED) {
+      doubtMs[peer] = context.microsSince(askedMicros[peer]) / 1000;
+      askedMicros[peer] = NOT_ASKED;
+    } else if (Math.abs(clocks.readingMs(peer) - beforeMs) > Clocks.EARLY_MS) {
+      doubtMs[peer] = Long.MAX_VALUE / 2;
+    }
+  }
+
+  void onTick(boolean isVoting) {
+    long gapMicros = ROUND_MICROS / askedMicros.length;
+    gapMicros = needsAllClocks() ? gapMicros : Math.max(gapMicros, IDLE_ASK_MICROS);
+    lastAskMicros = Math.max(lastAskMicros, context.nowMicros() - gapMicros - ROUND_MICROS / 30);
+    while (isVoting && context.microsSince(lastAskMicros) >= gapMicros) {
+      lastAskMicros += gapMicros;
+      askNext();
+    }
+    if (context.microsSince(reviewedMicros) >= REVIEW_MICROS) {
+      review();
+    }
+  }
+
+  /** A leader does, and the next one, and whoever suspects that the leader holds time back. */
+  private boolean needsAllClocks() {
+    long term = context.terms().termOf(order.certificates().currentView());
+    return context.terms().leaderOfTerm(term) == context.self()
+        || context.terms().leaderOfTerm(term + 1) == context.self()
+        || leadMs > 0;
+  }
+
+  private void askNext() {
+    nextToAsk = (nextToAsk + 1) % askedMicros.length;
+    if (context.peers().isLinked(nextToAsk)) {
+      askedMicros[nextToAsk] = Math.min(askedMicros[nextToAsk], context.nowMicros());
+      context.peers().send(nextToAsk, Message.Ask.POLL);
+    }
+  }
+
+  private void review() {
+    long ownMs = clocks.ownMs();
+    long jumpMs = ownMs - reviewedOwnMs - context.microsSince(reviewedMicros) / 1000;
+    if (Math.abs(jumpMs) > PEER_OFF_MS) {
+      warn("this validator's clock has jumped " + describe(jumpMs, "forward", "back"));
+    }
+    reviewedOwnMs = ownMs;
+    reviewedMicros = context.nowMicros();
+    List<Integer> differed = differing;
+    long ledMs = leadMs;
+    differing = clocks.known().filter(peer -> errorMs(peer) != 0).boxed().toList();
+    measureLead(ownMs);
+    boolean isNews = !differed.containsAll(differing) || Long.signum(ledMs) != Long.signum(leadMs);
+    long quietMicros = isNews ? 3 * REVIEW_MICROS : REPEAT_MICROS;
+    if (differing.isEmpty() && leadMs == 0) {
+      if (!differed.isEmpty() || ledMs != 0) {
+        LOG.log(Level.INFO, "the clocks agree again");
+      }
+    } else if (context.microsSince(loggedMicros) >= quietMicros) {
+      loggedMicros = context.nowMicros();
+      report();
+    } else if (isNews) {
+      loggedMicros = Math.min(loggedMicros, context.nowMicros() + quietMicros - REPEAT_MICROS);
+    }
+  }
+
+  /** Only while cuts keep coming, and twice in a row, since the first after a stall is old. */
+  private void measureLead(long ownMs) {
+    Cut tip = order.chain().tip().cut();
+    boolean isMoving = tip.view() > reviewedView && order.chain().isLinkedUp();
+    long nowLeadMs = isMoving ? ownMs - tip.timeMs() : 0;
+    if (isMoving) {
+      boolean isOff = Math.min(Math.abs(nowLeadMs), Math.abs(lastLeadMs)) > LEDGER_OFF_MS;
+      leadMs = isOff ? nowLeadMs : 0;
+    }
+    lastLeadMs = nowLeadMs;
+    reviewedView = tip.view();
+  }
+
+  private long errorMs(int peer) {
+    long errorMs = clocks.readingMs(peer) - clocks.ownMs();
+    return errorMs > PEER_OFF_MS || errorMs + doubtMs[peer] < -PEER_OFF_MS ? errorMs : 0;
+  }
+
+  private void report() {
+    if (leadMs != 0) {
+      warn(
+          "this validator's clock is %s the time of new cuts. That time waits for a quorum's clocks"
+                  .formatted(describe(leadMs, "ahead of", "behind"))
+              + " and never goes back");
+    }
+    if (!differing.isEmpty()) {
+      warn(
+          "%d of the %d clocks that this validator has read differ from its own: %s"
+              .formatted(
+                  differing.size(),
+                  clocks.known().count() - 1,
+                  differing.stream()
+                      .limit(NAMED_MAX)
+                      .map(i -> "validator " + i + " is " + describe(errorMs(i), "ahead", "behind"))
+                      .collect(Collectors.joining(", "))));
+    }
+  }
+
+  private static String describe(long ms, String ifPositive, String ifNegative) {
+    return Math.round(Math.abs(ms) / 1e3) + " s " + (ms > 0 ? ifPositive : ifNegative);
+  }
+
+  private static void warn(String trouble) {
+    LOG.log(Level.WARNING, "clock trouble: " + trouble);
+  }
+}
