@@ -14,6 +14,7 @@ public final class Decoder {
   private final byte[] buffer;
   private final int end;
   private int position;
+  private long itemsLeft = Long.MAX_VALUE;
 
   public Decoder(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -31,6 +32,12 @@ public final class Decoder {
     T value = read.apply(in);
     in.finish();
     return value;
+  }
+
+  /** Limits the items of all lists together. One byte can make an item that takes fifty. */
+  public Decoder withItemsMax(long itemsMax) {
+    itemsLeft = itemsMax;
+    return this;
   }
 
   public int u8() {
@@ -124,6 +131,10 @@ public final class Decoder {
 
   public <T> List<T> list(int countMax, Function<Decoder, T> readItem) {
     int count = count(countMax);
+    itemsLeft -= count;
+    if (itemsLeft < 0) {
+      throw new MalformedException("the lists hold too many items in all");
+    }
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       items.add(readItem.apply(this));

@@ -12,6 +12,9 @@ public interface Network {
   /** Receives frames on the loop. */
   interface Receiver {
     void onFrame(int peer, byte[] frame);
+
+    /** Two processes take turns to link under this peer's key, and one of them just has. */
+    default void onTwin(int peer) {}
   }
 
   /** Queues a frame. The same array may go to many peers, so no one may change it. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import tollgate.api.http.Crowd;
 import tollgate.api.http.Router;
 import tollgate.consensus.Status;
+import tollgate.consensus.Warnings;
 import tollgate.schema.Json;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
@@ -71,12 +72,23 @@ final class MetricsRoute {
         "validators that do not announce the next rules",
         status.rules().awaited().size());
     text.gauge("held_back_lanes", "lanes left out for misconduct", status.heldBackLanes().size());
+    text.gauge("forked", "1 if it has stopped at a fork", status.phase() == Phase.FORKED ? 1 : 0);
     Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));
   }
 
   private static void addConsensus(Text text, Status consensus) {
     text.gauge("view", "the current view of consensus", consensus.view());
     text.gauge("final_height", "the last final cut", consensus.finalHeight());
+    Warnings warnings = consensus.warnings();
+    text.gauge("twins", "validators whose keys run in two places", warnings.twins().size());
+    text.gauge(
+        "differing_clocks",
+        "peers whose clocks are seconds off",
+        warnings.differingClocks().size());
+    text.gauge(
+        "clock_lead_seconds",
+        "over the time of new cuts, or 0 if near",
+        seconds(warnings.clockLeadMs() * 1000));
     new TreeMap<>(consensus.counters())
         .forEach((name, value) -> text.counter("consensus_" + name, name.replace('_', ' '), value));
   }

@@ -1,5 +1,7 @@
 package tollgate.api;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -78,7 +80,29 @@ final class StatusRoutes {
         status.rules().inForce(),
         status.rules().supported(),
         status.rules().awaited(),
+        warningsOf(status),
         phase == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(phase)));
+  }
+
+  private static List<Status.Warning> warningsOf(ValidatorStatus status) {
+    List<Status.Warning> all = new ArrayList<>();
+    List<Integer> twins = status.warnings().twins();
+    if (!twins.isEmpty()) {
+      all.add(new Status.Warning("twin", "these validators' keys run in two places", twins));
+    }
+    long leadMs = status.warnings().clockLeadMs();
+    if (leadMs != 0) {
+      String message =
+          "this validator's clock is %d s %s the time of new cuts"
+              .formatted(Math.abs(leadMs) / 1000, leadMs > 0 ? "ahead of" : "behind");
+      all.add(new Status.Warning("clock", message, List.of(status.index())));
+    }
+    List<Integer> clocks = status.warnings().differingClocks();
+    if (!clocks.isEmpty()) {
+      all.add(
+          new Status.Warning("clock", "these validators' clocks differ from this one's", clocks));
+    }
+    return all;
   }
 
   /** Cuts as they are certified. A client that is slower than they come misses some. */

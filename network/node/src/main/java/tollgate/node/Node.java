@@ -8,11 +8,13 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
+import tollgate.consensus.Status;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
@@ -22,6 +24,7 @@ import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ReferenceRegions;
+import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.ThreadLoop;
@@ -40,6 +43,7 @@ import tollgate.validator.Validator;
 final class Node {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final long STOP_SECONDS_MAX = 5;
+  private static final long MARK_MICROS = 1_000_000;
   private static final long SERVING_POLL_MICROS = 100_000;
 
   private final DataFolder data;
@@ -83,10 +87,13 @@ final class Node {
                 files.seat().member().region(),
                 network.networkId(),
                 config.data()));
+    VoteMark mark = files.voteMark();
     loop.after(
         0,
         () -> {
+          validator.expectVoteIn(mark.read());
           validator.start();
+          keepMarking(mark);
           mesh.start(validator);
           new Pulse(loop, validator).start();
         });
@@ -127,6 +134,15 @@ final class Node {
     }
     loop.close();
     data.close();
+  }
+
+  private void keepMarking(VoteMark mark) {
+    long view =
+        Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
+    loop.work(
+        Loop.Worker.BULK,
+        () -> mark.write(view),
+        () -> loop.after(MARK_MICROS, () -> keepMarking(mark)));
   }
 
   private void countDownWhenServing(CountDownLatch serving) {

@@ -17,6 +17,7 @@ import tollgate.crypto.PublicKey;
  * @param rules the version in force, or 0 while it has yet to load its state
  * @param rulesSupported the newest version that its release has
  * @param switchAwaits while the next rules are being announced, the validators that do not
+ * @param warnings what its operator should mend, though it runs on
  * @param error present unless it is ready
  */
 public record Status(
@@ -35,6 +36,7 @@ public record Status(
     long rules,
     long rulesSupported,
     List<PublicKey> switchAwaits,
+    List<Warning> warnings,
     Optional<Problem> error) {
   /** Those of a validator of release 0.3.0. */
   private static final long RULES_UNSTATED = 3;
@@ -43,6 +45,16 @@ public record Status(
   public record Gap(long fromHeight, long toHeight) {
     private static Gap fromJson(JsonValue json) {
       return new Gap(json.get("fromHeight").nat(), json.get("toHeight").nat());
+    }
+  }
+
+  /** {@code code} is {@code twin} or {@code clock}, and {@code validators} are those at fault. */
+  public record Warning(String code, String message, List<Integer> validators) {
+    private static Warning fromJson(JsonValue json) {
+      return new Warning(
+          json.get("code").text(),
+          json.get("message").text(),
+          json.get("validators").list(index -> (int) index.nat()));
     }
   }
 
@@ -65,6 +77,7 @@ public record Status(
         json.find("switchAwaits")
             .map(all -> all.list(key -> key.textAs(PublicKey::fromHex)))
             .orElse(List.of()),
+        json.find("warnings").map(all -> all.list(Warning::fromJson)).orElse(List.of()),
         json.find("error").map(_ -> Problem.fromJson(json)));
   }
 }

@@ -89,7 +89,7 @@ final class Keeper {
     history.add(records, () -> {});
   }
 
-  void onFrame(int peer, byte[] frame, Recovery recovery) {
+  void onFrame(int peer, byte[] frame, Recovery recovery, ForkWatch forkWatch) {
     Message message;
     try {
       message = Decoder.whole(frame, Message::decode);
@@ -104,7 +104,10 @@ final class Keeper {
       case Message.HistoryRequest request -> server.onRequest(peer, request);
       case Message.HistorySlice slice -> backfill.onSlice(peer, slice);
       case Message.CertificateRequest request -> server.onRequest(peer, request);
-      case Message.CertificateReply reply -> oldCertificates.onReply(peer, reply);
+      case Message.CertificateReply reply -> {
+        forkWatch.onClaim(peer, reply.votes());
+        oldCertificates.onReply(peer, reply);
+      }
     }
   }
 }

@@ -15,7 +15,8 @@ public enum Phase {
   FILLING("this validator serves new deployments, and is still fetching old receipts"),
   READY("this validator is ready"),
   STALE("this validator has seen no certified cut for some seconds, and may be cut off"),
-  DRIFTED("this validator's result differed from the network's, and it is rebuilding its state");
+  DRIFTED("this validator's result differed from the network's, and it is rebuilding its state"),
+  FORKED("this validator has seen conflicting certificates, which prove a fork, and has stopped");
 
   private final String meaning;
 

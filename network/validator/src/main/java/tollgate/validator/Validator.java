@@ -6,15 +6,18 @@ import static java.lang.System.Logger.Level.INFO;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Block;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.FinalCut;
+import tollgate.consensus.Fork;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signer;
+import tollgate.crypto.Votes;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
@@ -69,6 +72,8 @@ public final class Validator implements Network.Receiver {
   private final Publisher publisher;
   private final Receipts receipts;
   private final StateReads reads;
+  private final ForkWatch forkWatch;
+  private final ForkEvidence evidence;
   private boolean isConsensusStarted;
   private boolean hasDrifted;
   private long prunedHeight;
@@ -90,6 +95,8 @@ public final class Validator implements Network.Receiver {
     switcher = new Switcher(host, committee, signer, policy);
     Peers peers = new Peers(host, committee, self);
     keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
+    forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
+    evidence = new ForkEvidence(host, committee.size(), self);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
     lane = new Lane(host, committee.size(), self, executor, metrics, new Proposing());
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
@@ -107,7 +114,17 @@ public final class Validator implements Network.Receiver {
     Consensus.format(disk);
   }
 
+  /** Before the start: see {@link Consensus#expectVoteIn}. */
+  public void expectVoteIn(long view) {
+    consensus.expectVoteIn(view);
+  }
+
   public void start() {
+    evidence.open();
+    if (evidence.isHeld()) {
+      return;
+    }
+    forkWatch.crossCheck();
     recovery.start();
     keeper.history.open();
     host.loop().after(TICK_MICROS, this::tick);
@@ -119,7 +136,15 @@ public final class Validator implements Network.Receiver {
   }
 
   @Override
+  public void onTwin(int peer) {
+    consensus.onTwin(peer);
+  }
+
+  @Override
   public void onFrame(int peer, byte[] frame) {
+    if (evidence.isHeld()) {
+      return;
+    }
     if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
       consensus.onFrame(peer, frame);
     } else if (frame[0] == Endorsement.KIND) {
@@ -127,7 +152,7 @@ public final class Validator implements Network.Receiver {
     } else if (Announcement.isFrame(frame)) {
       switcher.onFrame(peer, frame);
     } else {
-      keeper.onFrame(peer, frame, recovery);
+      keeper.onFrame(peer, frame, recovery, forkWatch);
     }
   }
 
@@ -165,6 +190,9 @@ public final class Validator implements Network.Receiver {
   }
 
   public Phase phase() {
+    if (evidence.isHeld()) {
+      return Phase.FORKED;
+    }
     if (executor.ledger().isEmpty()) {
       return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
     }
@@ -193,7 +221,11 @@ public final class Validator implements Network.Receiver {
   }
 
   private void tick() {
+    if (evidence.isHeld()) {
+      return;
+    }
     host.loop().after(TICK_MICROS, this::tick);
+    forkWatch.tick();
     if (freshness.phase() == Phase.READY) {
       recovery.onPresentReached();
     }
@@ -237,6 +269,10 @@ public final class Validator implements Network.Receiver {
   }
 
   private void onCertified(Certified certified) {
+    if (evidence.isHeld()) {
+      return;
+    }
+    forkWatch.onCertified(certified);
     freshness.onCertified(certified.proofOf(certified.cuts().size() - 1));
     // This only queues a write. It comes first so that whoever hears of a receipt can find it.
     keeper.keep(certified);
@@ -250,6 +286,12 @@ public final class Validator implements Network.Receiver {
     hasDrifted = true;
     host.loop().work(Loop.Worker.BULK, () -> drift.keepEvidence(host.disk()), () -> {});
     recovery.onDrift(drift.height());
+  }
+
+  private void onFork(Fork fork) {
+    consensus.stop();
+    Stream<Votes> all = Stream.concat(fork.certificates().stream(), forkWatch.newest().stream());
+    evidence.keep(new Fork(fork.summary(), all.distinct().toList()));
   }
 
   /** What consensus sees. */
@@ -278,7 +320,18 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public void onOldCheckpoint(int peer, Votes claimed) {
+      forkWatch.onClaim(peer, claimed);
+    }
+
+    @Override
+    public void onFork(Fork fork) {
+      Validator.this.onFork(fork);
+    }
+
+    @Override
     public void onCheckpoint(Certificate certificate) {
+      forkWatch.onClaim(self, certificate.votes());
       freshness.onNetworkCertified(
           certificate.ballot().number(), consensus.isReady(), executor.executedHeight());
       door.onNetworkCertified(certificate.ballot().number());
@@ -329,6 +382,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void dropLedger() {
+      forkWatch.crossCheck();
       executor.uninstall();
       certifier.restartFrom(executor.executedHeight());
       freshness.forget();

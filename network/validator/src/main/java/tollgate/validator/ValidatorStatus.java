@@ -3,6 +3,7 @@ package tollgate.validator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Status;
+import tollgate.consensus.Warnings;
 import tollgate.protocol.Checkpoint;
 import tollgate.validator.history.Coverage;
 import tollgate.validator.rules.RulesStatus;
@@ -29,6 +30,10 @@ public record ValidatorStatus(
     int mempool,
     List<Integer> heldBackLanes,
     RulesStatus rules) {
+
+  public Warnings warnings() {
+    return consensus == null ? Warnings.NONE : consensus.warnings();
+  }
 
   /** The certified height, or 0. */
   public long height() {

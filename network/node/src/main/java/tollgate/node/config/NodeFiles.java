@@ -40,6 +40,10 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
     return Rulebooks.of(network.firstRules(), System.currentTimeMillis());
   }
 
+  public VoteMark voteMark() {
+    return new VoteMark(config.key(), network.fingerprint());
+  }
+
   public DataFolder openData() throws IOException {
     return DataFolder.open(config.data(), network.fingerprint(), key.identity());
   }
@@ -55,6 +59,7 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
             "already-formatted",
             config.data() + " is in use. Format only once, before a new network's first start.");
       }
+      voteMark().delete();
       Validator.format(data.disk());
     }
   }

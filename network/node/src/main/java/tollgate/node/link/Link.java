@@ -26,7 +26,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     /** Returns the peer that a hello proves, or throws {@link MalformedException}. */
     int authenticate(Link link, byte[] hello, byte[] certificate);
 
-    void onLinked(Link link);
+    void onLinked(Link link, byte[] certificate);
 
     void onFrame(int peer, byte[] frame);
 
@@ -135,7 +135,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         } else if (peer == NOBODY) {
           peer = owner.authenticate(this, frame, peerCertificate());
           liftDeadline();
-          owner.onLinked(this);
+          owner.onLinked(this, peerCertificate());
         } else {
           owner.onFrame(peer, frame);
         }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -44,6 +45,7 @@ public final class Mesh implements Network {
   private final Dialer dialer;
   private final Link.Shared shared;
   private final LinkReport report;
+  private final Processes processes;
   private final @Nullable Link[] links;
   private final long[] linkedMicros;
   private final @Nullable Link[] retired;
@@ -65,6 +67,7 @@ public final class Mesh implements Network {
     links = new Link[committee.size()];
     linkedMicros = new long[committee.size()];
     retired = new Link[committee.size()];
+    processes = new Processes(committee.size());
     SplittableRandom random = new SplittableRandom();
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
     report = new LinkReport(loop, this, self, committee.size());
@@ -209,17 +212,24 @@ public final class Mesh implements Network {
     }
 
     @Override
-    public void onLinked(Link link) {
+    public void onLinked(Link link, byte[] certificate) {
       Link old = links[link.peer()];
-      Link spare = old == null || replaces(link, old) ? old : link;
+      boolean isAnother = processes.onLinked(link.peer(), Hash.of(certificate));
+      Link spare = old == null || isAnother || replaces(link, old) ? old : link;
       if (spare != link) {
         links[link.peer()] = link;
         linkedMicros[link.peer()] = loop.nowMicros();
         report.onLinked();
       }
       endHandshake(link);
-      if (spare != null) {
+      if (spare != null && isAnother) {
+        // If that process lives, it will dial again, and so show itself.
+        spare.close("another process has linked with its key");
+      } else if (spare != null) {
         retire(spare);
+      }
+      if (isAnother && processes.areTwins(link.peer())) {
+        loop.guard(() -> receiver.onTwin(link.peer()));
       }
     }
 

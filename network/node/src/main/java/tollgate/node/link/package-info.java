@@ -16,6 +16,9 @@
  * heartbeats. Dials keep to a {@link tollgate.node.link.DialPace}, and patience grows with the
  * committee ({@link tollgate.node.link.Deadlines}).
  *
+ * <p><b>Twins.</b> A link from another process with the same key closes the old one at once. If
+ * both live they take turns, which {@link tollgate.node.link.Processes} notices.
+ *
  * <p><b>Memory</b> is bounded for each link and for all together, in both directions: see {@link
  * tollgate.node.link.Outbox} and {@link tollgate.node.link.Inbox}.
  */

@@ -100,6 +100,35 @@ class MeshTest {
   }
 
   @Test
+  void twoProcessesWithOneKeyAreNoticedAndBothAreReached() throws Exception {
+    Roster roster = Station.roster(2);
+    Station peer = station(roster, 0);
+    peer.start(
+        new Network.Receiver() {
+          @Override
+          public void onFrame(int from, byte[] frame) {}
+
+          @Override
+          public void onTwin(int twin) {
+            peer.mesh.send(twin, new byte[] {7});
+          }
+        });
+    Station first = station(roster, 1).start();
+    Station second = keep(new Station(roster, key(1), elsewhere())).start();
+    Station.await(() -> !first.arrivals.isEmpty() && !second.arrivals.isEmpty());
+    assertThat(first.arrivals).containsOnly(new Arrival(0, Bytes.wrap(new byte[] {7})));
+  }
+
+  @Test
+  void restartsAreNotTakenForTwins() {
+    Processes processes = new Processes(1);
+    for (String process : List.of("a", "a", "b", "a", "c", "d", "e", "e")) {
+      processes.onLinked(0, Hash.ofText(process));
+      assertThat(processes.areTwins(0)).isFalse();
+    }
+  }
+
+  @Test
   void aNewLinkReplacesOneWhoseOtherEndWentSilent() throws Exception {
     Roster roster = Station.roster(2);
     List<Station> pair = linkedPair(roster);

@@ -38,6 +38,10 @@ public final class Backfill {
   public static final int HEIGHTS_PER_CERTIFICATE = 32;
 
   static final int BATCH_BYTES_MAX = 64 << 20;
+
+  /** A batch is decoded before it can be checked, and a liar's must not fill the heap. */
+  private static final int BATCH_ITEMS_MAX = 2 << 20;
+
   private static final long TIMEOUT_MICROS = 2_000_000;
   private static final int SERVERS_IN_TURN = 8;
 
@@ -267,7 +271,7 @@ public final class Backfill {
     Hash wanted = topHash;
     long lastCertified = Long.MAX_VALUE;
     try {
-      for (Decoder in = new Decoder(batch); in.remaining() > 0; ) {
+      for (Decoder in = new Decoder(batch).withItemsMax(BATCH_ITEMS_MAX); in.remaining() > 0; ) {
         CutRecord record = CutRecord.decode(in);
         Votes votes =
             lastCertified - record.height() >= HEIGHTS_PER_CERTIFICATE ? record.votes() : null;

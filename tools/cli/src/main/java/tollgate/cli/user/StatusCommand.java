@@ -13,6 +13,7 @@ import tollgate.cli.Console;
 import tollgate.client.Client;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Status;
 
 @Command(name = "status", description = "Asks every validator how it is. Fails if none is ready.")
 final class StatusCommand implements Action {
@@ -21,7 +22,13 @@ final class StatusCommand implements Action {
   @Mixin Target target;
 
   private record Row(
-      int index, String region, String api, String phase, boolean ready, long height) {}
+      int index,
+      String region,
+      String api,
+      String phase,
+      boolean ready,
+      long height,
+      List<Status.Warning> warnings) {}
 
   @Override
   public int run(Console console) throws IOException {
@@ -40,6 +47,8 @@ final class StatusCommand implements Action {
         lines.add(
             "%4s  %-10s %-12s height %-9s %s"
                 .formatted(row.index(), row.region(), row.phase(), row.height(), row.api()));
+        row.warnings()
+            .forEach(it -> lines.add("      warning: " + it.message() + " " + it.validators()));
       }
       console.result(
           Json.object("networkId", client.network().networkId(), "validators", rows),
@@ -56,7 +65,10 @@ final class StatusCommand implements Action {
         .validator(index)
         .status()
         .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
-        .thenApply(said -> new Row(index, region, api, said.phase(), said.ready(), said.height()))
-        .exceptionally(_ -> new Row(index, region, api, "unreachable", false, 0));
+        .thenApply(
+            said ->
+                new Row(
+                    index, region, api, said.phase(), said.ready(), said.height(), said.warnings()))
+        .exceptionally(_ -> new Row(index, region, api, "unreachable", false, 0, List.of()));
   }
 }

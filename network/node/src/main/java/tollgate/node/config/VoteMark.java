@@ -1,0 +1,65 @@
+package tollgate.node.config;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tollgate.codec.Hash;
+
+/**
+ * A file beside the key that says how far the key has voted. A data folder that is restored from a
+ * backup leaves it in place, and so shows itself to be old with no peer's help. It may lag, or be
+ * missing: then it only proves less.
+ */
+public final class VoteMark {
+  private static final System.Logger LOG = System.getLogger(VoteMark.class.getName());
+
+  private final Path path;
+  private final String prefix;
+  private long writtenView;
+  private boolean hasFailed;
+
+  /** {@code network} is the fingerprint of the network file. */
+  public VoteMark(Path keyFile, Hash network) {
+    path = keyFile.resolveSibling(keyFile.getFileName() + ".voted");
+    prefix = "network " + network + " view ";
+  }
+
+  /** The view, or 0 if there is no mark for this network. */
+  public long read() {
+    try {
+      String text = Files.readString(path).strip();
+      return text.startsWith(prefix) ? Long.parseLong(text.substring(prefix.length())) : 0;
+    } catch (IOException | NumberFormatException absentOrTorn) {
+      return 0;
+    }
+  }
+
+  /** Takes a view whose vote is synced in the data folder. One thread at a time may call this. */
+  public void write(long view) {
+    if (view <= writtenView) {
+      return;
+    }
+    writtenView = view;
+    try {
+      Path draft = path.resolveSibling(path.getFileName() + ".new");
+      Files.move(Files.writeString(draft, prefix + view + "\n"), path, ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (!hasFailed) {
+        LOG.log(
+            Level.WARNING,
+            "only peers can tell if this validator's disk is old: cannot write " + e.getMessage());
+      }
+      hasFailed = true;
+    }
+  }
+
+  /** For a network that starts afresh. */
+  void delete() throws IOException {
+    if (read() > 0) {
+      Files.delete(path);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package tollgate.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.codec.Hash;
+
+class VoteMarkTest {
+  @TempDir Path folder;
+
+  @Test
+  void aMarkCountsOnlyWholeAndOnItsOwnNetwork() throws IOException {
+    Path key = folder.resolve("key");
+    VoteMark mark = new VoteMark(key, Hash.ZERO);
+    assertThat(mark.read()).isZero();
+    mark.write(70);
+    mark.write(0);
+    assertThat(new VoteMark(key, Hash.ZERO).read()).isEqualTo(70);
+    assertThat(new VoteMark(key, Hash.ofText("another")).read()).isZero();
+    Files.write(folder.resolve("key.voted"), new byte[] {0, -1});
+    assertThat(mark.read()).isZero();
+  }
+}

@@ -1,0 +1,141 @@
+package tollgate.validator;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tollgate.codec.Hash;
+import tollgate.consensus.Fork;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Votes;
+import tollgate.host.Host;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.execution.Certified;
+import tollgate.validator.history.Backfill;
+import tollgate.validator.history.History;
+import tollgate.validator.pace.Allowance;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+
+/** Holds every checkpoint certificate that peers show against the ones that we have had. */
+final class ForkWatch {
+  private static final int RECENT_MAX = 2048;
+  private static final int LOOKUPS_PER_PEER_PER_SECOND = 2;
+  private static final long ROUND_MICROS = 500_000;
+  private static final int ROUNDS = 16;
+
+  /** A checkpoint's hash, and the certificate that covers it: its own, or a descendant's. */
+  private record Ours(Hash checkpoint, Votes votes) {}
+
+  private final Host host;
+  private final Peers peers;
+  private final History history;
+  private final Consumer<Fork> onFork;
+  private final NavigableMap<Long, Ours> recent = new TreeMap<>();
+  private final List<Allowance> allowances;
+  private long askedHeight = -1;
+  private int roundsLeft;
+  private long roundDueMicros = Long.MIN_VALUE;
+
+  ForkWatch(Host host, Peers peers, History history, Consumer<Fork> onFork) {
+    this.host = host;
+    this.peers = peers;
+    this.history = history;
+    this.onFork = onFork;
+    long now = host.loop().nowMicros();
+    int rate = LOOKUPS_PER_PEER_PER_SECOND;
+    allowances =
+        Stream.generate(() -> new Allowance(rate, 2 * rate, now))
+            .limit(peers.committee().size())
+            .toList();
+  }
+
+  /** The newest certificate that we agree with. */
+  Optional<Votes> newest() {
+    return Optional.ofNullable(recent.lastEntry()).map(entry -> entry.getValue().votes);
+  }
+
+  void onCertified(Certified certified) {
+    certified
+        .cuts()
+        .forEach(
+            cut -> recent.put(cut.height(), new Ours(cut.checkpoint().hash(), certified.votes())));
+    while (recent.size() > RECENT_MAX) {
+      recent.pollFirstEntry();
+    }
+  }
+
+  /** Takes what a peer shows as a checkpoint's certificate. */
+  void onClaim(int peer, Votes theirs) {
+    long height = theirs.ballot().number();
+    Ours ours = recent.get(height);
+    boolean isDoubtful =
+        ours == null
+            ? history.coverage().spanAt(height).isPresent()
+            : !ours.checkpoint.equals(theirs.ballot().digest());
+    if (theirs.ballot().kind() != Ballot.Kind.CHECKPOINT
+        || !isDoubtful
+        || !allowances.get(peer).trySpend(1, host.loop().nowMicros())) {
+      return;
+    }
+    if (ours == null) {
+      lookUp(height, stored -> compare(theirs, stored));
+    } else {
+      compare(theirs, ours);
+    }
+  }
+
+  /**
+   * Has peers show their certificates for the top of our history. A snapshot would otherwise carry
+   * us to another branch with nothing to compare.
+   */
+  void crossCheck() {
+    askedHeight = -1;
+    roundsLeft = ROUNDS;
+  }
+
+  void tick() {
+    if (roundsLeft == 0 || history.span().isEmpty() || host.loop().nowMicros() < roundDueMicros) {
+      return;
+    }
+    if (askedHeight < 0) {
+      long top = history.span().high();
+      askedHeight = top;
+      lookUp(top, ours -> recent.putIfAbsent(top, ours));
+    }
+    List<Integer> linked = peers.linked();
+    if (!linked.isEmpty()) {
+      roundsLeft--;
+      roundDueMicros = host.loop().nowMicros() + ROUND_MICROS;
+      // A peer may lack the certificate of that very height, and then answers with a later one.
+      for (long height : List.of(askedHeight, askedHeight - 2 * Backfill.HEIGHTS_PER_CERTIFICATE)) {
+        int peer = linked.get(host.random().nextInt(linked.size()));
+        peers.send(peer, new Message.CertificateRequest(Math.max(1, height)));
+      }
+    }
+  }
+
+  private void lookUp(long height, Consumer<Ours> onFound) {
+    history.ask(
+        lookups -> lookups.checkpoint(height),
+        answer -> {
+          if (answer instanceof Answer.Given<Optional<CertifiedCheckpoint>>(var found)) {
+            found.map(it -> new Ours(it.checkpoint().hash(), it.votes())).ifPresent(onFound);
+          }
+        });
+  }
+
+  private void compare(Votes theirs, Ours ours) {
+    Ballot ballot = theirs.ballot();
+    if (!ballot.digest().equals(ours.checkpoint) && peers.committee().certify(theirs).isPresent()) {
+      onFork.accept(
+          new Fork(
+              "a quorum certified checkpoint %s at height %d, and a quorum also certified %s there"
+                  .formatted(ballot.digest(), ballot.number(), ours.checkpoint),
+              List.of(theirs, ours.votes)));
+    }
+  }
+}
