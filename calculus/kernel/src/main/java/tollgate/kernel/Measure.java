@@ -42,4 +42,8 @@ public record Measure(int high, int low, long offset, boolean natural, @Nullable
         natural,
         times == null ? null : times.renamed(rename));
   }
+
+  public boolean mentions(int variable) {
+    return high == variable || low == variable || (times != null && times.mentions(variable));
+  }
 }

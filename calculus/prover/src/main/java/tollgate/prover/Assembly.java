@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import tollgate.kernel.Body;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -51,7 +50,7 @@ final class Assembly {
 
   Program program(Map<Integer, ChannelType> importTypes, Imports ledger) {
     List<Header.Open> opens = opens(ledger);
-    List<Integer> slots = new ArrayList<>(draft.parameters());
+    List<Integer> slots = new ArrayList<>(draft.inputs());
     slots.addAll(draft.purses());
     slots.addAll(importTypes.keySet());
     draft.publications().forEach(each -> slots.add(each.variable()));
@@ -64,12 +63,13 @@ final class Assembly {
     Header header =
         new Header(
             draft.parameters().stream().map(this::parameter).toList(),
+            List.copyOf(draft.formulas().all()),
             draft.purses().stream().map(this::name).toList(),
             imports,
             draft.publications().stream().map(this::publication).toList(),
             opens,
             draft.draws().stream().map(this::draw).toList());
-    return new Program(header, over(draft.parameters(), solution.fuel()), body, "");
+    return new Program(header, over(draft.inputs(), solution.fuel()), body, "");
   }
 
   private String name(int variable) {
@@ -106,7 +106,7 @@ final class Assembly {
       return new Header.Draw(draw.purse(), draw.amount());
     }
     Linear need = Objects.requireNonNull(needs.get(draw.variable()));
-    return new Header.Draw(draw.purse(), new Header.Amount.Fuel(over(draft.parameters(), need)));
+    return new Header.Draw(draw.purse(), new Header.Amount.Fuel(over(draft.inputs(), need)));
   }
 
   private SortedMap<Integer, Shape> shapes(List<Route> some) {
@@ -123,18 +123,10 @@ final class Assembly {
 
   /** A form over variables, as one over their places in a list. */
   private static Linear over(List<Integer> variables, Linear form) {
-    IntUnaryOperator place = it -> it == Measure.NONE ? it : variables.indexOf(it);
-    List<Linear.Term> terms = new ArrayList<>();
-    for (Linear.Term term : form.terms()) {
-      Measure old = term.measure();
-      Measure measure =
-          new Measure(
-              place.applyAsInt(old.high()),
-              place.applyAsInt(old.low()),
-              old.offset(),
-              old.natural());
-      terms.add(new Linear.Term(term.coefficient(), measure));
-    }
+    List<Linear.Term> terms =
+        form.terms().stream()
+            .map(it -> new Linear.Term(it.coefficient(), it.measure().renamed(variables::indexOf)))
+            .toList();
     return new Linear(form.constant(), terms);
   }
 

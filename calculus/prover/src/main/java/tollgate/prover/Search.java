@@ -1,5 +1,9 @@
 package tollgate.prover;
 
+import static tollgate.prover.toll.Tactic.COUNTDOWNS;
+import static tollgate.prover.toll.Tactic.PRODUCTS;
+import static tollgate.prover.toll.Tactic.STATE_AT_ITS_LIMIT;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +22,7 @@ import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
+import tollgate.kernel.check.Verdict;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
@@ -28,12 +33,15 @@ import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Sorts;
 import tollgate.prover.lower.Lowering;
 import tollgate.prover.lower.Rewrites;
+import tollgate.prover.toll.Tactic;
 import tollgate.prover.toll.Tolls;
+import tollgate.prover.turns.Countdowns;
 import tollgate.syntax.Source;
 
 /**
  * Looks for a proof of one source: first as it is written, then with the methods of its objects
- * kept apart, and last, if there is no bound or only a loose one, with the {@link Remedies}.
+ * kept apart, and last, if there is no bound or only a loose one, with the {@link Remedies} and
+ * then the {@link Tactic}s.
  */
 final class Search {
   /** Gives an import's type, or objects at that position. */
@@ -47,12 +55,23 @@ final class Search {
   /** Each loop that turns out too long to unroll costs a lowering of the whole source. */
   private static final int LOOSE_ROUTES_MAX = 4;
 
+  /** The tightest first. */
+  private static final List<Set<Tactic>> PLANS =
+      List.of(
+          Set.of(COUNTDOWNS),
+          Set.of(PRODUCTS),
+          Set.of(COUNTDOWNS, PRODUCTS),
+          Set.of(STATE_AT_ITS_LIMIT),
+          Set.of(COUNTDOWNS, STATE_AT_ITS_LIMIT),
+          Set.of(COUNTDOWNS, PRODUCTS, STATE_AT_ITS_LIMIT));
+
   private final Source source;
   private final String text;
   private final Options options;
   private final List<ImportSpec> imports = new ArrayList<>();
   private final Map<Integer, ChannelType> importTypes = new LinkedHashMap<>();
   private Rewrites rewrites = new Rewrites();
+  private Set<Tactic> tactics = Set.of();
   private Flow flow;
 
   /** Of the last flow whose tolls were sought. */
@@ -81,7 +100,8 @@ final class Search {
     return found.proof();
   }
 
-  private record Found(Proof proof, Flow flow, Routes routes, Tolls.Solution solution) {
+  private record Found(
+      Proof proof, Flow flow, Routes routes, Tolls tolls, Tolls.Solution solution) {
     boolean isCheaperThan(Found other) {
       Linear mine = fuelAndUnwrapping();
       return other.fuelAndUnwrapping().covers(mine) && !other.fuelAndUnwrapping().equals(mine);
@@ -103,12 +123,33 @@ final class Search {
       if (!Set.of("unbounded", "checker-refused").contains(objection.code())) {
         throw objection;
       }
-      return remedied(Routes.of(flow, false).all(), null).orElseThrow(() -> objection);
+      return remedied(Routes.of(flow, false).all(), null)
+          .or(() -> planned(PLANS))
+          .orElseThrow(() -> objection);
     }
     List<Route> loose = plain.solution().looseRoutes().stream().distinct().toList();
-    return loose.isEmpty() || loose.size() > LOOSE_ROUTES_MAX
-        ? plain
-        : remedied(loose, plain).orElse(plain);
+    if (loose.isEmpty() || loose.size() > LOOSE_ROUTES_MAX) {
+      return plain;
+    }
+    // Any other loose loop keeps its proof, since a program's hash may own a purse.
+    if (plain.tolls().hasRecurringTimer()) {
+      return planned(List.of(Set.of(COUNTDOWNS))).orElse(plain);
+    }
+    return remedied(loose, plain).orElse(plain);
+  }
+
+  private Optional<Found> planned(List<Set<Tactic>> plans) {
+    for (Set<Tactic> plan : plans) {
+      try {
+        tactics = plan;
+        rewrites = new Rewrites();
+        flow = lower();
+        return Optional.of(asWritten());
+      } catch (Objection | ArithmeticException _) {
+        // The next plan may do.
+      }
+    }
+    return Optional.empty();
   }
 
   private Found asWritten() {
@@ -156,17 +197,28 @@ final class Search {
         }
       }
       if (!hasNews) {
-        return found;
+        return tactics.contains(COUNTDOWNS) ? withCountdowns(found) : found;
       }
     }
+  }
+
+  private Flow withCountdowns(Flow plain) {
+    Routes routes = routes(plain, false);
+    Tolls tolls = new Tolls(plain.draft(), plain, routes, Set.of(), tactics);
+    return Flow.of(Countdowns.add(plain, routes, tolls::isMeasured));
+  }
+
+  private Routes routes(Flow of, boolean separating) {
+    Routes routes = Routes.of(of, separating);
+    Sorts.assign(of, routes, importTypes, options.imports());
+    return routes;
   }
 
   private Found find(boolean separating) {
     Set<Integer> naturalLoops = new TreeSet<>();
     while (true) {
-      Routes routes = Routes.of(flow, separating);
-      Sorts.assign(flow, routes, importTypes, options.imports());
-      Tolls tolls = new Tolls(flow.draft(), flow, routes, naturalLoops);
+      Routes routes = routes(flow, separating);
+      Tolls tolls = new Tolls(flow.draft(), flow, routes, naturalLoops, tactics);
       if (lift(tolls.captures())) {
         flow = lower();
         continue;
@@ -178,7 +230,7 @@ final class Search {
               new Assembly(flow.draft(), flow, routes, solution)
                   .program(importTypes, options.imports());
           return new Found(
-              new Proof(check(program), imports, solution::explain), flow, routes, solution);
+              new Proof(check(program), imports, solution::explain), flow, routes, tolls, solution);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
           if (!naturalLoops.addAll(loops)) {
@@ -200,8 +252,23 @@ final class Search {
     return hasNews;
   }
 
+  /** A program has the first version that can hold it, so that more networks take it. */
   private VerifiedProgram check(Program program) {
-    return switch (Checker.check(encode(program))) {
+    boolean hasFormulas = !program.header().formulas().isEmpty();
+    Verdict verdict = hasFormulas ? null : Checker.check(encode(program));
+    if (verdict == null
+        || (verdict instanceof Refusal first && first.cause() == Refusal.Cause.MALFORMED)) {
+      verdict =
+          Checker.check(
+              encode(
+                  new Program(
+                      program.header(),
+                      program.fuel(),
+                      program.body(),
+                      "",
+                      ProgramCodec.NONLINEAR_VERSION)));
+    }
+    return switch (verdict) {
       case VerifiedProgram verified -> verified;
       case Refusal refusal -> throw objection(refusal);
     };
@@ -210,8 +277,7 @@ final class Search {
   private byte[] encode(Program bare) {
     if (options.attachesSource()) {
       String plain = text.replace("\uFEFF", "").replace("\r\n", "\n");
-      byte[] bytes =
-          ProgramCodec.encode(new Program(bare.header(), bare.fuel(), bare.body(), plain));
+      byte[] bytes = ProgramCodec.encode(bare.withSource(plain));
       if (bytes.length <= BYTES_WITH_SOURCE_MAX) {
         return bytes;
       }

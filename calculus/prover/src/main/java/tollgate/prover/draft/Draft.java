@@ -14,12 +14,23 @@ import tollgate.kernel.Proc;
 public record Draft(
     Variables variables,
     List<Integer> parameters,
+    Formulas formulas,
     List<Integer> purses,
     List<Import> imports,
     List<Publication> publications,
     List<Draw> draws,
     IdentityHashMap<Proc.Bind, Variadic> variadic,
     Proc body) {
+
+  /** The parameters, and then the formulas' variables. */
+  public List<Integer> inputs() {
+    return formulas.inputs();
+  }
+
+  public Draft withBody(Proc other) {
+    return new Draft(
+        variables, parameters, formulas, purses, imports, publications, draws, variadic, other);
+  }
 
   /** A label, and the index of the parameter that ends it or {@code NO_SUFFIX}. */
   public record Label(String text, int suffixParameter) {}

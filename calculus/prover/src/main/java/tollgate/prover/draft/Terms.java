@@ -4,7 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import tollgate.kernel.Body;
+import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 
@@ -58,6 +62,50 @@ public final class Terms {
       case Proc.Split split -> List.of(split.enough(), split.tooFew());
       case Proc.Send _, Proc.Eval _, Proc.Deposit _, Proc.Emit _, Proc.Retire _ -> List.of();
     };
+  }
+
+  /** A process with others in place of its {@link #children}. */
+  public static Proc withChildren(Proc proc, List<Proc> children) {
+    return switch (proc) {
+      case Proc.Par _ -> new Proc.Par(children);
+      case Proc.New it -> new Proc.New(it.slot(), it.types(), children.get(0));
+      case Proc.Receive it ->
+          new Proc.Receive(
+              it.at(),
+              it.binds(),
+              it.persistent(),
+              it.reserve(),
+              new Body(List.of(), children.get(0)),
+              it.deadline() == null
+                  ? null
+                  : new Proc.Deadline(it.deadline().timeMs(), children.get(1)));
+      case Proc.If it -> new Proc.If(it.at(), it.condition(), children.get(0), children.get(1));
+      case Proc.Match it ->
+          new Proc.Match(
+              it.at(),
+              it.target(),
+              IntStream.range(0, children.size())
+                  .mapToObj(i -> new Proc.Case(it.cases().get(i).pattern(), children.get(i)))
+                  .toList());
+      case Proc.Fund it ->
+          new Proc.Fund(
+              it.at(),
+              it.stack(),
+              it.need(),
+              new Body(List.of(), children.get(0)),
+              children.get(1));
+      case Proc.Try it -> new Proc.Try(it.at(), children.get(0), children.get(1));
+      case Proc.Split it ->
+          new Proc.Split(
+              it.at(), it.stack(), it.amount(), it.slot(), children.get(0), children.get(1));
+      case Proc.Send _, Proc.Eval _, Proc.Deposit _, Proc.Emit _, Proc.Retire _ -> proc;
+    };
+  }
+
+  /** For a branch that the prover has shown is never taken. Were it wrong, this would fault. */
+  public static Proc unreachable(int at) {
+    Expr notBoolean = new Expr.Apply(at, Op.NOT, List.of(new Expr.Const(Data.NIL)));
+    return new Proc.Match(at, notBoolean, List.of(new Proc.Case(Pattern.WILDCARD, Proc.NIL)));
   }
 
   /** Visits an expression's parts, the innermost first. It does not enter quotes. */

@@ -1,6 +1,7 @@
 package tollgate.prover.draft;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,18 @@ public final class Variables {
 
   private final List<Variable> all = new ArrayList<>();
   private final Map<Integer, Sort> declared = new HashMap<>();
+
+  private final BitSet countdowns = new BitSet();
+
+  /** A variable that the source does not have, for the turns that a loop has left. */
+  public int addCountdown(int at) {
+    countdowns.set(count());
+    return add("turns left", at);
+  }
+
+  public boolean isCountdown(int variable) {
+    return countdowns.get(variable);
+  }
 
   public int add(String name, int at) {
     all.add(new Variable(name, at));

@@ -83,7 +83,7 @@ public final class Flow {
   }
 
   private void seed() {
-    for (List<Integer> inputs : List.of(draft.parameters(), draft.purses())) {
+    for (List<Integer> inputs : List.of(draft.inputs(), draft.purses())) {
       for (int input : inputs) {
         store.variable(input).add(new Value.Computed(Kind.of(draft.variables().declared(input))));
       }
@@ -276,6 +276,13 @@ public final class Flow {
   /** The primitive that an application stands for. */
   public Op op(Expr.Apply apply) {
     return Operations.resolve(apply.op(), operandValues(apply));
+  }
+
+  /** Whether an expression may be an Int, and is known to be nothing else. */
+  public boolean isInt(Expr expr) {
+    return !values(expr).isEmpty()
+        && values(expr).stream()
+            .allMatch(it -> it.kind().isWithin(Kind.INT) || it.kind() == Kind.ANY);
   }
 
   /** The program's own quotes that an expression may be. */

@@ -72,6 +72,10 @@ public final class Route {
     return given;
   }
 
+  public List<Proc.Send> sends() {
+    return sends;
+  }
+
   public List<Proc.Receive> receives() {
     return listeners.stream().map(Flow.Listener::receive).toList();
   }

@@ -187,15 +187,22 @@ public final class Routes {
     return !mayPrint(whole) && taken.length() <= Limits.ARITY_MAX + 1;
   }
 
-  boolean mayPrint(Route route) {
+  public boolean mayPrint(Route route) {
     return route.sends.stream()
         .anyMatch(it -> flow.values(it.channel()).contains(Value.Given.PRINTER));
   }
 
   /** Whether no other deployment can send or listen on a route. */
-  boolean isClosed(Route route) {
+  public boolean isClosed(Route route) {
     return route.channels.stream()
         .noneMatch(it -> flow.isShared(it) || flow.published.contains(it));
+  }
+
+  /** Whether one of a route's channels also carries messages of this arity. */
+  public boolean sharesChannel(Route route, int arity) {
+    return route.channels.stream()
+        .flatMap(it -> on(it).stream())
+        .anyMatch(it -> it.arity() == arity);
   }
 
   public List<Route> all() {

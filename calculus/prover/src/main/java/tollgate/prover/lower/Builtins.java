@@ -91,6 +91,7 @@ final class Builtins {
             : lowering.hoist(caller.variable(), "caller()", apply(at, Op.CALLER));
       }
       case "count" -> count(stack(arguments(call, 1).get(0), scope), at);
+      case "sum" -> lowering.amounts.sumAsValue(call, scope);
       case "join" -> {
         Expr first = stack(arguments(call, 2).get(0), scope);
         yield apply(at, Op.STACK_JOIN, first, stack(call.arguments().get(1), scope));
@@ -101,7 +102,7 @@ final class Builtins {
       }
       case "draw" -> {
         int purse = lowering.inputs.purse(arguments(call, 2).get(0), scope);
-        Header.Amount amount = lowering.inputs.amount(call.arguments().get(1), scope);
+        Header.Amount amount = lowering.amounts.lower(call.arguments().get(1), scope);
         yield new Expr.Var(lowering.inputs.draw(purse, amount, at, scope));
       }
       default ->

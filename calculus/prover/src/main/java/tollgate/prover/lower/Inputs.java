@@ -10,15 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
-import tollgate.kernel.Linear;
-import tollgate.kernel.Measure;
-import tollgate.kernel.Op;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
@@ -85,6 +80,7 @@ final class Inputs {
         lowering.variables.declare(variable, sort);
       }
       parameters.add(variable);
+      lowering.formulas.addParameter(variable);
       scope = declare(scope, variable);
     }
     for (Proc.Var purse : source.purses()) {
@@ -115,6 +111,7 @@ final class Inputs {
     return new Draft(
         lowering.variables,
         parameters,
+        lowering.formulas,
         purses,
         imports,
         publications,
@@ -172,7 +169,7 @@ final class Inputs {
   }
 
   /** The index of the parameter that an expression is, if it can have that sort, or else -1. */
-  private int parameter(Expr expr, Sort sort) {
+  int parameter(Expr expr, Sort sort) {
     if (!(expr instanceof Expr.Var variable) || !parameters.contains(variable.slot())) {
       return -1;
     }
@@ -247,72 +244,11 @@ final class Inputs {
           "draw-repeats",
           at,
           "a purse is debited once, at acceptance, but code under a contract or quote may run often",
-          "Draw outside it and send the stack in, or have callers send a stack.");
+          "Draw an allowance outside it, and take from that: `pot!(draw(payer, allowance)) | contract charge(@to: Address) = { for (@left <- pot) { split left at 10 into due, rest { deposit(due, to) | pot!(rest) } else { pot!(left) } } }`. Or have callers send a stack.");
     }
     int variable = lowering.variables.add("the draw", at);
     lowering.variables.declare(variable, Sort.Basic.STACK);
     draws.add(new Draft.Draw(variable, purse, amount));
     return variable;
-  }
-
-  Header.Amount amount(Proc amount, Scope scope) {
-    if (amount instanceof Proc.Call call && call.name().equals("sum")) {
-      return sum(lowering.expressions.lowerAll(call.arguments(), scope), at(call));
-    }
-    Map<Integer, Long> coefficients = new TreeMap<>();
-    try {
-      long constant = add(lowering.expressions.lower(amount, scope), 1, coefficients, at(amount));
-      List<Linear.Term> terms = new ArrayList<>();
-      coefficients.forEach((index, times) -> terms.add(new Linear.Term(times, Measure.of(index))));
-      return new Header.Amount.Money(new Linear(constant, terms));
-    } catch (ArithmeticException _) {
-      throw invalid(at(amount), "this amount does not fit 64 bits", "");
-    }
-  }
-
-  private Header.Amount sum(List<Expr> operands, int at) {
-    int list = operands.isEmpty() ? -1 : parameter(operands.getFirst(), Sort.Basic.LIST);
-    if (list >= 0 && operands.size() == 1) {
-      return new Header.Amount.Sum(list, Header.Amount.Sum.WHOLE_ROW);
-    }
-    if (list >= 0
-        && operands.size() == 2
-        && operands.get(1) instanceof Expr.Const(Data.Int(long column))
-        && column >= 0
-        && column <= Short.MAX_VALUE) {
-      return new Header.Amount.Sum(list, (int) column);
-    }
-    throw invalid(at, "`sum` takes a `List` parameter, and perhaps a column's number", "");
-  }
-
-  /** Adds {@code times · amount} to the coefficients, and returns its constant part. */
-  private long add(Expr amount, long times, Map<Integer, Long> coefficients, int at) {
-    if (amount instanceof Expr.Const(Data.Int(long value)) && value >= 0) {
-      return Math.multiplyExact(times, value);
-    }
-    int parameter = parameter(amount, Sort.Basic.NAT);
-    if (amount instanceof Expr.Apply(int _, Op op, List<Expr> operands)) {
-      if (op == Op.ADD) {
-        return Math.addExact(
-            add(operands.get(0), times, coefficients, at),
-            add(operands.get(1), times, coefficients, at));
-      }
-      for (int i = 0; op == Op.MULTIPLY && i < 2; i++) {
-        if (operands.get(i) instanceof Expr.Const(Data.Int(long factor)) && factor > 0) {
-          return add(operands.get(1 - i), Math.multiplyExact(times, factor), coefficients, at);
-        }
-      }
-      parameter = op == Op.LENGTH ? parameter(operands.getFirst(), Sort.Basic.LIST) : -1;
-    }
-    if (parameter < 0) {
-      throw new Objection(
-          "draw-amount",
-          at,
-          "a draw's amount must be known at acceptance",
-          "Build it from literals, Nat parameters, `+`, `*` by a literal and `list.length()`, or"
-              + " draw the most that you need and `split` it.");
-    }
-    coefficients.merge(parameter, times, Math::addExact);
-    return 0;
   }
 }

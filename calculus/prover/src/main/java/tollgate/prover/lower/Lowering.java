@@ -15,6 +15,7 @@ import tollgate.kernel.Pattern;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Formulas;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Variables;
 import tollgate.syntax.Source;
@@ -23,6 +24,8 @@ import tollgate.syntax.Source;
 public final class Lowering {
   final Rewrites rewrites;
   final Variables variables = new Variables();
+  final Formulas formulas = new Formulas(variables);
+  final Amounts amounts = new Amounts(this, formulas);
   final Inputs inputs = new Inputs(this);
   final Processes processes = new Processes(this);
   final Receives receives = new Receives(this);

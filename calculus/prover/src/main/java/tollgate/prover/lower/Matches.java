@@ -121,6 +121,9 @@ final class Matches {
     int first = lowering.variables.count();
     Patterns patterns = new Patterns(lowering, outer);
     Pattern pattern = patterns.lower(formal);
+    if (pattern instanceof Pattern.Bind whole) {
+      lowering.amounts.define(whole.slot(), value);
+    }
     int end = lowering.variables.count();
     matches.add(
         body -> {

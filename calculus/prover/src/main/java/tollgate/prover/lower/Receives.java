@@ -104,7 +104,7 @@ final class Receives {
     }
 
     private Caller caller(List<Proc.Bind> binds, int anchor) {
-      if (lowering.inputs.isPublished(binds.getFirst().channel())) {
+      if (binds.stream().map(Proc.Bind::channel).anyMatch(lowering.inputs::isPublished)) {
         return new Caller(Caller.Rank.PUBLISHED, anchor);
       }
       boolean persistent = receive.binds().getFirst().arrow() == Arrow.REPEAT;

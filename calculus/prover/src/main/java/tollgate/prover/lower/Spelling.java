@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.function.Function;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
-import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
+import tollgate.prover.draft.Terms;
 
 /** Carries out {@link Rewrites#spell}: {@code c!(x)} becomes {@code match x { 7 => c!(7) }}. */
 final class Spelling {
@@ -67,13 +67,7 @@ final class Spelling {
       Proc body = from(field + 1, spelt, branchesMax / choices.size());
       cases.add(new Proc.Case(new Pattern.Literal(choice), body));
     }
-    cases.add(new Proc.Case(Pattern.WILDCARD, fault()));
+    cases.add(new Proc.Case(Pattern.WILDCARD, Terms.unreachable(at)));
     return new Proc.Match(at, fields.get(field), cases);
-  }
-
-  /** Flow has shown that this is never reached. Were it wrong, no message may vanish in silence. */
-  private Proc fault() {
-    Expr notBoolean = Lowering.apply(at, Op.NOT, new Expr.Const(Data.NIL));
-    return new Proc.Match(at, notBoolean, List.of(new Proc.Case(Pattern.WILDCARD, Proc.NIL)));
   }
 }

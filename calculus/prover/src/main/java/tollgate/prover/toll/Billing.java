@@ -38,7 +38,7 @@ final class Billing {
     this.draft = draft;
     this.flow = flow;
     this.routes = routes;
-    for (int parameter : draft.parameters()) {
+    for (int parameter : draft.inputs()) {
       Basic sort = (Basic) draft.variables().declared(parameter);
       root.bind(parameter, new Estimate(sort, Size.ofInput(parameter)));
     }
@@ -112,15 +112,11 @@ final class Billing {
         }
         case Proc.Send send -> {
           step(send.at(), Steps.SEND);
-          pay(new Charge.Toll(send, routes.of(send), operands.subList(1, operands.size()), facts));
+          List<Estimate> fields = operands.subList(1, 1 + send.arguments().size());
+          pay(new Charge.Toll(send, routes.of(send), fields, facts));
         }
         case Proc.Receive receive -> receive(receive);
-        case Proc.If branch ->
-            choose(
-                branch.at(),
-                List.of(
-                    branch(operands.getFirst().ifTrue()).bill(branch.then()),
-                    branch(operands.getFirst().ifFalse()).bill(branch.otherwise())));
+        case Proc.If branch -> conditional(branch, operands.getFirst());
         case Proc.Match match -> match(match, operands.getFirst());
         case Proc.Split split ->
             choose(split.at(), List.of(alone(split.enough()), alone(split.tooFew())));
@@ -139,6 +135,19 @@ final class Billing {
         case Proc.Emit emit -> step(emit.at(), Steps.EFFECT);
         case Proc.Retire retire -> step(retire.at(), Steps.EFFECT);
       }
+    }
+
+    /** A countdown replaces the guards above it, which would only suggest a looser bound. */
+    private void conditional(Proc.If branch, Estimate test) {
+      boolean isCountdown =
+          branch.condition() instanceof Expr.Apply apply
+              && apply.op() == Op.GREATER
+              && apply.operands().getFirst() instanceof Expr.Var left
+              && draft.variables().isCountdown(left.slot());
+      Path then = isCountdown ? new Path(activation, test.ifTrue()) : branch(test.ifTrue());
+      choose(
+          branch.at(),
+          List.of(then.bill(branch.then()), branch(test.ifFalse()).bill(branch.otherwise())));
     }
 
     private Charge alone(Proc proc) {

@@ -4,6 +4,7 @@ import static tollgate.kernel.Measure.NONE;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Measure;
 import tollgate.kernel.Proc;
 import tollgate.prover.flow.Route;
@@ -35,8 +36,16 @@ sealed interface Charge {
       return below(measure.high() == NONE ? Size.of(0) : operand(measure.high()).size(), measure);
     }
 
-    /** That bound, given one on the measure's high variable. */
-    default @Nullable Size below(@Nullable Size high, Measure measure) {
+    /** Whether a measure's high variable is a collection, whose length has a limit. */
+    default boolean isLimited(Measure measure) {
+      return measure.high() != NONE && operand(measure.high()).isCollection();
+    }
+
+    default @Nullable Size boundByLimit(Measure measure) {
+      return isLimited(measure) ? below(Size.of(Limits.ITEMS_MAX), measure) : null;
+    }
+
+    private @Nullable Size below(@Nullable Size high, Measure measure) {
       Size low = measure.low() == NONE ? Size.of(0) : operand(measure.low()).size();
       return Size.plus(Size.minus(high, low), measure.offset());
     }

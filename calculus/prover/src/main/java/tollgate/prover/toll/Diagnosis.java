@@ -111,8 +111,7 @@ final class Diagnosis {
         "unbounded",
         cycle.isEmpty() ? Position.NONE : cycle.getFirst().at(),
         "no linear bound: this may go round without end, or ever more often" + cycle(),
-        "Make each turn use something up: count a whole field of the message toward a limit that a guard tests (`if (n > 0)`,"
-            + " then `n - 1`), take the rest of a list (`[head ...rest]`) or wait for a message; "
+        "Make each turn use something up. Count a field of the message down: `contract tick(@left: Nat) = { if (left > 0) { ... | tick!(left - 1) at now() + period } }`; in a published contract, let the caller give that count. Or stop at a date that a parameter gives (`if (now() < end)`), take the rest of a list (`[head ...rest]`) or wait for a message; "
             + FUNDING_SLOT);
   }
 

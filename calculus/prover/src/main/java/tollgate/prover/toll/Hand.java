@@ -1,12 +1,9 @@
 package tollgate.prover.toll;
 
-import static tollgate.kernel.Measure.NONE;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.Limits;
 import tollgate.kernel.Measure;
 
 /** Adds up a bill, as a form over the measures that its activation has in hand. */
@@ -63,14 +60,13 @@ final class Hand {
       if (measure.natural() && bound != null && bound.isConstant() && misses(payment, i, bound)) {
         needs.program.require(Cost.ZERO, rate, new Reason.Overshoot(payment));
       }
-      Form term = pay(rate, bound, payment.facts());
-      if (term == null
-          && measure.high() != NONE
-          && payment.operand(measure.high()).isCollection()) {
-        term = pay(rate, payment.below(Size.of(Limits.ITEMS_MAX), measure), payment.facts());
-        needs.slack.add(new Needs.Slack(payment, rate));
-      } else if (bound != null && strides(bound)) {
-        needs.slack.add(new Needs.Slack(payment, rate));
+      Measure times = measure.times();
+      Form term =
+          times == null
+              ? pay(payment, rate, measure, null)
+              : payProduct(payment, rate, measure, payment.bound(times));
+      if (term == null && times != null) {
+        term = payProduct(payment, rate, measure, payment.boundByLimit(times));
       }
       if (term == null) {
         needs.program.require(
@@ -81,6 +77,39 @@ final class Hand {
     }
     needs.paid.put(payment, paid);
     return paid;
+  }
+
+  /** A factor is charged as a constant, or as one measure in hand that is no less. */
+  private @Nullable Form payProduct(
+      Charge.Payment payment, Cost rate, Measure measure, @Nullable Size times) {
+    if (times == null || times.spans().size() > 1) {
+      return null;
+    }
+    if (times.isConstant()) {
+      return pay(payment, Cost.ZERO.plus(Math.max(0, times.constant()), rate), measure, null);
+    }
+    Span factor = times.spans().getFirst();
+    int index = indexOf(factor);
+    return index >= 0 && times.constant() <= measures.get(index).offset()
+        ? pay(payment, rate, measure, factor)
+        : null;
+  }
+
+  private @Nullable Form pay(
+      Charge.Payment payment, Cost rate, Measure measure, @Nullable Span factor) {
+    Size bound = payment.bound(measure);
+    Form term = pay(rate, bound, factor, payment.facts());
+    if (term == null && payment.isLimited(measure)) {
+      term = pay(rate, payment.boundByLimit(measure), factor, payment.facts());
+      needs.slack.add(new Needs.Slack(payment, rate));
+    } else if (bound != null && strides(bound)) {
+      needs.slack.add(new Needs.Slack(payment, rate));
+    }
+    return term;
+  }
+
+  private int indexOf(Span span) {
+    return measures.stream().map(Span::of).toList().indexOf(span);
   }
 
   /** Whether a counter starts past the value that its loop stops at, or will step over it. */
@@ -100,11 +129,11 @@ final class Hand {
   }
 
   /**
-   * {@code rate · max(0, bound)}, or null if the bound is not made of measures in hand. Where a
-   * guard has shown that those measures are above 0, a bound below them frees tokens, and those pay
-   * for one turn of a loop.
+   * {@code rate · max(0, bound)} times a factor, or null if the bound is not made of measures in
+   * hand. Where a guard has shown that those measures are above 0, a bound below them frees tokens,
+   * and those pay for one turn of a loop.
    */
-  private @Nullable Form pay(Cost rate, @Nullable Size bound, Facts facts) {
+  private @Nullable Form pay(Cost rate, @Nullable Size bound, @Nullable Span factor, Facts facts) {
     if (bound == null) {
       return null;
     }
@@ -112,15 +141,19 @@ final class Hand {
     long rest = bound.constant();
     long least = 0;
     for (Span span : bound.spans()) {
-      int index = measures.stream().map(Span::of).toList().indexOf(span);
+      int index = indexOf(span.times(factor));
       if (index < 0) {
         return null;
       }
       coefficients.set(index, coefficients.get(index).plus(rate));
       rest = Math.subtractExact(rest, measures.get(index).offset());
-      least = Math.addExact(least, least(measures.get(index), facts));
+      least = Math.addExact(least, least(measures.get(index).times(null), facts));
     }
-    return new Form(Cost.ZERO.plus(Math.max(rest, -least), rate), measures, coefficients);
+    Cost left = Cost.ZERO.plus(Math.max(rest, -least), rate);
+    if (factor != null) {
+      coefficients.set(indexOf(factor), left);
+    }
+    return new Form(factor == null ? left : Cost.ZERO, measures, coefficients);
   }
 
   private long least(Measure measure, Facts facts) {

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Measure;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.prover.flow.Route;
 
 /** Chooses the measures that each toll and reserve may depend on. */
@@ -22,6 +24,7 @@ final class Measures {
   private final Billing billing;
   private final Cycles cycles;
   private final Set<Integer> naturalLoops;
+  private final Set<Tactic> tactics;
   private final Map<Route, Map<Span, Measure>> ofRoutes = new HashMap<>();
 
   /** The activations whose guards gave guesses, and how far one turn brings each span down. */
@@ -31,7 +34,8 @@ final class Measures {
 
   final Set<Tolls.Capture> captures = new LinkedHashSet<>();
 
-  Measures(Billing billing, Cycles cycles, Set<Integer> naturalLoops) {
+  Measures(Billing billing, Cycles cycles, Set<Integer> naturalLoops, Set<Tactic> tactics) {
+    this.tactics = tactics;
     this.billing = billing;
     this.cycles = cycles;
     this.naturalLoops = naturalLoops;
@@ -40,16 +44,24 @@ final class Measures {
     ofRoutes.clear();
     billing.activations.forEach(activation -> activation.measures.clear());
     choose();
+    if (tactics.contains(Tactic.PRODUCTS)) {
+      billing.routes.all().forEach(this::guessProducts);
+    }
+    spread(this::carryProductsBack);
   }
 
   private void choose() {
     billing.activations.forEach(this::guess);
+    spread(this::carryBack);
+  }
+
+  private void spread(Consumer<Activation> step) {
     // Turning round after each pass suits a chain of contracts whichever way it is written.
     List<Activation> order = billing.activations;
     do {
       hasGrown = false;
       order = order.reversed();
-      order.forEach(this::carryBack);
+      order.forEach(step);
     } while (hasGrown);
   }
 
@@ -176,14 +188,77 @@ final class Measures {
   private void carryBack(Activation activation) {
     for (Charge.Payment payment : activation.payments) {
       for (Measure measure : of(payment)) {
-        Size bound = payment.bound(measure);
-        long offset = bound == null ? 0 : bound.constant();
-        for (Span span : bound == null ? List.<Span>of() : bound.spans()) {
-          want(activation, new Measure(span.high(), span.low(), offset, false), false);
-          offset = 0;
+        for (Measure side = measure; side != null; side = side.times()) {
+          Size bound = payment.bound(side);
+          long offset = bound == null ? 0 : bound.constant();
+          for (Span span : spans(bound)) {
+            want(activation, new Measure(span.high(), span.low(), offset, false), false);
+            offset = 0;
+          }
         }
       }
     }
+  }
+
+  private static List<Span> spans(@Nullable Size bound) {
+    return bound == null ? List.of() : bound.spans();
+  }
+
+  /** Any size that a loop carries may be what each of its turns costs. */
+  private void guessProducts(Route route) {
+    Map<Span, Measure> known = ofRoutes.get(route);
+    if (known != null && cycles.isCyclic(route)) {
+      List<Span> plain = List.copyOf(known.keySet());
+      plain.forEach(turns -> plain.forEach(each -> multiply(known, turns, each)));
+    }
+  }
+
+  /** A product's two sides must come with the same message, or both be captured. */
+  private void carryProductsBack(Activation activation) {
+    for (Charge.Payment payment : activation.payments) {
+      for (Measure measure : of(payment)) {
+        Measure times = measure.times();
+        for (Span factor : spans(times == null ? null : payment.bound(times))) {
+          for (Span span : spans(payment.bound(measure))) {
+            List<Integer> messages = messagesOf(span);
+            if (messages.size() == 1 && messages.equals(messagesOf(factor))) {
+              wantProduct(activation, messages.getFirst(), span, factor);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private void wantProduct(Activation activation, int message, Span span, Span factor) {
+    if (message < 0) {
+      multiply(activation.measures, span, factor);
+    } else if (ofRoutes.containsKey(activation.messages.get(message).route())) {
+      multiply(
+          ofRoutes.get(activation.messages.get(message).route()),
+          overFields(span),
+          overFields(factor));
+    }
+  }
+
+  private void multiply(Map<Span, Measure> known, Span span, Span factor) {
+    Measure one = known.get(span);
+    Measure other = known.get(factor);
+    if (one != null && other != null) {
+      Measure product = one.times(new Measure(other.high(), other.low(), other.offset(), false));
+      hasGrown |= known.putIfAbsent(span.times(factor), product) == null;
+    }
+  }
+
+  /** Whether a field is a collection that a contract takes from its state, and has no toll for. */
+  private boolean isAtItsLimit(Route route, int field) {
+    return tactics.contains(Tactic.STATE_AT_ITS_LIMIT)
+        && field != NONE
+        && route.sort(field) instanceof Sort.Basic sort
+        && new Estimate(sort, null).isCollection()
+        && route.receives().stream().anyMatch(it -> it.binds().size() > 1 || !it.persistent())
+        && route.receives().stream()
+            .anyMatch(it -> billing.of(it).funder().kind == Activation.Kind.CONTRACT);
   }
 
   private void want(Activation activation, Measure measure, boolean isGuess) {
@@ -199,10 +274,12 @@ final class Measures {
         hasGrown |= activation.measures.putIfAbsent(span, measure) == null;
       }
     } else if (messages.size() == 1 && !activation.messages.get(messages.getFirst()).isPeek()) {
-      Measure overFields = overFields(measure);
-      Map<Span, Measure> known =
-          ofRoutes.computeIfAbsent(
-              activation.messages.get(messages.getFirst()).route(), _ -> new LinkedHashMap<>());
+      Measure overFields = measure.renamed(Activation::field);
+      Route route = activation.messages.get(messages.getFirst()).route();
+      if (isAtItsLimit(route, overFields.high())) {
+        return;
+      }
+      Map<Span, Measure> known = ofRoutes.computeIfAbsent(route, _ -> new LinkedHashMap<>());
       hasGrown |= known.putIfAbsent(Span.of(overFields), overFields) == null;
       if (isGuess) {
         known.merge(Span.of(overFields), overFields, Measures::wider);
@@ -213,7 +290,7 @@ final class Measures {
   private boolean mayHold(Activation activation, Span span) {
     return switch (activation.kind) {
       case ONE_SHOT, FUNDED -> true;
-      case ROOT, SIGNED -> inputs(span).allMatch(billing.draft.parameters()::contains);
+      case ROOT, SIGNED -> inputs(span).allMatch(billing.draft.inputs()::contains);
       case CONTRACT, QUOTE -> false;
     };
   }
@@ -234,16 +311,15 @@ final class Measures {
     for (int i = 0; i < activation.messages.size(); i++) {
       Activation.Message message = activation.messages.get(i);
       for (Measure each : message.isPeek() ? List.<Measure>of() : of(message.route())) {
-        int high = Activation.input(i, each.high());
-        hand.add(new Measure(high, Activation.input(i, each.low()), each.offset(), each.natural()));
+        int number = i;
+        hand.add(each.renamed(field -> Activation.input(number, field)));
       }
     }
     return hand;
   }
 
-  private static Measure overFields(Measure measure) {
-    int high = Activation.field(measure.high());
-    return new Measure(high, Activation.field(measure.low()), measure.offset(), measure.natural());
+  private static Span overFields(Span span) {
+    return new Span(Activation.field(span.high()), Activation.field(span.low()));
   }
 
   private static IntStream inputs(Span span) {

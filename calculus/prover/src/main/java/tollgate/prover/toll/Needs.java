@@ -61,8 +61,13 @@ final class Needs {
     billing.activations.forEach(this::constrain);
     Form fuel = funds(billing.root);
     program.minimize(WEIGHT_OF_THE_FUEL, fuel.constant());
-    fuel.coefficients()
-        .forEach(it -> program.minimize(WEIGHT_OF_THE_FUEL * WEIGHT_OF_A_COEFFICIENT, it));
+    for (int i = 0; i < fuel.measures().size(); i++) {
+      program.minimize(WEIGHT_OF_THE_FUEL * weight(fuel.measures().get(i)), fuel.coefficient(i));
+    }
+  }
+
+  private static long weight(Measure measure) {
+    return WEIGHT_OF_A_COEFFICIENT * (measure.times() == null ? 1 : WEIGHT_OF_A_COEFFICIENT);
   }
 
   private boolean needsUnknowns(Route route) {
@@ -83,7 +88,9 @@ final class Needs {
     }
     Form toll =
         Form.of(
-            program.unknown(1), measures.of(route), _ -> program.unknown(WEIGHT_OF_A_COEFFICIENT));
+            program.unknown(1),
+            measures.of(route),
+            i -> program.unknown(weight(measures.of(route).get(i))));
     if (given != null) {
       requireCover(toll, constant(given.toll()), new Reason.Given(route));
       requireCover(constant(given.toll()), toll, new Reason.Given(route));

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Linear;
-import tollgate.kernel.Measure;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
@@ -45,10 +44,11 @@ public final class Tolls {
    * @param naturalLoops the positions of contracts that may assume that a counter never passes the
    *     value that they stop at. Their callers fault if it does, so this is a last resort
    */
-  public Tolls(Draft draft, Flow flow, Routes routes, Set<Integer> naturalLoops) {
+  public Tolls(
+      Draft draft, Flow flow, Routes routes, Set<Integer> naturalLoops, Set<Tactic> tactics) {
     billing = new Billing(draft, flow, routes);
     cycles = new Cycles(billing);
-    measures = new Measures(billing, cycles, naturalLoops);
+    measures = new Measures(billing, cycles, naturalLoops, tactics);
   }
 
   public Set<Capture> captures() {
@@ -75,13 +75,30 @@ public final class Tolls {
     return fields;
   }
 
+  /** Whether a route's toll may depend on a field. */
+  public boolean isMeasured(Route route, int field) {
+    return measures.of(route).stream().anyMatch(it -> it.mentions(field));
+  }
+
+  /** Whether a timer can lead to the same timer being set again. */
+  public boolean hasRecurringTimer() {
+    return billing.activations.stream()
+        .anyMatch(
+            payer ->
+                payer.payments.stream()
+                    .anyMatch(
+                        it ->
+                            it instanceof Charge.Toll toll
+                                && toll.send().timeMs() != null
+                                && cycles.repeats(payer, toll)));
+  }
+
   private boolean isLoop(Route route) {
     return cycles.isCyclic(route) || !measures.of(route).isEmpty();
   }
 
   private boolean isWantedInVain(Charge.Toll toll, int field) {
-    return toll.operand(field).size() == null
-        && measures.of(toll).stream().anyMatch(it -> it.high() == field || it.low() == field);
+    return toll.operand(field).size() == null && isMeasured(toll.route(), field);
   }
 
   public Result solve() {
@@ -127,8 +144,7 @@ public final class Tolls {
         return new Sort.Chan(shape(reply));
       }
       for (Linear.Term term : toll.terms()) {
-        Measure measure = term.measure();
-        if (route.mayCount(field) && (measure.high() == field || measure.low() == field)) {
+        if (route.mayCount(field) && term.measure().mentions(field)) {
           return Sort.Basic.INT;
         }
       }
