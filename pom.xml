@@ -27,6 +27,7 @@
     <module>network/validator</module>
     <module>network/api</module>
     <module>network/node</module>
+    <module>tools/hostile</module>
     <module>tools/load</module>
     <module>tools/sim</module>
     <module>tools/bench</module>

@@ -21,5 +21,11 @@
       <artifactId>tollgate-rules3</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-hostile</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

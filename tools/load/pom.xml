@@ -31,6 +31,11 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-hostile</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

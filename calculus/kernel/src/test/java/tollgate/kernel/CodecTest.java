@@ -38,6 +38,15 @@ class CodecTest {
                 .map(op -> op + ":" + Steps.primitiveMax(op))
                 .collect(Collectors.joining(" ")))
         .isEqualTo(vectors.getProperty("primitives"));
+    assertThat(
+            Checker.check(Bytes.fromHex(vectors.getProperty("nonlinear")).array())
+                .orThrow()
+                .program())
+        .extracting(
+            it -> Notation.of(it.fuel(), it.header()),
+            it -> Notation.of(it.header().publications().getFirst().type()))
+        .containsExactly(
+            "15 + 11*|turns((end - now()) by a)|", "(Nat, Nat) toll 9 + 9*|#1| + 5*|#1|*|#2|");
   }
 
   @Test

@@ -14,8 +14,8 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
+import tollgate.hostile.Family;
 import tollgate.kernel.Data;
-import tollgate.kernel.hostile.Family;
 
 class DeploymentTest {
   private static final Domain NETWORK = new Domain(Hash.ofText("network"), 0);

@@ -24,6 +24,7 @@ final class ArchitectureTest {
       crypto: codec
       host: codec
       kernel: codec
+      hostile: kernel
       syntax:
       prover: syntax kernel
       machine: kernel crypto
@@ -37,7 +38,7 @@ final class ArchitectureTest {
       api: validator schema
       node: api
       client: schema
-      load: client prover state
+      load: client hostile prover state
       sim: validator load
       bench: load
       cli: node sim bench
@@ -84,17 +85,6 @@ final class ArchitectureTest {
                     JavaClass.Predicates.resideInAnyPackage(packages(reach.stream()))
                         .or(JavaClass.Predicates.resideOutsideOfPackage("tollgate..")))
                 .check(CODE));
-  }
-
-  @Test
-  void onlyToolsUseTheHostileProgramsThatLieBesideTheKernel() {
-    classes()
-        .that()
-        .resideInAPackage("tollgate.kernel.hostile")
-        .should()
-        .onlyHaveDependentClassesThat()
-        .resideInAnyPackage(packages(Stream.of("kernel.hostile", "load", "sim", "bench", "cli")))
-        .check(CODE);
   }
 
   @Test

@@ -11,7 +11,7 @@ import tollgate.consensus.Block;
 import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.SigningKey;
-import tollgate.kernel.hostile.Family;
+import tollgate.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.LongStream;
 import tollgate.codec.Invariant;
+import tollgate.hostile.Family;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.hostile.Family;
 
 /**
  * Times decoding, checking and hashing each hostile family on one thread. The families take turns,

@@ -7,8 +7,8 @@ import tollgate.bench.check.CheckBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.hostile.Family;
 import tollgate.kernel.Limits;
-import tollgate.kernel.hostile.Family;
 
 @Command(
     name = "check",

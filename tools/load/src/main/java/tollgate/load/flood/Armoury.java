@@ -3,8 +3,8 @@ package tollgate.load.flood;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tollgate.hostile.Family;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.hostile.Family;
 import tollgate.prover.Prover;
 
 /** The programs that a flood varies, built once because each takes milliseconds. */

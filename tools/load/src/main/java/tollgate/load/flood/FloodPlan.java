@@ -1,7 +1,7 @@
 package tollgate.load.flood;
 
 import java.util.List;
-import tollgate.kernel.hostile.Family;
+import tollgate.hostile.Family;
 import tollgate.load.plan.Schedule;
 import tollgate.protocol.Deployment;
 

@@ -6,7 +6,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.SigningKey;
-import tollgate.kernel.hostile.Family;
+import tollgate.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Intent;

@@ -10,7 +10,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.host.Loop;
-import tollgate.kernel.hostile.Family;
+import tollgate.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Intent;

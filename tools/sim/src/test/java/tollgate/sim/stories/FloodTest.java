@@ -9,7 +9,7 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.kernel.hostile.Family;
+import tollgate.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.validator.Settings;

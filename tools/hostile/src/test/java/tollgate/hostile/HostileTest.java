@@ -1,13 +1,19 @@
-package tollgate.kernel.check;
+package tollgate.hostile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.io.Reader;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Properties;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -17,9 +23,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 import tollgate.kernel.ProgramCodec;
-import tollgate.kernel.Samples;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.Refusal.Cause;
-import tollgate.kernel.hostile.Family;
+import tollgate.kernel.check.VerifiedProgram;
 
 class HostileTest {
   private static final int FUZZ_ROUNDS = Integer.getInteger("tollgate.fuzzRounds", 200_000);
@@ -59,12 +66,12 @@ class HostileTest {
 
   /** Mutants that are accepted breed, so the search gets past the decoder and into the rules. */
   @Test
-  void anyBytesGetAVerdictAndAnAcceptedProgramHasOneEncoding() {
+  void anyBytesGetAVerdictAndAnAcceptedProgramHasOneEncoding() throws IOException {
     Random random = new Random(1);
     List<byte[]> pool = new ArrayList<>();
     for (Family family : Family.values()) {
       pool.add(family.program(Family.BYTES_MIN, 0));
-      pool.add(ProgramCodec.encode(Samples.program()));
+      pool.add(sample(pool.size() % 4 == 1 ? "program" : "nonlinear"));
     }
     Set<Cause> causes = EnumSet.noneOf(Cause.class);
     for (int round = 0; round < FUZZ_ROUNDS; round++) {
@@ -82,6 +89,19 @@ class HostileTest {
     }
     assertThat(causes)
         .contains(Cause.MALFORMED, Cause.SCOPE, Cause.LINEARITY, Cause.SHAPE, Cause.UNDERFUNDED);
+  }
+
+  /** One of the kernel's pinned programs, which between them use every tag of the encoding. */
+  private static byte[] sample(String name) throws IOException {
+    Properties vectors = new Properties();
+    try (Reader in =
+        Files.newBufferedReader(
+            Path.of(
+                System.getProperty("tollgate.root"),
+                "calculus/kernel/src/test/resources/vectors.properties"))) {
+      vectors.load(in);
+    }
+    return HexFormat.of().parseHex(vectors.getProperty(name));
   }
 
   private static byte[] mutate(byte[] parent, byte[] other, Random random) {

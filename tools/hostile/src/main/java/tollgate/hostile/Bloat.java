@@ -1,4 +1,4 @@
-package tollgate.kernel.hostile;
+package tollgate.hostile;
 
 import static java.util.Collections.nCopies;
 import static tollgate.kernel.Position.NONE;
@@ -31,6 +31,7 @@ import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
+import tollgate.kernel.Terms;
 
 /**
  * The bodies of the hostile families. Each repeats its cheapest encoding of some work {@code n}
@@ -177,6 +178,29 @@ final class Bloat {
     Shape shape = measured(1);
     Proc use = new Proc.Send(NONE, slot(free), shape, nCopies(shape.arity(), NIL));
     return fresh(free, shape, new Proc.Par(nCopies(n, use)));
+  }
+
+  /** Sends whose every term is a product, from a hand with as many measures as it may have. */
+  static Proc productTolls(int n) {
+    Shape use = products(1);
+    Proc send =
+        new Proc.Send(
+            NONE, NIL, use, IntStream.range(0, use.arity()).mapToObj(Terms::slot).toList());
+    List<Pattern> fields = IntStream.range(0, use.arity()).mapToObj(Terms::binder).toList();
+    return Terms.contract(
+        new Proc.Bind(NIL, products(n + 2L), fields, false),
+        List.of(),
+        new Proc.Par(nCopies(n, send)));
+  }
+
+  private static Shape products(long coefficient) {
+    List<Linear.Term> terms =
+        IntStream.range(0, Limits.TERMS_MAX)
+            .mapToObj(i -> new Linear.Term(coefficient, Measure.of(i).times(Measure.of(i))))
+            .toList();
+    return new Shape(
+        nCopies(Limits.TERMS_MAX, Sort.Basic.NAT),
+        new Linear(coefficient == 1 ? 0 : coefficient, terms));
   }
 
   static Proc underfunded(int n) {

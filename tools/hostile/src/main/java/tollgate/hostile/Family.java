@@ -1,4 +1,4 @@
-package tollgate.kernel.hostile;
+package tollgate.hostile;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -36,6 +36,7 @@ public enum Family {
   WIDE_JOINS(true, Bloat::wideJoins),
   SHARED_SORTS((n, _, free) -> Bloat.sharedSorts(n, free)),
   LONG_TOLLS((n, _, free) -> Bloat.longTolls(n, free)),
+  PRODUCT_TOLLS(true, Bloat::productTolls),
   JUMBLED_PATTERNS((n, seed, _) -> Jumble.patterns(n, seed)),
   JUMBLED_CAPTURES(Jumble::captures),
   JUMBLED_DATA((n, seed, _) -> Jumble.data(n, seed)),
@@ -133,6 +134,11 @@ public enum Family {
     String source = "0".repeat(SEED_CHARACTERS);
     int freeSlot = header.parameters().size() + header.purses().size();
     return ProgramCodec.encode(
-        new Program(header, fuel, generator.body(units, seed, freeSlot), source));
+        new Program(
+            header,
+            fuel,
+            generator.body(units, seed, freeSlot),
+            source,
+            this == PRODUCT_TOLLS ? ProgramCodec.NONLINEAR_VERSION : ProgramCodec.LINEAR_VERSION));
   }
 }

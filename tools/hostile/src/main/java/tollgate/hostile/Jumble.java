@@ -1,13 +1,13 @@
-package tollgate.kernel.hostile;
+package tollgate.hostile;
 
+import static tollgate.hostile.Bloat.NIL;
+import static tollgate.hostile.Bloat.drop;
 import static tollgate.kernel.Position.NONE;
 import static tollgate.kernel.Terms.apply;
 import static tollgate.kernel.Terms.let;
 import static tollgate.kernel.Terms.number;
 import static tollgate.kernel.Terms.par;
 import static tollgate.kernel.Terms.slot;
-import static tollgate.kernel.hostile.Bloat.NIL;
-import static tollgate.kernel.hostile.Bloat.drop;
 
 import java.util.ArrayList;
 import java.util.List;
