@@ -1,16 +1,18 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance;
 
 /**
- * A deployment whose {@link Instance#demand} has been debited.
+ * A deployment whose {@link #demand} has been debited.
  *
  * @param imports one for each import in the program's header, from {@link Machine#published}
  * @param signers their addresses. The first is the deployer, under whom it publishes
  */
-public record Accepted(Hash id, Instance instance, List<Publication> imports, List<Hash> signers) {
+public record Accepted(
+    Hash id, Instance instance, List<Publication> imports, List<Hash> signers, Deposit deposit) {
   public Accepted {
     if (signers.isEmpty()) {
       throw new IllegalArgumentException("a deployment needs a signer");
@@ -22,6 +24,12 @@ public record Accepted(Hash id, Instance instance, List<Publication> imports, Li
 
   /** All that was debited, the payer first. */
   public List<Instance.Claim> demand() {
-    return instance.demand();
+    if (deposit.tokens() == 0) {
+      return instance.demand();
+    }
+    List<Instance.Claim> demand = new ArrayList<>(instance.demand());
+    Instance.Claim fuel = demand.getFirst();
+    demand.set(0, new Instance.Claim(fuel.purse(), fuel.amount() + deposit.tokens()));
+    return demand;
   }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -22,6 +23,7 @@ import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
+import tollgate.machine.state.Usage;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Printer;
@@ -35,6 +37,10 @@ import tollgate.machine.value.Value;
  */
 final class Books {
   private static final int RUN_OF_TOKENS_TICKS = 8;
+
+  // What is counted for each purse.
+  private static final int HELD = 0;
+  private static final int BALANCE = 1;
 
   private final State state;
   private final Meter meter;
@@ -72,6 +78,7 @@ final class Books {
   void debit(List<Instance.Claim> demand) {
     for (Instance.Claim claim : demand) {
       changeHeld(claim.purse(), claim.amount());
+      changeOf(claim.purse())[BALANCE] -= claim.amount();
     }
   }
 
@@ -89,14 +96,14 @@ final class Books {
   void sendHome(Stack stack) {
     for (int i = 0; i < stack.runCount(); i++) {
       Stack.Tokens run = stack.run(i);
-      report().credit(run.home(), release(run, Fate.RETURNED));
+      credit(run.home(), release(run, Fate.RETURNED));
     }
   }
 
   void deposit(Stack stack, Hash purse) {
     for (int i = 0; i < stack.runCount(); i++) {
       Stack.Tokens run = stack.run(i);
-      report().credit(purse, release(run, run.home().equals(purse) ? Fate.RETURNED : Fate.PAID));
+      credit(purse, release(run, run.home().equals(purse) ? Fate.RETURNED : Fate.PAID));
     }
   }
 
@@ -140,6 +147,22 @@ final class Books {
     term.stacks().forEach(this::sendHome);
   }
 
+  /** The purses that this cut leaves with no balance and nothing held, in order. */
+  List<Hash> emptied(Purses purses, ToLongFunction<Hash> heldBefore) {
+    List<Hash> emptied = new ArrayList<>();
+    heldChanges.forEach(
+        (purse, change) -> {
+          if (change[BALANCE] <= 0
+              && change[HELD] <= 0
+              && purses.balance(purse) + change[BALANCE] == 0
+              && heldBefore.applyAsLong(purse) + change[HELD] == 0) {
+            emptied.add(purse);
+          }
+        });
+    emptied.sort(null);
+    return emptied;
+  }
+
   List<Progress> progress() {
     List<Progress> progress = new ArrayList<>(reports.size());
     for (Report report : reports.values()) {
@@ -149,7 +172,7 @@ final class Books {
   }
 
   /** Brings open runs' accounts and the tokens held by purse up to date, for the next counters. */
-  Counters close(Map<Hash, Long> heldByPurse) {
+  Counters close(Map<Hash, Long> heldByPurse, Usage usage) {
     for (Report report : reports.values()) {
       Run run = state.agenda().firstRun(report.deployment());
       Account account = report.account();
@@ -160,7 +183,7 @@ final class Books {
     }
     long held = heldAtStart;
     for (Map.Entry<Hash, long[]> change : heldChanges.entrySet()) {
-      long count = change.getValue()[0];
+      long count = change.getValue()[HELD];
       if (count != 0) {
         held += count;
         heldByPurse.merge(change.getKey(), count, (a, b) -> a + b == 0 ? null : a + b);
@@ -171,7 +194,11 @@ final class Books {
     Hash pairingHash =
         pairings.size() == 0 ? before.pairings() : pairings.hash(before.pairings()).digest();
     return new Counters(
-        state.nextSerial(), before.spent() + spent, before.reductions() + reductions, pairingHash);
+        state.nextSerial(),
+        before.spent() + spent,
+        before.reductions() + reductions,
+        pairingHash,
+        usage);
   }
 
   /** Accounts for tokens that stop being held for their home, and returns how many they are. */
@@ -205,7 +232,16 @@ final class Books {
   }
 
   private void changeHeld(Hash purse, long count) {
-    heldChanges.computeIfAbsent(purse, _ -> new long[1])[0] += count;
+    changeOf(purse)[HELD] += count;
+  }
+
+  private void credit(Hash purse, long count) {
+    report().credit(purse, count);
+    changeOf(purse)[BALANCE] += count;
+  }
+
+  private long[] changeOf(Hash purse) {
+    return heldChanges.computeIfAbsent(purse, _ -> new long[2]);
   }
 
   private static Notice notice(Notice.Kind kind, Fault why, Hash program, int at) {

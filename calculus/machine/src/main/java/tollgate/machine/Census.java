@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import tollgate.codec.Hash;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
+import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Stack;
@@ -20,10 +21,11 @@ public record Census(
     long published,
     long registered) {
 
-  static Census of(Collection<Term> terms) {
+  static Census of(State state) {
+    Collection<Term> terms = state.terms();
     SortedMap<Hash, Long> held = new TreeMap<>();
     for (Term term : terms) {
-      for (Stack stack : term.stacks()) {
+      for (Stack stack : state.storage().stacksOf(term)) {
         for (var run : stack.runs()) {
           held.merge(((Stack.Tokens) run).home(), run.tokens(), Long::sum);
         }

@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import tollgate.kernel.Tariff;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Primitives;
 import tollgate.machine.state.State;
@@ -13,13 +14,17 @@ final class Cut {
   private final Primitives primitives = new Primitives(meter);
   private final Books books;
   private final Queues queues;
+  private final Deposits deposits;
+  private final Placeholders placeholders;
 
-  Cut(State state, long height, long timeMs, int deployments) {
+  Cut(State state, long height, long timeMs, int deployments, Tariff tariff, Purses purses) {
     this.state = state;
     this.height = height;
     this.timeMs = timeMs;
     this.books = new Books(state, meter, deployments);
     this.queues = new Queues(state);
+    this.deposits = new Deposits(state, books, tariff);
+    this.placeholders = new Placeholders(state, books, deposits, purses);
   }
 
   State state() {
@@ -44,6 +49,14 @@ final class Cut {
 
   Books books() {
     return books;
+  }
+
+  Deposits deposits() {
+    return deposits;
+  }
+
+  Placeholders placeholders() {
+    return placeholders;
   }
 
   Queues queues() {

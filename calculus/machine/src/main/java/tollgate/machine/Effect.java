@@ -10,12 +10,25 @@ import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
+import tollgate.machine.value.Weight;
 
 /** Something that an activation will do if it does not fault. */
 sealed interface Effect {
   /** The tokens that leave the hand with it. */
   default long fuel() {
     return 0;
+  }
+
+  /** About what the term that an effect adds will count as. */
+  static long units(Effect effect) {
+    return switch (effect) {
+      case Send send when send.port().isConsole() && send.term().timeMs() == null -> 0;
+      case Send send -> Weight.unitsOfTerm(send.fields(), Stack.EMPTY, 1);
+      case Park park -> Weight.unitsOfTerm(park.captures(), Stack.EMPTY, park.ports().size());
+      case Start start -> Weight.unitsOfTerm(start.captures(), start.funds(), 1);
+      case Register entry -> Weight.unitsOfTerm(Rope.of(entry.value()), Stack.EMPTY, 0);
+      default -> 0;
+    };
   }
 
   /** The time is meaningful only if the term has one. */

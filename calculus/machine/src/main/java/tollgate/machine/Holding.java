@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Position;
 import tollgate.machine.state.Agenda;
@@ -27,7 +28,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     TIMER,
     /** Work in the carry queue. */
     QUEUED,
-    /** The deposit for a program's room. */
+    /** The deposit for a term, a program or a purse. */
     DEPOSIT
   }
 
@@ -36,6 +37,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
 
   /** Looks for so many tokens of a purse, and lists what it finds, oldest term first. */
   static List<Holding> find(Hash purse, long held, int countMax, State state) {
+    // A term's deposit is listed after its other tokens.
     TreeMap<Long, Holding> found = new TreeMap<>();
     Iterator<Term> terms = state.mayHold(purse);
     long missing = held;
@@ -48,22 +50,44 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
       long amount = 0;
       for (Stack stack : term.stacks()) {
         runsSeen += stack.runCount();
-        for (var run : stack.runs()) {
-          amount += ((Stack.Tokens) run).home().equals(purse) ? run.tokens() : 0;
-        }
+        amount += tokensOf(purse, stack).stream().mapToLong(Stack.Tokens::count).sum();
       }
-      if (amount > 0 && found.put(term.serial(), of(amount, term, state.agenda())) == null) {
+      if (amount > 0 && found.put(2 * term.serial(), of(amount, term, state.agenda())) == null) {
         missing -= amount;
+      }
+      Stack deposit = state.storage().depositOf(term);
+      runsSeen += deposit.runCount();
+      List<Stack.Tokens> own = tokensOf(purse, deposit);
+      if (!own.isEmpty() && found.size() < countMax) {
+        Holding holding = ofDeposit(own, term, state.agenda());
+        missing -= found.put(2 * term.serial() + 1, holding) == null ? holding.amount() : 0;
       }
     }
     return List.copyOf(found.values());
+  }
+
+  private static List<Stack.Tokens> tokensOf(Hash purse, Stack stack) {
+    return IntStream.range(0, stack.runCount())
+        .mapToObj(stack::run)
+        .filter(run -> run.home().equals(purse))
+        .toList();
+  }
+
+  /** It names the deployment that put the deposit up, and the term's place if that has one. */
+  private static Holding ofDeposit(List<Stack.Tokens> own, Term term, Agenda agenda) {
+    long amount = own.stream().mapToLong(Stack.Tokens::count).sum();
+    Hash deployment = own.getFirst().source();
+    if (term.ports().isEmpty()) {
+      return in(amount, Kind.DEPOSIT, deployment, Hash.ZERO, Position.NONE);
+    }
+    Holding place = of(amount, term, agenda);
+    return new Holding(amount, Kind.DEPOSIT, deployment, place.program, place.line, place.column);
   }
 
   private static Holding of(long amount, Term term, Agenda agenda) {
     return switch (term) {
       case Message _ -> at(amount, Kind.MESSAGE, term);
       case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());
-      case Term.Deposit it -> in(amount, Kind.DEPOSIT, it.subject(), Hash.ZERO, Position.NONE);
       case Task task ->
           switch (task.work()) {
             case Task.Arrival arrival -> at(amount, Kind.QUEUED, arrival.term());

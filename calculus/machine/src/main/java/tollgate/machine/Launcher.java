@@ -6,6 +6,7 @@ import tollgate.codec.Invariant;
 import tollgate.codec.Recent;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
@@ -30,18 +31,27 @@ final class Launcher {
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
     Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
-    Code code = codes.getOrAdd(instance.program().hash(), () -> new Code(instance.program()));
-    Author author = new Author(serial, id, code, deployment.signers(), instance.labels());
+    Code code = codeOf(instance.program());
+    Deposit deposit = deployment.deposit();
+    Author author =
+        new Author(serial, id, code, deployment.signers(), instance.labels(), deposit.growth());
     run.addNames(instance.labels().size());
     cut.state().add(run);
     cut.books().turnTo(run);
     cut.books().debit(demand);
+    Hash payer = instance.purses().getFirst();
+    cut.placeholders().begin(author, Stack.of(id, payer, deposit.tokensForProgram()));
+    cut.deposits().begin(run, Stack.of(id, payer, deposit.tokens() - deposit.tokensForProgram()));
 
-    Stack hand = Stack.of(id, instance.purses().getFirst(), instance.fuel());
+    Stack hand = Stack.of(id, payer, instance.fuel());
     Rope frame = rootFrame(deployment, author);
     var root = code.program().sites().getFirst();
     cut.queues()
         .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
+  }
+
+  Code codeOf(VerifiedProgram program) {
+    return codes.getOrAdd(program.hash(), () -> new Code(program));
   }
 
   private static Rope rootFrame(Accepted deployment, Author author) {

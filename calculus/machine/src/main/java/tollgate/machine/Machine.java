@@ -14,6 +14,8 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Instance;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Counters;
@@ -21,6 +23,7 @@ import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
+import tollgate.machine.state.Usage;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
@@ -28,6 +31,7 @@ import tollgate.machine.value.Value;
 /** Runs accepted deployments a cut at a time. One thread at a time may use it. */
 public final class Machine {
   private final Budget budget;
+  private final Tariff tariff;
   private final State state;
   private final Launcher launcher = new Launcher();
   private final Map<Hash, Long> heldByPurse;
@@ -35,14 +39,15 @@ public final class Machine {
   /** Worked out when first asked for after a cut. */
   private @Nullable Map<Hash, Long> heldByRunning;
 
-  public Machine(Budget budget) {
-    this(budget, new State());
+  public Machine(Budget budget, Tariff tariff) {
+    this(budget, tariff, new State());
   }
 
-  private Machine(Budget budget, State state) {
+  private Machine(Budget budget, Tariff tariff, State state) {
+    this.tariff = tariff;
     this.budget = budget;
     this.state = state;
-    this.heldByPurse = new HashMap<>(Census.of(state.terms()).heldByPurse());
+    this.heldByPurse = new HashMap<>(Census.of(state).heldByPurse());
   }
 
   /**
@@ -50,13 +55,13 @@ public final class Machine {
    *
    * @throws tollgate.codec.MalformedException if they are not the records of one state
    */
-  public static Machine restore(Budget budget, Iterable<byte[]> records) {
-    return new Machine(budget, State.restore(records));
+  public static Machine restore(Budget budget, Tariff tariff, Iterable<byte[]> records) {
+    return new Machine(budget, tariff, State.restore(records));
   }
 
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
-  public Outcome run(long height, long timeMs, List<Accepted> accepted) {
-    Cut cut = new Cut(state, height, timeMs, accepted.size());
+  public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
+    Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
     Scheduler scheduler = new Scheduler(cut, budget);
     scheduler.begin(accepted.size());
     for (Accepted deployment : accepted) {
@@ -71,16 +76,31 @@ public final class Machine {
    * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
    * not be that of one which has run.
    */
-  public Progress dryRun(long height, long timeMs, Accepted deployment) {
+  public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
     try {
-      Cut cut = new Cut(state, height, timeMs, 1);
+      Cut cut = new Cut(state, height, timeMs, 1, tariff, purses);
       Scheduler scheduler = new Scheduler(cut, budget);
       launcher.launch(deployment, cut);
       scheduler.serveAlone();
+      if (state.hasNoNewTerms()) {
+        cut.placeholders().refundPrograms();
+      }
       return cut.books().progress().getFirst();
     } finally {
       state.undo();
     }
+  }
+
+  public Tariff tariff() {
+    return tariff;
+  }
+
+  public Usage usage() {
+    return state.counters().usage();
+  }
+
+  public Need needOf(Instance instance) {
+    return Need.of(instance, launcher.codeOf(instance.program()).profile());
   }
 
   public Optional<Publication> published(Hash publisher, String label) {
@@ -170,16 +190,19 @@ public final class Machine {
 
   /** Counts everything again, in time linear in the state. */
   public Census census() {
-    return Census.of(state.terms());
+    return Census.of(state);
   }
 
   private Outcome commit(Cut cut) {
     Books books = cut.books();
+    cut.deposits().carry();
+    Map<Hash, byte @Nullable []> records = state.commit(state.counters());
+    cut.placeholders().settle(this::held);
     List<Progress> progress = books.progress();
-    Counters counters = books.close(heldByPurse);
+    Counters counters = books.close(heldByPurse, cut.deposits().usage());
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     heldByRunning = null;
-    Map<Hash, byte @Nullable []> records = state.commit(counters);
+    records.putAll(state.commit(counters));
     List<Outcome.Change> changes = new ArrayList<>(records.size());
     records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings());

@@ -1,11 +1,83 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.value.Growth;
+import tollgate.machine.value.Profile;
+import tollgate.machine.value.Value;
+import tollgate.machine.value.Weight;
 
-/** What a deployment may be charged beyond its proved demand, which at present is nothing. */
-public record Need(long feeMax, long depositMax) {
-  public static Need of(Instance instance, Hash signer) {
-    return new Need(0, 0);
+/**
+ * What a deployment could add to the state, as far as that follows from what was signed.
+ *
+ * @param growth that of its own code, with its arguments
+ * @param payees the addresses among its arguments and purses that its root pays
+ */
+public record Need(Instance instance, Profile profile, Growth growth, List<Hash> payees) {
+  public static Need of(Instance instance, Profile profile) {
+    long valueBytes = 0;
+    if (profile.rootBytes() > 0) {
+      for (Data argument : instance.arguments()) {
+        valueBytes = Math.max(valueBytes, Weight.of(Value.of(argument)));
+      }
+    }
+    Growth growth = profile.growth().or(new Growth(0, 0, valueBytes));
+    return new Need(instance, profile, growth, payeesOf(instance, profile));
+  }
+
+  /**
+   * The deposit to take at acceptance.
+   *
+   * @param imports the growth of each name that it imports
+   * @param isNew whether paying an address would open a purse
+   */
+  public Deposit deposit(Tariff tariff, List<Growth> imports, Predicate<Hash> isNew) {
+    Growth all = growth;
+    for (Growth imported : imports) {
+      all = all.or(imported);
+    }
+    long bytes = profile.rootBytes() + profile.rootCopies() * growth.valueBytes();
+    long forProgram = profile.mayStay() ? Weight.unitsOf(instance.program()) : 0;
+    long units =
+        forProgram + (bytes == 0 ? 0 : Tariff.units(bytes + all.bytesIn(instance.bound())));
+    for (Hash payee : payees) {
+      units += isNew.test(payee) ? 1 : 0;
+    }
+    return new Deposit(units, tariff.tokensFor(units), tariff.tokensFor(forProgram), all);
+  }
+
+  /** Whether the ledger takes it with so many bytes in use. What is open must be able to finish. */
+  public boolean fits(Deposit deposit, long usedBytes, Tariff tariff) {
+    Header header = instance.program().program().header();
+    boolean isCall = !header.imports().isEmpty() && header.publications().isEmpty();
+    if (deposit.units() == 0 || (isCall && !profile.mayStay() && header.draws().isEmpty())) {
+      return true;
+    }
+    long limitBytes = isCall ? tariff.capacityBytes() : tariff.nearlyFullBytes();
+    return deposit.units() <= (limitBytes - usedBytes) / Tariff.UNIT_BYTES;
+  }
+
+  private static List<Hash> payeesOf(Instance instance, Profile profile) {
+    if (profile.payees().isEmpty()) {
+      return List.of();
+    }
+    Header header = instance.program().program().header();
+    List<Hash> payees = new ArrayList<>(2);
+    for (int slot : profile.payees().stream().toArray()) {
+      if (slot >= header.inputs()) {
+        payees.add(instance.purses().get(slot - header.inputs()));
+      } else if (slot < header.parameters().size()
+          && instance.arguments().get(slot) instanceof Data.Blob address
+          && address.size() == Hash.BYTES) {
+        payees.add(Hash.read(address.value().array(), 0));
+      }
+    }
+    return payees;
   }
 }

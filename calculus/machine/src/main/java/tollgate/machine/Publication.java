@@ -4,6 +4,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Growth;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
 
@@ -29,9 +30,9 @@ public final class Publication {
     return name.type();
   }
 
-  /** The serial of its deployment. */
-  long owner() {
-    return name.owner().serial();
+  /** How fast a call can add to the state. */
+  public Growth growth() {
+    return name.owner().growth();
   }
 
   Value sendOnly() {

@@ -83,6 +83,8 @@ final class Scheduler {
             : ((Continuation) timed).cause();
     Run run = new Run(state.takeSerial(), cause, cut.height(), cut.timeMs(), null);
     state.add(run);
+    cut.books().turnTo(run);
+    cut.deposits().settle(run);
     leftovers.noteTaken(timed, run);
     if (timed instanceof Continuation expired) {
       cut.queues().add(run, expired.author().serial(), new Task.Firing(expired, List.of()));
@@ -125,8 +127,10 @@ final class Scheduler {
     } else {
       activate(task, run, ticksAllowed);
     }
+    cut.deposits().settle(run);
     if (!run.hasTasks()) {
       leftovers.end(run);
+      cut.deposits().end(run);
     }
   }
 
@@ -139,7 +143,11 @@ final class Scheduler {
       return;
     }
     state.remove(task);
+    if (fault == null && !cut.deposits().covers(activation, task.work())) {
+      fault = new Fault(Fault.Reason.NO_ROOM, Deposits.OUTGROWN);
+    }
     if (fault == null) {
+      cut.placeholders().openPurses(activation);
       publisher.publish(activation);
     } else {
       publisher.unwind(activation, task.work(), fault);

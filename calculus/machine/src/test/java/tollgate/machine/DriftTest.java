@@ -54,8 +54,7 @@ class DriftTest {
     List<byte[]> written = new ArrayList<>();
     assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
     // Only a ledger books room, and its own vectors pin those records.
-    assertThat(RecordTypes.missingFrom(written))
-        .containsExactly("RESERVATION", "LODGING", "DEPOSIT");
+    assertThat(RecordTypes.missingFrom(written)).containsExactly("RESERVATION", "LODGING");
   }
 
   @Test

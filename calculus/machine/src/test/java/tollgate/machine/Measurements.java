@@ -84,11 +84,15 @@ final class Measurements {
         Hash id = Hash.ofText(cut + " " + i);
         bids.add(
             new Accepted(
-                id, instance.instanceOrThrow(), List.of(lot.orElseThrow()), List.of(bidder)));
+                id,
+                instance.instanceOrThrow(),
+                List.of(lot.orElseThrow()),
+                List.of(bidder),
+                Deposit.NONE));
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      changes += world.machine.run(cut + 2, cut + 100, bids).changes().size();
+      changes += world.machine.run(cut + 2, cut + 100, bids, World.PURSES).changes().size();
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.State;
 
@@ -37,7 +38,7 @@ class RecordsTest {
   void holdingsStayTrueWhetherTheirIndexIsKeptUpOrMadeAgain() {
     World world = auctionWithBids(1);
     List<Long> found = new ArrayList<>();
-    for (int idleCuts : List.of(0, 0, State.HOLDERS_IDLE_COMMITS_MAX + 1)) {
+    for (int idleCuts : List.of(0, 0, State.HOLDERS_IDLE_COMMITS_MAX / 2 + 1)) {
       IntStream.range(0, idleCuts).forEach(_ -> world.cut());
       world.deploy("last", BID, new Data.Int(2));
       world.cut();
@@ -118,10 +119,12 @@ class RecordsTest {
             withoutShared.add(value);
           }
         });
-    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, withoutShared))
+    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, Tariff.DEVELOPMENT, withoutShared))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("is missing");
-    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, List.of(new byte[] {99, 0, 0})))
+    assertThatThrownBy(
+            () ->
+                Machine.restore(Budget.DEFAULT, Tariff.DEVELOPMENT, List.of(new byte[] {99, 0, 0})))
         .hasMessageContaining("has version 99");
   }
 
@@ -132,8 +135,9 @@ class RecordsTest {
     for (String source :
         List.of("import close\nclose!()", "@\"c\"!(1) at 5 | for (<- @1) { Nil }")) {
       Accepted accepted = tried.prepare("ada", tried.prove(source));
-      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted);
-      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted)).isEqualTo(foreseen);
+      Progress foreseen = tried.machine.dryRun(99, tried.timeMs, accepted, World.PURSES);
+      assertThat(tried.machine.dryRun(99, tried.timeMs, accepted, World.PURSES))
+          .isEqualTo(foreseen);
 
       tried.deploy("ada", source);
       untouched.deploy("ada", source);

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Fault;
@@ -29,6 +30,9 @@ import tollgate.prover.Prover;
 final class World {
   private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
   private static final long CUT_MS = 10;
+
+  /** Every address has a purse. */
+  static final Purses PURSES = _ -> Long.MAX_VALUE / 2;
 
   final Map<Hash, Long> balances = new TreeMap<>();
   final Map<Hash, byte[]> records = new TreeMap<>();
@@ -46,11 +50,12 @@ final class World {
   private final Map<Hash, Long> demands = new HashMap<>();
   private final TreeSet<Hash> signers = new TreeSet<>();
   private boolean restartsAfterEachCut;
+  private boolean takesDeposits;
   private long height;
 
   World(Budget budget) {
     this.budget = budget;
-    this.machine = new Machine(budget);
+    this.machine = new Machine(budget, Tariff.DEVELOPMENT);
   }
 
   World() {
@@ -82,7 +87,7 @@ final class World {
   /** Accepts a deployment for the next cut. */
   Hash deploy(String signer, VerifiedProgram program, Data... arguments) {
     Accepted accepted = prepare(signer, program, arguments);
-    for (Instance.Claim claim : accepted.instance().demand()) {
+    for (Instance.Claim claim : accepted.demand()) {
       balances.merge(claim.purse(), -claim.amount(), Long::sum);
       demands.merge(accepted.id(), claim.amount(), Long::sum);
     }
@@ -100,7 +105,21 @@ final class World {
     signers.add(address(signer));
     Instance instance = program.instantiate(List.of(arguments), purses).instanceOrThrow();
     Hash id = Hash.ofText("deployment " + demands.size());
-    return new Accepted(id, instance, imports, List.of(address(signer)));
+    return new Accepted(
+        id, instance, imports, List.of(address(signer)), depositFor(instance, imports));
+  }
+
+  /** From now on deployments put up deposits, as they do on a ledger. */
+  World takingDeposits() {
+    takesDeposits = true;
+    return this;
+  }
+
+  private Deposit depositFor(Instance instance, List<Publication> imports) {
+    var growths = imports.stream().map(Publication::growth).toList();
+    return takesDeposits
+        ? machine.needOf(instance).deposit(machine.tariff(), growths, _ -> false)
+        : Deposit.NONE;
   }
 
   Outcome cut() {
@@ -110,7 +129,7 @@ final class World {
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
     long startNanos = Measurements.cpuNanos();
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending));
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), PURSES);
     lastCutNanos = Measurements.cpuNanos() - startNanos;
     pending.clear();
     Encoder seen = new Encoder().hash(trace).hash(outcome.pairings()).text("" + outcome.progress());
@@ -142,7 +161,7 @@ final class World {
   void restart() {
     List<byte[]> shuffled = new ArrayList<>(records.values());
     Collections.shuffle(shuffled, new Random(height));
-    machine = Machine.restore(budget, shuffled);
+    machine = Machine.restore(budget, Tariff.DEVELOPMENT, shuffled);
   }
 
   Hash stateHash() {

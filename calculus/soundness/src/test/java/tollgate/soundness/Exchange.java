@@ -11,11 +11,13 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
 import tollgate.machine.Budget;
+import tollgate.machine.Deposit;
 import tollgate.machine.Machine;
 import tollgate.machine.Notice;
 import tollgate.machine.Outcome;
@@ -46,7 +48,7 @@ final class Exchange {
 
   Exchange(Budget budget) {
     this.budget = budget;
-    machine = new Machine(budget);
+    machine = new Machine(budget, Tariff.DEVELOPMENT);
   }
 
   /** Runs a scenario with slices, an order and cuts that the schedule picks. */
@@ -92,13 +94,13 @@ final class Exchange {
     List<Publication> imports =
         header.imports().stream().map(each -> published(each.name())).toList();
     Hash id = Hash.ofText("deployment " + deployments++);
-    accepted.add(new Accepted(id, instance, imports, List.of(address(user))));
+    accepted.add(new Accepted(id, instance, imports, List.of(address(user)), Deposit.NONE));
     return id;
   }
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted));
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted), _ -> Long.MAX_VALUE / 2);
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));
@@ -132,7 +134,7 @@ final class Exchange {
   }
 
   void restart() {
-    machine = Machine.restore(budget, records.values());
+    machine = Machine.restore(budget, Tariff.DEVELOPMENT, records.values());
   }
 
   /** What a user's purse has gained, which is negative for one that has only paid. */

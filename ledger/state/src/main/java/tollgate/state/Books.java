@@ -8,12 +8,14 @@ import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Accepted;
 import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
+import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Import;
@@ -34,14 +36,15 @@ record Books(
     ProgramTable programs)
     implements Engine {
 
-  static Books open(Commons commons, Budget budget) {
+  static Books open(Commons commons, Budget budget, Tariff tariff) {
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
-    delayed.restore(store.records(RecordKind.DELAYED));
     CarriedRuns carried = new CarriedRuns(store);
     store.records(RecordKind.RUNNING).forEach(carried::restore);
     List<byte[]> terms = store.records(RecordKind.MACHINE);
-    Machine machine = terms.isEmpty() ? new Machine(budget) : Machine.restore(budget, terms);
+    Machine machine =
+        terms.isEmpty() ? new Machine(budget, tariff) : Machine.restore(budget, tariff, terms);
+    delayed.restore(store.records(RecordKind.DELAYED), machine);
     return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
   }
 
@@ -108,7 +111,8 @@ record Books(
 
   @Override
   public long keptBytes() {
-    return 0;
+    return machine.usage().keptUnits() * Tariff.UNIT_BYTES
+        + store.purseCount() * Weight.PURSE_BYTES;
   }
 
   Optional<Publication> published(Name name) {
@@ -122,6 +126,7 @@ record Books(
     for (Import wanted : call.intent().imports()) {
       imports.add(published(wanted.name()).orElseThrow());
     }
-    return new Accepted(id, call.instance(), imports, call.parties().signers());
+    return new Accepted(
+        id, call.instance(), imports, call.parties().signers(), candidate.deposit());
   }
 }

@@ -2,6 +2,8 @@ package tollgate.state;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.Deposit;
+import tollgate.machine.Need;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
 import tollgate.protocol.Authorized;
@@ -11,10 +13,18 @@ import tollgate.protocol.Surcharge;
 /**
  * A deployment before the merge.
  *
+ * @param demand the proved demand, with the deposit
  * @param sinceMs the time of the cut that brought it
  * @param origin absent if that was an earlier cut
  */
-record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nullable Origin origin)
+record Candidate(
+    Call call,
+    Need need,
+    Deposit deposit,
+    Demand demand,
+    long cutsWaited,
+    long sinceMs,
+    @Nullable Origin origin)
     implements Claim {
   // A delayed candidate is examined again in every cut and pays nothing, so each thing to look up
   // takes room in the queue as well.
@@ -26,12 +36,8 @@ record Candidate(Call call, Demand demand, long cutsWaited, long sinceMs, @Nulla
 
   record Origin(int lane, Authorized entry) {}
 
-  static Candidate of(Call call, long cutsWaited, long sinceMs, @Nullable Origin origin) {
-    return new Candidate(call, Demand.of(call.demand()), cutsWaited, sinceMs, origin);
-  }
-
   Surcharge surcharge() {
-    return Surcharge.NONE;
+    return new Surcharge(deposit.tokens(), 0);
   }
 
   @Override

@@ -18,6 +18,7 @@ import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
+import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
@@ -32,6 +33,7 @@ final class CutRun {
   private final Books books;
   private final Cut cut;
   private final Checkpoint previous;
+  private final Pricing pricing;
   private final Receipts writer;
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
   private final List<Dropped> dropped = new ArrayList<>();
@@ -43,6 +45,7 @@ final class CutRun {
     this.books = books;
     this.cut = cut;
     this.previous = previous;
+    this.pricing = new Pricing(books);
     this.writer = new Receipts(cut.height(), cut.timeMs());
     for (Cut.Lane lane : cut.lanes()) {
       for (Cut.Entry entry : lane.entries()) {
@@ -56,12 +59,15 @@ final class CutRun {
   Applied apply(Helper helper) {
     books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
-        MergeOrder.of(books.delayed().candidatesAt(cut.height()), takeInLanes(), cut.height());
-    List<Ruling> rulings = Merge.judge(order, cut.timeMs(), new CutStanding(books, cut.timeMs()));
+        MergeOrder.of(
+            books.delayed().candidatesAt(cut.height(), pricing), takeInLanes(), cut.height());
+    List<Ruling> rulings =
+        Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
     for (int position = 0; position < order.size(); position++) {
       enact(rulings.get(position), order.get(position), position);
     }
-    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted);
+    Outcome outcome =
+        books.machine().run(cut.height(), cut.timeMs(), accepted, books.store()::balance);
     var records = helper.offer(() -> recordsOf(outcome.changes()));
     List<Receipt> receipts = receipts(outcome.progress());
     var hashing = helper.offer(() -> ReceiptTree.of(previous.receiptsRoot(), receipts));
@@ -125,8 +131,10 @@ final class CutRun {
     if (!(Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(var admitted))) {
       return Dropped.Reason.INVALID;
     }
+    Call call = admitted.call();
     candidates.add(
-        Candidate.of(admitted.call(), 0, cut.timeMs(), new Candidate.Origin(lane, authorized)));
+        pricing.candidate(
+            call, pricing.needOf(call), 0, cut.timeMs(), new Candidate.Origin(lane, authorized)));
     return null;
   }
 

@@ -25,12 +25,14 @@ final class CutStanding implements Standing<Candidate> {
   static final long IMPORT_WAIT_MS_MAX = 30_000;
 
   private final Books books;
+  private final Pricing pricing;
   private final long timeMs;
   private final Ruling whenReady;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
 
-  CutStanding(Books books, long timeMs) {
+  CutStanding(Books books, Pricing pricing, long timeMs) {
+    this.pricing = pricing;
     this.books = books;
     this.timeMs = timeMs;
     this.whenReady = books.machine().isOverloaded() ? DELAY : ACCEPT;
@@ -71,7 +73,8 @@ final class CutStanding implements Standing<Candidate> {
         return refuse(new Refusal.TypeConflict(describe(open.name())));
       }
     }
-    return whenReady;
+    Refusal full = pricing.refusalOf(candidate);
+    return full == null ? whenReady : refuse(full);
   }
 
   @Override

@@ -13,6 +13,8 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Machine;
+import tollgate.machine.Need;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.state.store.RecordKind;
@@ -24,7 +26,7 @@ import tollgate.state.store.Store;
  */
 final class DelayedQueue {
   /** The height and position in the merge order at which it was first delayed. */
-  private record Waiting(long height, int position, long sinceMs, Call call) {}
+  private record Waiting(long height, int position, long sinceMs, Call call, Need need) {}
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -41,17 +43,20 @@ final class DelayedQueue {
     return queue.size();
   }
 
-  List<Candidate> candidatesAt(long height) {
+  List<Candidate> candidatesAt(long height, Pricing pricing) {
     List<Candidate> candidates = new ArrayList<>(queue.size());
     for (Waiting waiting : queue.values()) {
       long cuts = height - waiting.height();
-      candidates.add(Candidate.of(waiting.call(), cuts, waiting.sinceMs(), null));
+      candidates.add(
+          pricing.candidate(waiting.call(), waiting.need(), cuts, waiting.sinceMs(), null));
     }
     return candidates;
   }
 
   void add(Candidate candidate, long height, int position) {
-    queue.put(candidate.id(), new Waiting(height, position, candidate.sinceMs(), candidate.call()));
+    queue.put(
+        candidate.id(),
+        new Waiting(height, position, candidate.sinceMs(), candidate.call(), candidate.need()));
     Encoder out = new Encoder(2048);
     out.nat(height).nat(position).nat(candidate.sinceMs());
     candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
@@ -63,22 +68,23 @@ final class DelayedQueue {
     store.remove(RecordKind.DELAYED, id);
   }
 
-  void restore(List<byte[]> records) {
+  void restore(List<byte[]> records, Machine machine) {
     Map<Hash, VerifiedProgram> checked = new HashMap<>();
     Function<byte[], VerifiedProgram> checker =
         bytes -> checked.computeIfAbsent(Hash.of(bytes), _ -> Checker.check(bytes).orThrow());
     records.stream()
-        .map(record -> Decoder.whole(record, in -> decode(in, checker)))
+        .map(record -> Decoder.whole(record, in -> decode(in, checker, machine)))
         .sorted(Comparator.comparingLong(Waiting::height).thenComparingInt(Waiting::position))
         .forEachOrdered(waiting -> queue.put(waiting.call().id(), waiting));
   }
 
-  private static Waiting decode(Decoder in, Function<byte[], VerifiedProgram> checker) {
+  private static Waiting decode(
+      Decoder in, Function<byte[], VerifiedProgram> checker, Machine machine) {
     long height = in.nat();
     int position = in.natUpTo(Integer.MAX_VALUE);
     long sinceMs = in.nat();
     Call call =
         Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
-    return new Waiting(height, position, sinceMs, call);
+    return new Waiting(height, position, sinceMs, call, machine.needOf(call.instance()));
   }
 }

@@ -24,8 +24,11 @@ final class DryRun {
   }
 
   Receipt of(Call call) {
-    Candidate impatient = Candidate.of(call, 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
-    CutStanding standing = new CutStanding(books, timeMs);
+    Pricing pricing = new Pricing(books);
+    Candidate impatient =
+        pricing.candidate(
+            call, pricing.needOf(call), 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
+    CutStanding standing = new CutStanding(books, pricing, timeMs);
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }
@@ -39,7 +42,9 @@ final class DryRun {
     }
     standing.onAccepted(impatient);
     Accepted accepted = books.toAccepted(unusedId(call), impatient);
-    return writer.started(impatient, books.machine().dryRun(writer.height(), timeMs, accepted));
+    return writer.started(
+        impatient,
+        books.machine().dryRun(writer.height(), timeMs, accepted, books.store()::balance));
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

@@ -2,6 +2,7 @@ package tollgate.state;
 
 import java.util.List;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.state.Migration;
 import tollgate.state.store.RecordKind;
@@ -9,8 +10,9 @@ import tollgate.state.store.RecordWrites;
 import tollgate.state.store.Store;
 
 /** The current rules. */
-public record Rules4(Budget budget) implements Rules {
-  public static final Rules4 STANDARD = new Rules4(Budget.DEFAULT);
+public record Rules4(Budget budget, Tariff tariff) implements Rules {
+  /** At the price of a development network. */
+  public static final Rules4 STANDARD = new Rules4(Budget.DEFAULT, Tariff.DEVELOPMENT);
 
   @Override
   public int version() {
@@ -35,6 +37,6 @@ public record Rules4(Budget budget) implements Rules {
 
   @Override
   public Engine open(Commons commons) {
-    return Books.open(commons, budget);
+    return Books.open(commons, budget, tariff);
   }
 }

@@ -21,6 +21,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.protocol.Admitted;
@@ -84,7 +85,8 @@ final class Exchange {
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
     this.budget = budget;
-    this.ledger = Ledger.create(Genesis.of(balances), Rulebook.of(new Rules4(budget)));
+    this.ledger =
+        Ledger.create(Genesis.of(balances), Rulebook.of(new Rules4(budget, Tariff.DEVELOPMENT)));
   }
 
   /** For measuring: no copy is restored, and no receipt is kept. */
@@ -309,7 +311,7 @@ final class Exchange {
     try (LedgerView view = ledger.view()) {
       Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
-      return restorer.finish(Rulebook.of(new Rules4(budget)));
+      return restorer.finish(Rulebook.of(new Rules4(budget, Tariff.DEVELOPMENT)));
     }
   }
 }

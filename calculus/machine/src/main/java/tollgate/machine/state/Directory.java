@@ -8,6 +8,8 @@ import tollgate.codec.Hash;
 
 /** The index of what is looked up by name: publications, retirements and the registry. */
 public final class Directory {
+  private final Map<Term.Placeholder.Subject, Term.Placeholder> placeholders = new HashMap<>();
+
   /** It has an order so that chosen collisions cannot slow a hash map. */
   private record Label(Hash publisher, String label) implements Comparable<Label> {
     static Label of(Term.Published published) {
@@ -72,5 +74,17 @@ public final class Directory {
 
   void remove(Term.Registered term) {
     registry.remove(term.uri());
+  }
+
+  public Term.@Nullable Placeholder placeholder(Term.Placeholder.Subject subject) {
+    return placeholders.get(subject);
+  }
+
+  void add(Term.Placeholder placeholder) {
+    placeholders.put(placeholder.subject(), placeholder);
+  }
+
+  void remove(Term.Placeholder placeholder) {
+    placeholders.remove(placeholder.subject());
   }
 }

@@ -1,6 +1,8 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
@@ -23,19 +25,18 @@ final class Holders {
     return Stream.concat(byPurse.of(purse).stream(), shared).iterator();
   }
 
-  void add(Term term) {
-    forEachPurse(term, purse -> byPurse.add(purse, term));
+  void add(Term term, Stack deposit) {
+    forEachPurse(term, deposit, purse -> byPurse.add(purse, term));
   }
 
-  void remove(Term term) {
-    forEachPurse(term, purse -> byPurse.remove(purse, term));
+  void remove(Term term, Stack deposit) {
+    forEachPurse(term, deposit, purse -> byPurse.remove(purse, term));
   }
 
-  private static void forEachPurse(Term term, Consumer<Hash> action) {
-    if (term.tokens() == 0) {
-      return;
-    }
-    for (Stack stack : term.stacks()) {
+  private static void forEachPurse(Term term, Stack deposit, Consumer<Hash> action) {
+    List<Stack> stacks = new ArrayList<>(term.stacks());
+    stacks.add(deposit);
+    for (Stack stack : stacks) {
       if (stack.runCount() > FILED_RUNS_MAX) {
         action.accept(MANY_PURSES);
       } else {

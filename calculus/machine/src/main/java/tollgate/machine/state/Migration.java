@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.value.Stack;
 
 /**
  * Brings the machine's records from rules 3 to the current rules. It reads the terms in their old
@@ -19,10 +20,24 @@ public final class Migration {
   public static Map<Hash, byte @Nullable []> fromRules3(Iterable<byte[]> records) {
     Restoration old = new Restoration(records, RULES_3_LAYOUT);
     State state = new State(old.counters().nextSerial());
-    old.terms().forEach(state::add);
+    old.terms().forEach(term -> state.load(term, Stack.EMPTY));
+    if (old.reserved().tokens() > 0) {
+      var owed = new Term.Placeholder(state.takeSerial(), Term.Placeholder.Subject.OWED, 0);
+      state.load(owed, old.reserved());
+    }
+    // Nothing was paid for what rules 3 kept. Callers pay as they rewrite it.
+    long units = old.terms().stream().mapToLong(Term::units).sum();
+    Counters was = old.counters();
+    Counters counters =
+        new Counters(
+            state.nextSerial(),
+            was.spent(),
+            was.reductions(),
+            was.pairings(),
+            new Usage(units, units));
     Map<Hash, byte @Nullable []> changes = new HashMap<>();
     old.keys().forEach(key -> changes.put(key, null));
-    changes.putAll(state.commit(old.counters()));
+    changes.putAll(state.commit(counters));
     return changes;
   }
 }

@@ -15,9 +15,11 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.RecordWriter.PortForm;
 import tollgate.machine.state.RecordWriter.RopeForm;
 import tollgate.machine.state.RecordWriter.WorkForm;
+import tollgate.machine.state.Term.Placeholder;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Code;
+import tollgate.machine.value.Growth;
 import tollgate.machine.value.Kind;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Quoted;
@@ -59,14 +61,23 @@ final class RecordReader {
         }
         yield new Code(program);
       }
-      default ->
-          new Author(
-              in.nat(),
-              in.hash(),
-              next(Code.class),
-              in.list(in.remaining(), Decoder::hash),
-              in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX)));
+      default -> author();
     };
+  }
+
+  private Author author() {
+    long serial = in.nat();
+    Hash id = in.hash();
+    Code code = next(Code.class);
+    List<Hash> signers = in.list(in.remaining(), Decoder::hash);
+    List<String> labels = in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX));
+    Growth growth = isOfRules3() ? code.profile().growth() : Growth.read(in);
+    return new Author(serial, id, code, signers, labels, growth);
+  }
+
+  /** What a term's record begins with. */
+  Stack deposit() {
+    return isOfRules3() ? Stack.EMPTY : new Stack(rope());
   }
 
   Term term(RecordType type) {
@@ -83,8 +94,11 @@ final class RecordReader {
       case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
       case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
       case REGISTERED -> new Term.Registered(in.nat(), run(), in.text(in.remaining()), value());
-      case DEPOSIT -> new Term.Deposit(in.nat(), in.hash(), new Stack(rope()));
-      case RESERVATION -> reservation();
+      case PLACEHOLDER ->
+          new Placeholder(
+              in.nat(),
+              new Placeholder.Subject(in.tag(Placeholder.Kind.values()), in.hash()),
+              in.nat());
       default -> new Term.Exposed(in.nat(), run(), rope());
     };
   }
@@ -103,15 +117,14 @@ final class RecordReader {
     in.hash();
   }
 
-  /** Of what rules 3 booked for a deployment, only the deposit is left. */
-  private Term.Deposit reservation() {
-    long serial = in.nat();
+  /** Of what rules 3 booked for a deployment, only the deposit is left. It follows the serial. */
+  Stack reservedDeposit() {
     skipKeeper();
-    Hash deployment = in.hash();
+    in.hash();
     in.hash();
     in.nat();
     in.list(in.remaining(), Decoder::hash);
-    return new Term.Deposit(serial, deployment, new Stack(rope()));
+    return new Stack(rope());
   }
 
   private <T extends Shared> T next(Class<T> type) {

@@ -29,7 +29,7 @@ enum RecordType {
   // Only rules 3 wrote these two.
   RESERVATION,
   LODGING,
-  DEPOSIT;
+  PLACEHOLDER;
 
   static final int VERSION = 2;
   private static final int HEAD_BYTES_MAX = 12;

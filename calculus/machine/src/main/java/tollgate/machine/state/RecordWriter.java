@@ -56,7 +56,8 @@ final class RecordWriter {
       case Author author -> {
         refer(author.code()).nat(author.serial()).hash(author.id());
         out.list(author.signers(), (signer, _) -> out.hash(signer));
-        yield draft(RecordType.AUTHOR, out.list(author.labels(), (label, _) -> out.text(label)));
+        out.list(author.labels(), (label, _) -> out.text(label));
+        yield draft(RecordType.AUTHOR, author.growth().write(out));
       }
       default -> {
         ChannelType.of(((Port.OpenShape) shared).shape()).write(out);
@@ -65,7 +66,8 @@ final class RecordWriter {
     };
   }
 
-  Draft write(Term term) {
+  Draft write(Term term, Stack deposit) {
+    rope(deposit.runs());
     return switch (term) {
       case Message message -> draft(RecordType.MESSAGE, message(message));
       case Continuation parked -> draft(RecordType.CONTINUATION, continuation(parked));
@@ -91,9 +93,9 @@ final class RecordWriter {
         out.nat(entry.serial()).nat(entry.run()).text(entry.uri());
         yield draft(RecordType.REGISTERED, value(entry.value()));
       }
-      case Term.Deposit it -> {
-        out.nat(it.serial()).hash(it.subject());
-        yield draft(RecordType.DEPOSIT, rope(it.fuel().runs()));
+      case Term.Placeholder it -> {
+        out.nat(it.serial()).tag(it.subject().kind()).hash(it.subject().id());
+        yield draft(RecordType.PLACEHOLDER, out.nat(it.units()));
       }
       case Term.Exposed exposed -> {
         out.nat(exposed.serial()).nat(exposed.run());

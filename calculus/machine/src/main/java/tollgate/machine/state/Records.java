@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Shared;
 
 /**
@@ -26,9 +27,11 @@ final class Records {
 
   private static final class StoredShared {
     final Hash[] references;
+    final @Nullable Hash deployment;
     int holders;
 
-    StoredShared(Hash[] references) {
+    StoredShared(Hash[] references, @Nullable Hash deployment) {
+      this.deployment = deployment;
       this.references = references;
     }
   }
@@ -55,6 +58,7 @@ final class Records {
   private final SerialMap<StoredTerm> terms = new SerialMap<>();
   private final Map<Hash, StoredShared> shared = new HashMap<>();
   private final RecordWriter writer = new RecordWriter();
+  private final List<Hash> releasedAuthors = new ArrayList<>();
 
   /** No record starts with the tag, so this is never the key of a shared record. */
   static Hash keyOf(long serial) {
@@ -65,7 +69,18 @@ final class Records {
     return terms.values().stream().map(StoredTerm::term).toList();
   }
 
-  Map<Hash, byte @Nullable []> apply(Collection<Term> added, Collection<Long> removedSerials) {
+  boolean isStored(Author author) {
+    return author.recordHash() != null && shared.containsKey(author.recordHash());
+  }
+
+  List<Hash> takeReleasedAuthors() {
+    List<Hash> deployments = List.copyOf(releasedAuthors);
+    releasedAuthors.clear();
+    return deployments;
+  }
+
+  Map<Hash, byte @Nullable []> apply(
+      Collection<Term> added, Collection<Long> removedSerials, Storage storage) {
     Map<Hash, byte @Nullable []> changes =
         LinkedHashMap.newLinkedHashMap(2 * (added.size() + removedSerials.size()));
     ArrayDeque<Hash[]> released = new ArrayDeque<>();
@@ -76,7 +91,7 @@ final class Records {
     }
     removedSerials.forEach(serial -> changes.put(keyOf(serial), null));
     for (Term term : added) {
-      Pending record = new Pending(null, writer.write(term));
+      Pending record = new Pending(null, writer.write(term, storage.depositOf(term)));
       storeReferences(record, changes);
       terms.put(term.serial(), new StoredTerm(term, record.references));
       changes.put(keyOf(term.serial()), record.bytes());
@@ -89,6 +104,9 @@ final class Records {
           shared.remove(reference);
           changes.put(reference, null);
           released.add(stored.references);
+          if (stored.deployment != null) {
+            releasedAuthors.add(stored.deployment);
+          }
         }
       }
     }
@@ -124,7 +142,9 @@ final class Records {
     byte[] bytes = record.bytes();
     Hash hash = Hash.of(bytes);
     source.rememberRecordHash(hash);
-    boolean isNew = shared.putIfAbsent(hash, new StoredShared(record.references)) == null;
+    Hash deployment = source instanceof Author author ? author.id() : null;
+    boolean isNew =
+        shared.putIfAbsent(hash, new StoredShared(record.references, deployment)) == null;
     if (isNew) {
       changes.put(hash, bytes);
     }

@@ -8,11 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.machine.value.Shared;
+import tollgate.machine.value.Stack;
 
 /** The terms and counters in a full set of records, which the caller has authenticated. */
 final class Restoration {
@@ -30,6 +33,8 @@ final class Restoration {
   private final Map<Hash, Opened> unread = new HashMap<>();
   private final Map<Hash, Shared> shared = new HashMap<>();
   private final List<Term> terms = new ArrayList<>();
+  private final Map<Long, Stack> deposits = new HashMap<>();
+  private final SortedMap<Long, Stack> reserved = new TreeMap<>();
   private Counters counters = Counters.GENESIS;
 
   Restoration(Iterable<byte[]> records, int layout) {
@@ -42,10 +47,14 @@ final class Restoration {
         unread.put(hash, record);
         given.put(hash, bytes);
       } else if (record.type() == RecordType.COUNTERS) {
-        counters = Counters.read(record.body());
+        counters = Counters.read(record.body(), layout != Migration.RULES_3_LAYOUT);
         given.put(Counters.KEY, bytes);
       } else if (record.type() == RecordType.LODGING) {
         given.put(Records.keyOf(record.body().nat()), bytes);
+      } else if (record.type() == RecordType.RESERVATION) {
+        long serial = record.body().nat();
+        given.put(Records.keyOf(serial), bytes);
+        reserved.put(serial, readerOf(record).reservedDeposit());
       } else {
         termRecords.add(bytes);
       }
@@ -53,7 +62,10 @@ final class Restoration {
     for (byte[] bytes : termRecords) {
       Opened record = Opened.of(bytes, layout);
       record.references().forEach(this::readShared);
-      terms.add(readerOf(record).term(record.type()));
+      RecordReader reader = readerOf(record);
+      Stack deposit = reader.deposit();
+      terms.add(reader.term(record.type()));
+      deposits.put(terms.getLast().serial(), deposit);
       given.put(Records.keyOf(terms.getLast().serial()), bytes);
     }
     terms.sort(Comparator.comparingLong(Term::serial));
@@ -66,6 +78,15 @@ final class Restoration {
 
   Set<Hash> keys() {
     return given.keySet();
+  }
+
+  Stack depositOf(Term term) {
+    return deposits.getOrDefault(term.serial(), Stack.EMPTY);
+  }
+
+  /** The deposits that rules 3 held for room, oldest first. */
+  Stack reserved() {
+    return reserved.values().stream().reduce(Stack.EMPTY, Stack::join);
   }
 
   Counters counters() {

@@ -56,6 +56,12 @@ public final class Run implements Term {
     return serial;
   }
 
+  /** It counts with its tasks. */
+  @Override
+  public long units() {
+    return 0;
+  }
+
   public Hash deployment() {
     return deployment;
   }

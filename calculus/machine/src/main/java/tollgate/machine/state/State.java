@@ -8,18 +8,21 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.value.Author;
+import tollgate.machine.value.Stack;
 
 /** The terms and their indexes, and how they differ from the last commit. */
 public final class State {
   private static final int FLEETING_MAX = 8;
 
-  /** Some eight minutes under load. */
-  public static final int HOLDERS_IDLE_COMMITS_MAX = 10_000;
+  /** A cut commits twice, so this is some eight minutes under load. */
+  public static final int HOLDERS_IDLE_COMMITS_MAX = 20_000;
 
   private final Space space = new Space();
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
   private final Records records = new Records();
+  private final Storage storage = new Storage();
 
   /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
   private final List<Task> fleeting = new ArrayList<>();
@@ -47,7 +50,7 @@ public final class State {
   public static State restore(Iterable<byte[]> recordBytes) {
     Restoration found = new Restoration(recordBytes, RecordType.VERSION);
     State state = new State(found.counters().nextSerial());
-    found.terms().forEach(state::add);
+    found.terms().forEach(term -> state.load(term, found.depositOf(term)));
     found.checkAgainst(state.commit(found.counters()));
     return state;
   }
@@ -62,6 +65,39 @@ public final class State {
 
   public Directory directory() {
     return directory;
+  }
+
+  public Storage storage() {
+    return storage;
+  }
+
+  /** The tasks that have come since the last commit, and are still waiting. */
+  public List<Task> newTasks() {
+    enterFleeting();
+    List<Task> tasks = new ArrayList<>();
+    for (Term term : added.values()) {
+      if (term instanceof Task task && !storage.isCounted(task)) {
+        tasks.add(task);
+      }
+    }
+    return tasks;
+  }
+
+  /** Whether nothing that came since the last commit could keep a program. */
+  public boolean hasNoNewTerms() {
+    enterFleeting();
+    return added.values().stream()
+        .allMatch(term -> term instanceof Term.Placeholder || term instanceof Term.Retired);
+  }
+
+  /** Whether a committed term refers to a deployment's code or names. */
+  public boolean isStored(Author author) {
+    return records.isStored(author);
+  }
+
+  /** The deployments that have ceased to be stored since this was last asked. */
+  public List<Hash> takeReleasedAuthors() {
+    return records.takeReleasedAuthors();
   }
 
   /** The counters as last committed. */
@@ -81,7 +117,7 @@ public final class State {
   /** The tokens in all terms. */
   public long heldTokens() {
     enterFleeting();
-    return heldTokens;
+    return heldTokens + storage.tokens();
   }
 
   /** The committed terms, in no particular order. */
@@ -93,10 +129,20 @@ public final class State {
   public Iterator<Term> mayHold(Hash purse) {
     if (holders == null) {
       holders = new Holders();
-      terms().forEach(holders::add);
+      for (Term term : terms()) {
+        holders.add(term, storage.depositOf(term));
+      }
     }
     holdersIdleCommits = 0;
     return holders.of(purse);
+  }
+
+  /** Adds a term that is counted already. */
+  void load(Term term, Stack deposit) {
+    add(term);
+    enterFleeting();
+    storage.takeArrivals();
+    storage.put(term, deposit);
   }
 
   public void add(Term term) {
@@ -108,6 +154,7 @@ public final class State {
       fleeting.add(task);
     } else {
       index(term);
+      storage.noteAdded(term);
       added.put(term.serial(), term);
     }
   }
@@ -120,6 +167,7 @@ public final class State {
       }
     }
     unindex(term);
+    storage.noteRemoved(term);
     if (added.remove(term.serial()) == null) {
       removed.put(term.serial(), term);
     }
@@ -139,6 +187,7 @@ public final class State {
     List.copyOf(added.values()).reversed().forEach(this::unindex);
     removed.values().forEach(this::index);
     nextSerial = committed.nextSerial();
+    storage.undo();
     startAfresh();
   }
 
@@ -149,10 +198,14 @@ public final class State {
       holders = null;
     }
     if (holders != null) {
-      removed.values().forEach(holders::remove);
-      added.values().forEach(holders::add);
+      for (Term term : removed.values()) {
+        holders.remove(term, storage.committedDepositOf(term));
+      }
+      for (Term term : added.values()) {
+        holders.add(term, storage.depositOf(term));
+      }
     }
-    Map<Hash, byte @Nullable []> changes = records.apply(added.values(), removed.keySet());
+    Map<Hash, byte @Nullable []> changes = records.apply(added.values(), removed.keySet(), storage);
     if (!counters.equals(committed)) {
       changes.put(Counters.KEY, counters.toRecord());
     }
@@ -163,6 +216,7 @@ public final class State {
 
   /** New maps, since clearing one costs as much as the largest cut that it ever held. */
   private void startAfresh() {
+    storage.commit();
     space.closeEmptied();
     added = new LinkedHashMap<>();
     removed = new LinkedHashMap<>();
@@ -192,7 +246,8 @@ public final class State {
       case Term.Published published -> directory.add(published);
       case Term.Retired retired -> directory.add(retired);
       case Term.Registered registered -> directory.add(registered);
-      case Term.Exposed _, Term.Deposit _ -> {}
+      case Term.Placeholder it -> directory.add(it);
+      case Term.Exposed _ -> {}
     }
     Run maker = makerOf(term);
     if (maker != null) {
@@ -212,7 +267,8 @@ public final class State {
       case Term.Published published -> directory.remove(published);
       case Term.Retired retired -> directory.remove(retired);
       case Term.Registered registered -> directory.remove(registered);
-      case Term.Exposed _, Term.Deposit _ -> {}
+      case Term.Placeholder it -> directory.remove(it);
+      case Term.Exposed _ -> {}
     }
     Run maker = makerOf(term);
     if (maker != null) {

@@ -6,6 +6,7 @@ import tollgate.kernel.Node;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
+import tollgate.machine.value.Weight;
 
 /**
  * Work that waits in an author's queue.
@@ -23,6 +24,19 @@ public record Task(long serial, long run, long author, long call, Work work)
     List<Stack> stacks();
 
     long tokens();
+
+    /** The {@link Term#units} of what it holds. */
+    default long units() {
+      return switch (this) {
+        case Start start -> Weight.unitsOfTerm(start.frame(), start.hand(), 1);
+        case Arrival arrival -> arrival.term().units();
+        case Firing firing -> {
+          Continuation fired = firing.continuation();
+          long units = fired.receive().persistent() ? 0 : fired.units();
+          yield units + firing.taken().stream().mapToLong(Term::units).sum();
+        }
+      };
+    }
   }
 
   /**
@@ -93,6 +107,11 @@ public record Task(long serial, long run, long author, long call, Work work)
     public long tokens() {
       return term.tokens();
     }
+  }
+
+  @Override
+  public long units() {
+    return work.units();
   }
 
   @Override

@@ -7,6 +7,7 @@ import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
+import tollgate.machine.value.Weight;
 
 /** One thing in the machine's state. Of two terms, the one with the lower serial is older. */
 public sealed interface Term
@@ -20,7 +21,7 @@ public sealed interface Term
         Term.Retired,
         Term.Registered,
         Term.Exposed,
-        Term.Deposit {
+        Term.Placeholder {
   /** The run of a term that belongs to none. */
   long NO_RUN = 0;
 
@@ -44,6 +45,11 @@ public sealed interface Term
   /** The channels that it waits on, or is on its way to. */
   default List<Port> ports() {
     return List.of();
+  }
+
+  /** What it counts as against the ledger's capacity, and pays its deposit for. */
+  default long units() {
+    return Weight.unitsOfTerm(values(), fuel(), ports().size());
   }
 
   default long tokens() {
@@ -86,7 +92,12 @@ public sealed interface Term
   }
 
   /** An author's place in the carry queue. */
-  record Turn(long serial, long author) implements Term {}
+  record Turn(long serial, long author) implements Term {
+    @Override
+    public long units() {
+      return 0;
+    }
+  }
 
   /** A name published under its owner's deployer's address. */
   record Published(long serial, String label, Name name) implements Term {
@@ -106,7 +117,12 @@ public sealed interface Term
    *
    * @param byRun the run in which it did
    */
-  record Retired(long serial, Hash deployment, long byRun, long untilMs) implements Term {}
+  record Retired(long serial, Hash deployment, long byRun, long untilMs) implements Term {
+    @Override
+    public long units() {
+      return 0;
+    }
+  }
 
   /** A value in the registry. */
   record Registered(long serial, long run, String uri, Value value) implements Term {
@@ -119,6 +135,31 @@ public sealed interface Term
   /** Values that another run took from a run that has not ended. The names in them have escaped. */
   record Exposed(long serial, long run, Rope values) implements Term {}
 
-  /** Tokens that are held for as long as a deployment's program is stored. */
-  record Deposit(long serial, Hash subject, Stack fuel) implements Term {}
+  /** Stands for something that takes room and is no term, so that it has a deposit as terms do. */
+  record Placeholder(long serial, Subject subject, long units) implements Term {
+    public enum Kind {
+      PROGRAM,
+      PURSE,
+      /** Deposits of rules 3, which go home in the next cut. */
+      OWED
+    }
+
+    /** A program goes by the id of its deployment, and a purse by its address. */
+    public record Subject(Kind kind, Hash id) implements Comparable<Subject> {
+      public static final Subject OWED = new Subject(Kind.OWED, Hash.ZERO);
+
+      public static Subject program(Hash deployment) {
+        return new Subject(Kind.PROGRAM, deployment);
+      }
+
+      public static Subject purse(Hash address) {
+        return new Subject(Kind.PURSE, address);
+      }
+
+      @Override
+      public int compareTo(Subject other) {
+        return kind != other.kind ? kind.compareTo(other.kind) : id.compareTo(other.id);
+      }
+    }
+  }
 }

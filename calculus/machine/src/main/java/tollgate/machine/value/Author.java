@@ -12,6 +12,7 @@ public final class Author extends Shared {
   private final Code code;
   private final List<Hash> signers;
   private final List<String> labels;
+  private final Growth growth;
   private @Nullable List<Hash> topics;
 
   /**
@@ -20,13 +21,25 @@ public final class Author extends Shared {
    * @param serial the serial of its first run
    * @param signers their addresses; the first is the deployer
    * @param labels what it publishes
+   * @param growth that of its code with its arguments and imports
    */
-  public Author(long serial, Hash id, Code code, List<Hash> signers, List<String> labels) {
+  public Author(
+      long serial, Hash id, Code code, List<Hash> signers, List<String> labels, Growth growth) {
+    this.growth = growth;
     this.serial = serial;
     this.id = id;
     this.code = code;
     this.signers = signers;
     this.labels = labels;
+  }
+
+  /** One of rules 3, which knew no growth. */
+  public Author(long serial, Hash id, Code code, List<Hash> signers, List<String> labels) {
+    this(serial, id, code, signers, labels, Growth.NONE);
+  }
+
+  public Growth growth() {
+    return growth;
   }
 
   public long serial() {

@@ -22,6 +22,7 @@ public final class Code extends Shared {
   private final TreeMap<Value, ChannelType> declaredOpens = new TreeMap<>(Order::compare);
   private final List<ChannelType> types = new ArrayList<>();
   private final IdentityHashMap<ChannelType, Integer> typeIndexes = new IdentityHashMap<>();
+  private @Nullable Profile profile;
 
   public Code(VerifiedProgram program) {
     this.program = program;
@@ -38,6 +39,13 @@ public final class Code extends Shared {
 
   public long footprint() {
     return footprint;
+  }
+
+  public Profile profile() {
+    if (profile == null) {
+      profile = Profiler.of(program.program());
+    }
+    return profile;
   }
 
   /** The process that one of the program's {@link VerifiedProgram#sites} runs. */

@@ -116,17 +116,6 @@ final class DeploymentFile {
                   + " from "
                   + TextForm.ADDRESS.format(amount.purse())));
     }
-    Need need = Need.of(call.instance(), call.parties().caller());
-    if (need.feeMax() > 0) {
-      lines.add(
-          row("takes", "up to " + count(need.feeMax()) + " more from the payer, for new purses"));
-    }
-    if (need.depositMax() > 0) {
-      lines.add(
-          row(
-              "may hold",
-              "up to " + count(need.depositMax()) + " of the payer's, while room is crowded"));
-    }
     intent
         .signers()
         .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));

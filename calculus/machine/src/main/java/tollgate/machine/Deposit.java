@@ -1,0 +1,14 @@
+package tollgate.machine;
+
+import tollgate.machine.value.Growth;
+
+/**
+ * What the payer puts up for the state that a deployment could add, beside its proved demand. What
+ * its run does not keep goes home when the run ends, and the rest with the terms.
+ *
+ * @param tokensForProgram the part of {@code tokens} that is held while its program is stored
+ * @param growth that of its code with its arguments and imports
+ */
+public record Deposit(long units, long tokens, long tokensForProgram, Growth growth) {
+  public static final Deposit NONE = new Deposit(0, 0, 0, Growth.NONE);
+}

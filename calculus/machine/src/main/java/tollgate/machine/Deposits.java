@@ -1,0 +1,187 @@
+package tollgate.machine;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Tariff;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Storage;
+import tollgate.machine.state.Task;
+import tollgate.machine.state.Term;
+import tollgate.machine.state.Usage;
+import tollgate.machine.value.Growth;
+import tollgate.machine.value.Stack;
+
+/**
+ * Moves deposits during one cut: from a run's {@link DepositPool} to the terms that it stores, back
+ * when they go, and home when the run ends.
+ *
+ * <p>A term that finds the pool empty is stored all the same, and counts as unpaid. Only once the
+ * ledger keeps all the unpaid bytes that it may is a run {@linkplain #covers stopped} for that.
+ */
+final class Deposits {
+  static final String OUTGROWN =
+      "the run outgrew its deposit, and the ledger keeps all that it may without one";
+
+  private final State state;
+  private final Storage storage;
+  private final Books books;
+  private final Tariff tariff;
+  private final Map<Long, DepositPool> pools = new LinkedHashMap<>();
+  private @Nullable DepositPool last;
+  private long keptUnits;
+  private long unpaidUnits;
+
+  Deposits(State state, Books books, Tariff tariff) {
+    this.state = state;
+    this.storage = state.storage();
+    this.books = books;
+    this.tariff = tariff;
+    this.keptUnits = state.counters().usage().keptUnits();
+    this.unpaidUnits = state.counters().usage().unpaidUnits();
+  }
+
+  Usage usage() {
+    return new Usage(keptUnits, unpaidUnits);
+  }
+
+  /** Gives a deployment's first run what was put up for it. */
+  void begin(Run run, Stack deposit) {
+    if (deposit.tokens() > 0) {
+      open(run, deposit);
+    }
+  }
+
+  /** Whether an activation may publish. It always may while the ledger has little unpaid. */
+  boolean covers(Activation activation, Task.Work work) {
+    if (unpaidUnits <= Tariff.units(tariff.unpaidBytesMax())) {
+      return true;
+    }
+    long growth = -work.units();
+    for (Effect effect : activation.effects()) {
+      growth += Effect.units(effect);
+    }
+    DepositPool pool = poolOf(activation.run());
+    if (growth > pool.spareUnits) {
+      return false;
+    }
+    pool.spareUnits -= growth;
+    return true;
+  }
+
+  /** Puts the terms that came and went since the last call down to a run. */
+  void settle(Run run) {
+    if (storage.isSettled()) {
+      return;
+    }
+    DepositPool pool = poolOf(run);
+    for (Storage.Departure gone : storage.takeDepartures()) {
+      Stack deposit = discharge(gone);
+      if (deposit.tokens() > 0) {
+        pool.spareUnits += Math.max(0, tariff.unitsFor(deposit.tokens()) - gone.term().units());
+        pool.add(channelOf(gone.term()), deposit, books::sendHome);
+      }
+    }
+    for (Term term : storage.takeArrivals()) {
+      charge(term, pool);
+    }
+  }
+
+  /** Sends home what a run that has ended did not keep. */
+  void end(Run run) {
+    settle(run);
+    DepositPool pool = pools.remove(run.serial());
+    last = null;
+    if (pool != null) {
+      books.sendHome(pool.takeAll());
+    }
+  }
+
+  /** Has the work that outlasts the cut pay like any term, and stores what its runs have left. */
+  void carry() {
+    for (Task task : state.newTasks()) {
+      charge(task, poolOf(state.agenda().runOf(task)));
+    }
+    for (DepositPool pool : pools.values()) {
+      state.touch(pool.run());
+      storage.put(pool.run(), pool.takeAll());
+    }
+    pools.clear();
+    last = null;
+  }
+
+  /** Stores a term that belongs to no run. */
+  void add(Term term, Stack deposit) {
+    state.add(term);
+    storage.takeArrivals().forEach(arrived -> charge(arrived, deposit));
+  }
+
+  /** Removes such a term. Each depositor hears of its refund in a receipt of its own. */
+  void remove(Term term) {
+    state.remove(term);
+    storage.takeDepartures().forEach(gone -> refund(discharge(gone)));
+  }
+
+  void refund(Stack deposit) {
+    for (int i = 0; i < deposit.runCount(); i++) {
+      Stack.Tokens tokens = deposit.run(i);
+      books.turnTo(tokens.source());
+      books.sendHome(Stack.of(tokens.source(), tokens.home(), tokens.count()));
+    }
+  }
+
+  /** Fuel that waits brings the deposit for what its steps could add, as a deployment's does. */
+  private void charge(Term term, DepositPool pool) {
+    long toGrow = Tariff.units(growthOf(term).bytesIn(term.fuel().tokens()));
+    charge(term, pool.take(channelOf(term), tariff.tokensFor(term.units() + toGrow)));
+  }
+
+  private void charge(Term term, Stack deposit) {
+    storage.put(term, deposit);
+    count(term, deposit, 1);
+  }
+
+  private Stack discharge(Storage.Departure gone) {
+    count(gone.term(), gone.deposit(), -1);
+    return gone.deposit();
+  }
+
+  private void count(Term term, Stack deposit, int sign) {
+    long units = term.units();
+    keptUnits += sign * units;
+    unpaidUnits += sign * Math.max(0, units - tariff.unitsFor(deposit.tokens()));
+  }
+
+  private DepositPool poolOf(Run run) {
+    if (last == null || last.run().serial() != run.serial()) {
+      last = pools.get(run.serial());
+    }
+    return last != null ? last : open(run, storage.take(run));
+  }
+
+  private DepositPool open(Run run, Stack own) {
+    DepositPool pool = new DepositPool(run, own, tariff.unitsFor(own.tokens()));
+    pools.put(run.serial(), pool);
+    last = pool;
+    return pool;
+  }
+
+  private static Growth growthOf(Term term) {
+    if (term instanceof Continuation parked) {
+      return parked.author().growth();
+    }
+    List<Port> ports = term.ports();
+    return ports.isEmpty() || ports.getFirst().anchor() == null
+        ? Growth.NONE
+        : Objects.requireNonNull(ports.getFirst().anchor()).owner().growth();
+  }
+
+  private static Port.@Nullable Id channelOf(Term term) {
+    return term.ports().isEmpty() ? null : term.ports().getFirst().id();
+  }
+}

@@ -1,0 +1,15 @@
+package tollgate.machine.value;
+
+import java.util.BitSet;
+
+/**
+ * What a program can add to the state, read off its code by {@link Profiler}.
+ *
+ * @param rootBytes what its root activation publishes at most, copies aside
+ * @param rootCopies how many values of no fixed size that includes
+ * @param growth what the rest of its code adds beyond what it takes
+ * @param payees the root's slots that hold addresses which the root itself pays
+ * @param mayStay whether a term could refer to its code or its names, and so keep the program
+ */
+public record Profile(
+    long rootBytes, long rootCopies, Growth growth, BitSet payees, boolean mayStay) {}

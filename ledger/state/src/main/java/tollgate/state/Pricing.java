@@ -1,0 +1,66 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Deposit;
+import tollgate.machine.Need;
+import tollgate.machine.Publication;
+import tollgate.machine.value.Growth;
+import tollgate.merge.Demand;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Call;
+import tollgate.protocol.Import;
+import tollgate.protocol.Refusal;
+
+/** Works out deposits, and what fits, from the state before one cut. */
+final class Pricing {
+  private final Books books;
+  private final Tariff tariff;
+  private final long usedBytes;
+
+  Pricing(Books books) {
+    this.books = books;
+    this.tariff = books.machine().tariff();
+    this.usedBytes = books.keptBytes();
+  }
+
+  Need needOf(Call call) {
+    return books.machine().needOf(call.instance());
+  }
+
+  /** One whose import has yet to come is priced again in each cut that it waits. */
+  Candidate candidate(
+      Call call, Need need, long cutsWaited, long sinceMs, Candidate.@Nullable Origin origin) {
+    List<Growth> imports = new ArrayList<>(call.intent().imports().size());
+    for (Import wanted : call.intent().imports()) {
+      Publication found = books.published(wanted.name()).orElse(null);
+      if (found != null && found.deployment().equals(wanted.pin())) {
+        imports.add(found.growth());
+      }
+    }
+    Deposit deposit = need.deposit(tariff, imports, payee -> books.store().balance(payee) == 0);
+    List<Amount> demand = call.demand();
+    if (deposit.tokens() > 0) {
+      demand = new ArrayList<>(demand);
+      demand.add(new Amount(call.parties().payer(), deposit.tokens()));
+    }
+    return new Candidate(call, need, deposit, Demand.of(demand), cutsWaited, sinceMs, origin);
+  }
+
+  /** Why the ledger is too full for a candidate, if it is. */
+  @Nullable Refusal refusalOf(Candidate candidate) {
+    if (candidate.need().fits(candidate.deposit(), usedBytes, tariff)) {
+      return null;
+    }
+    return new Refusal.NoRoom(
+        "the "
+            + candidate.deposit().units() * Tariff.UNIT_BYTES
+            + " bytes that this could keep: it holds "
+            + usedBytes
+            + " of its capacity of "
+            + tariff.capacityBytes()
+            + ", whose last sixteenth is for calls to open programs");
+  }
+}
