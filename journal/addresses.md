@@ -1,0 +1,34 @@
+# A checksummed form for addresses
+
+**The problem.** In 0.3.0 an address and a public key were both 64 hexadecimal digits, and every 32 bytes are a valid address.
+`transfer` refused one with no tokens, but a payout's row, a literal in source and a genesis sheet took a public key, and the
+tokens were gone. The same guard made every first payment need a flag, which teaches people to pass it always.
+
+**The form.** Bech32m, with the prefixes `tg` and `tgpub`. It exists only at the edges, so no byte that validators hash has changed.
+TypeScript uses `@scure/base`, which it already had. In Java it is under 100 lines of our own, so that `codec` stays free of
+dependencies; we did not survey Maven Central for one. The explorer has no build step, so it has an encoder alone, and lets the
+validator read what is typed. `vectors/addresses.txt` was written by `@scure/base`, so Java is checked against other people's code.
+
+**Bare hexadecimal** was the hard part: programs and old files have it, and nothing shows a slip in it. Only the last row was built.
+
+| Option | Why not |
+|---|---|
+| Refuse it everywhere | Breaks released clients' API paths, stored files, and every script that takes an address from a receipt |
+| Refuse what is a valid Ed25519 point | One honest address in 16 is such a point, so a list of 900 always fails. It finds no slip |
+| Change the JSON | 0.3.0's `verify` compares a receipt's fields with its proof, and its clients parse key and purse files |
+| Accept it where nothing can be lost, and pay it only if it already has tokens | Chosen. A first payment uses the new form, and needs no flag |
+
+A pattern such as `00…01` passes in lists, source and sheets. Tests pay such addresses by the hundred, and the guard is against slips,
+which cannot make one: the chance that a hash has at most eight different bytes is below 10^-33.
+
+A list's items have no sort, so a digest in one looks like an address. Looking only at programs that can move tokens spares a notary.
+A hash lock in a paying program still needs `--accept-hex`, or a `ByteArray` parameter. Typed lists would end that.
+
+`key show --json` did change form, since it is where scripts and people get what they paste. So that a script which splices it into
+`"…".hexToBytes()` goes on working, the prover reads that as the address. The machine would have picked out the digits.
+
+**Source has no bare literal.** In a pattern, a bare word with a slip in its prefix would be a variable, and match every caller.
+Arguments have no variables, so there it is bare.
+
+**Checked.** Every single wrong, missing or extra character of one address is refused. Of 59 generated variants of a balance sheet and
+11 of a rows file, none was misread: 39 gave the same result, and the rest were refused with the line or the cause.
