@@ -32,4 +32,9 @@ public record Accepted(
     demand.set(0, new Instance.Claim(fuel.purse(), fuel.amount() + deposit.tokens()));
     return demand;
   }
+
+  /** The purse that pays its fuel. */
+  public Hash payer() {
+    return instance.purses().getFirst();
+  }
 }

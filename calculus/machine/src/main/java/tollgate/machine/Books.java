@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
@@ -17,8 +18,10 @@ import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Account.Fate;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Cost;
 import tollgate.machine.state.Counters;
 import tollgate.machine.state.Message;
+import tollgate.machine.state.Pacing;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
@@ -27,7 +30,6 @@ import tollgate.machine.state.Usage;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Printer;
-import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
 
@@ -36,7 +38,10 @@ import tollgate.machine.value.Value;
  * nothing lasts until {@link #close}, so a dry run just throws its books away.
  */
 final class Books {
-  private static final int RUN_OF_TOKENS_TICKS = 8;
+  private static final int RUN_OF_TOKENS_TICKS = 16;
+
+  /** So many runs of a stack are paid however little is left of the slice. */
+  private static final int RUNS_PAID_AT_ONCE = 4;
 
   // What is counted for each purse.
   private static final int HELD = 0;
@@ -44,28 +49,35 @@ final class Books {
 
   private final State state;
   private final Meter meter;
+  private final Slice slice;
+  private final Queues queues;
   private final Map<Hash, Report> reports;
   private final Map<Hash, long[]> heldChanges;
   private final Encoder pairings = new Encoder();
   private final long heldAtStart;
   private @Nullable Report current;
+  private @Nullable Run serving;
   private long spent;
   private long reductions;
 
-  Books(State state, Meter meter, int deployments) {
+  Books(State state, Meter meter, Slice slice, Queues queues, int deployments) {
     this.reports = LinkedHashMap.newLinkedHashMap(deployments);
     this.heldChanges = HashMap.newHashMap(2 * deployments);
     this.state = state;
     this.meter = meter;
+    this.slice = slice;
+    this.queues = queues;
     this.heldAtStart = state.heldTokens();
   }
 
   /** Puts what follows down to the deployment behind a run. */
   void turnTo(Run run) {
     turnTo(run.deployment());
+    serving = run;
   }
 
   void turnTo(Hash deployment) {
+    serving = null;
     if (current == null || !current.deployment().equals(deployment)) {
       current = reportOf(deployment);
     }
@@ -94,16 +106,26 @@ final class Books {
   }
 
   void sendHome(Stack stack) {
-    for (int i = 0; i < stack.runCount(); i++) {
-      Stack.Tokens run = stack.run(i);
-      credit(run.home(), release(run, Fate.RETURNED));
-    }
+    pay(stack, null);
   }
 
   void deposit(Stack stack, Hash purse) {
+    pay(stack, purse);
+  }
+
+  /**
+   * Pays into a purse, or else each token's home. What the slice has no room for becomes a task.
+   */
+  void pay(Stack stack, @Nullable Hash purse) {
     for (int i = 0; i < stack.runCount(); i++) {
+      if (i >= RUNS_PAID_AT_ONCE && serving != null && !slice.hasRoom()) {
+        Stack rest = new Stack(stack.runs().slice(i, stack.runCount()));
+        queues.add(serving, Task.NO_AUTHOR, new Task.Payment(rest, purse));
+        return;
+      }
       Stack.Tokens run = stack.run(i);
-      credit(purse, release(run, run.home().equals(purse) ? Fate.RETURNED : Fate.PAID));
+      Hash payee = purse == null ? run.home() : purse;
+      credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
     }
   }
 
@@ -118,29 +140,28 @@ final class Books {
     pairings.list(firing.messages(), (message, out) -> out.nat(message.serial()));
   }
 
-  void print(Rope values, boolean isError) {
-    for (Value value : values) {
-      if (report().hasRoom()) {
-        meter.count(value.bytes() / 2);
-        report().print(Printer.escaped(value), isError);
-      }
-    }
+  void print(Value value, boolean isError) {
+    meterReceipt(report(), it -> it.print(Printer.escaped(value), isError));
+  }
+
+  void emit(Hash topic, String text, Author author) {
+    meterReceipt(report(), it -> it.emit(topic, text, author));
   }
 
   void fault(Fault fault, Author author, int at) {
-    report().note(notice(Notice.Kind.FAULT, fault, author.code().program().hash(), at));
+    note(report(), Notice.Kind.FAULT, fault, author.code().program().hash(), at);
   }
 
   /** Tells a message's sender that it bounced, and where in which program it went wrong. */
   void bounced(Message message, Fault why, Hash program, int at) {
-    reportOf(message.cause()).note(notice(Notice.Kind.BOUNCE, why, program, at));
+    note(reportOf(message.cause()), Notice.Kind.BOUNCE, why, program, at);
   }
 
   /** Bounces a message or drops a continuation that is not in the state. Its tokens go home. */
   void turnAway(Term term, Fault why) {
     if (term instanceof Continuation parked) {
       Hash program = parked.author().code().program().hash();
-      reportOf(parked.cause()).note(notice(Notice.Kind.DROP, why, program, parked.receive().at()));
+      note(reportOf(parked.cause()), Notice.Kind.DROP, why, program, parked.receive().at());
     } else if (term instanceof Message message) {
       bounced(message, why, message.sender().program(), message.sender().at());
     }
@@ -172,7 +193,7 @@ final class Books {
   }
 
   /** Brings open runs' accounts and the tokens held by purse up to date, for the next counters. */
-  Counters close(Map<Hash, Long> heldByPurse, Usage usage) {
+  Counters close(Map<Hash, Long> heldByPurse, Usage usage, Pacing pacing) {
     for (Report report : reports.values()) {
       Run run = state.agenda().firstRun(report.deployment());
       Account account = report.account();
@@ -198,7 +219,8 @@ final class Books {
         before.spent() + spent,
         before.reductions() + reductions,
         pairingHash,
-        usage);
+        usage,
+        pacing);
   }
 
   /** Accounts for tokens that stop being held for their home, and returns how many they are. */
@@ -225,6 +247,7 @@ final class Books {
     return reports.computeIfAbsent(
         deployment,
         _ -> {
+          meter.count(Cost.RECORD_TICKS);
           Run run = state.agenda().firstRun(deployment);
           Account account = run == null ? null : run.account();
           return new Report(deployment, account == null ? null : account.copy());
@@ -240,12 +263,26 @@ final class Books {
     changeOf(purse)[BALANCE] += count;
   }
 
-  private long[] changeOf(Hash purse) {
-    return heldChanges.computeIfAbsent(purse, _ -> new long[2]);
+  private void note(Report report, Notice.Kind kind, Fault why, Hash program, int at) {
+    Notice notice =
+        new Notice(
+            kind, why.reason(), why.detail(), program, Position.line(at), Position.column(at));
+    meterReceipt(report, it -> it.note(notice));
   }
 
-  private static Notice notice(Notice.Kind kind, Fault why, Hash program, int at) {
-    return new Notice(
-        kind, why.reason(), why.detail(), program, Position.line(at), Position.column(at));
+  private void meterReceipt(Report report, Consumer<Report> addition) {
+    long before = report.bytes();
+    addition.accept(report);
+    meter.count((report.bytes() - before) * Cost.RECEIPT_BYTE_TICKS);
+  }
+
+  /** A purse's records are written once in a cut, however often it is touched. */
+  private long[] changeOf(Hash purse) {
+    return heldChanges.computeIfAbsent(
+        purse,
+        _ -> {
+          meter.count(Cost.RECORD_TICKS);
+          return new long[2];
+        });
   }
 }

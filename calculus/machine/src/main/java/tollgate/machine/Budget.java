@@ -1,15 +1,22 @@
 package tollgate.machine;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tollgate.codec.Hash;
+import tollgate.machine.primitive.Meter;
+
 /**
- * How much work a cut may do, in units of about one simple step. Every validator must use the same
- * budget, since it decides what is carried to the next cut.
+ * How much work a cut and a second may do, in units of about one simple step. Every validator must
+ * use the same budget, since it decides what is carried to the next cut.
  *
- * @param sliceWorkMin what each deployment or timer may do at once, however busy the cut is
- * @param sliceWorkMax what each may do at once in a quiet cut
- * @param sharedWork what a cut's deployments and timers may do together beyond their least slices
- * @param carryWork what a cut spends on the carry queue
- * @param timersMax how many timers fire in one cut; the rest fire in the next
- * @param carriedMax the length of the carry queue above which acceptance is delayed
+ * @param sliceWorkMin what each deployment may do at once, unless the cut is nearly full
+ * @param sliceWorkMax a whole slice. A run that needs more is long, and takes turns
+ * @param sharedWork the bucket for what deployments do past their least slices, up to whole ones
+ * @param carryWork the bucket for timers, and the one for long runs
+ * @param timersMax how many timers fire in one cut of their own accord
+ * @param carriedMax how many tasks may be carried before those who have some must wait
+ * @param refillMs how long an empty bucket takes to fill, or 0 if every cut finds it full
  */
 public record Budget(
     int sliceWorkMin,
@@ -17,10 +24,21 @@ public record Budget(
     int sharedWork,
     int carryWork,
     int timersMax,
-    int carriedMax) {
-  public static final Budget DEFAULT = new Budget(500, 10_000, 100_000, 50_000, 1_000, 100_000);
+    int carriedMax,
+    int refillMs) {
+  public static final Budget DEFAULT =
+      new Budget(500, 16_000, 250_000, 125_000, 1_000, 100_000, 100);
 
-  private static final int LEAST_SLICES_IN_A_TURN = 4;
+  /** How many deployments a cut accepts, less those of earlier cuts that are still prompt. */
+  public static final int DEPLOYMENTS_MAX = 2048;
+
+  /** A payer with so many runs that still wait for a whole slice gets no more for now. */
+  static final int PAYER_PROMPT_RUNS_MAX = 64;
+
+  /** In a cut with more deployments, they share this many least slices. */
+  private static final int LEAST_SLICES_MAX = 1024;
+
+  private static final int DRY_RUN_WORK = 400_000;
 
   public Budget {
     if (sliceWorkMin < 1 || sliceWorkMax < sliceWorkMin || carryWork < 1 || timersMax < 1) {
@@ -28,10 +46,52 @@ public record Budget(
     }
   }
 
+  /** A budget for each cut, however soon it follows the last. */
+  public Budget(
+      int sliceWorkMin,
+      int sliceWorkMax,
+      int sharedWork,
+      int carryWork,
+      int timersMax,
+      int carriedMax) {
+    this(sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, 0);
+  }
+
+  long sliceTicks() {
+    return ticks(sliceWorkMax);
+  }
+
+  /** A prompt run holds every timer up, so that bucket is never too small to end one. */
+  int promptWork() {
+    return Math.max(sharedWork, sliceWorkMax);
+  }
+
+  long dryRunTicks() {
+    return ticks(DRY_RUN_WORK);
+  }
+
+  /** The slice that each of a cut's deployments is sure of. */
+  long leastTicks(int deployments) {
+    return ticks(sliceWorkMin) * LEAST_SLICES_MAX / Math.max(LEAST_SLICES_MAX, deployments);
+  }
+
   /**
-   * One turn in the carry queue. It is short, so that a run that needs little more waits little.
+   * Each deployment's first slice: the least, and its part of its payer's even share of a pool.
+   * None depends on what another deployment does.
    */
-  int turnWork() {
-    return (int) Math.min(sliceWorkMax, (long) LEAST_SLICES_IN_A_TURN * sliceWorkMin);
+  long[] firstSlices(List<Accepted> accepted, long poolTicks) {
+    Map<Hash, Integer> counts = HashMap.newHashMap(accepted.size());
+    accepted.forEach(each -> counts.merge(each.payer(), 1, Integer::sum));
+    long share = Math.clamp(poolTicks, 0, ticks(sharedWork)) / Math.max(1, counts.size());
+    long[] slices = new long[accepted.size()];
+    for (int i = 0; i < slices.length; i++) {
+      long part = share / counts.getOrDefault(accepted.get(i).payer(), 1);
+      slices[i] = Math.min(leastTicks(slices.length) + part, sliceTicks());
+    }
+    return slices;
+  }
+
+  static long ticks(int work) {
+    return (long) work * Meter.STEP_TICKS;
   }
 }

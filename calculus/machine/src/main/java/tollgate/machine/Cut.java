@@ -16,13 +16,19 @@ final class Cut {
   private final Queues queues;
   private final Deposits deposits;
   private final Placeholders placeholders;
+  private final Slice slice;
+  private final Precedence precedence;
+  private final long firstSerial;
 
   Cut(State state, long height, long timeMs, int deployments, Tariff tariff, Purses purses) {
     this.state = state;
     this.height = height;
     this.timeMs = timeMs;
-    this.books = new Books(state, meter, deployments);
+    this.firstSerial = state.nextSerial();
+    this.slice = new Slice(meter, state);
     this.queues = new Queues(state);
+    this.books = new Books(state, meter, slice, queues, deployments);
+    this.precedence = new Precedence(this);
     this.deposits = new Deposits(state, books, tariff);
     this.placeholders = new Placeholders(state, books, deposits, purses);
   }
@@ -61,5 +67,18 @@ final class Cut {
 
   Queues queues() {
     return queues;
+  }
+
+  Slice slice() {
+    return slice;
+  }
+
+  Precedence precedence() {
+    return precedence;
+  }
+
+  /** Whatever has a lower serial was there before this cut. */
+  long firstSerial() {
+    return firstSerial;
   }
 }

@@ -92,14 +92,13 @@ final class Deposits {
     }
   }
 
-  /** Sends home what a run that has ended did not keep. */
+  /** Sends home what a run that is ending did not keep. */
   void end(Run run) {
     settle(run);
-    DepositPool pool = pools.remove(run.serial());
+    Stack rest = poolOf(run).takeAll();
+    pools.remove(run.serial());
     last = null;
-    if (pool != null) {
-      books.sendHome(pool.takeAll());
-    }
+    books.sendHome(rest);
   }
 
   /** Has the work that outlasts the cut pay like any term, and stores what its runs have left. */

@@ -4,6 +4,7 @@ import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
+import tollgate.machine.state.Cost;
 import tollgate.machine.state.Port;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Name;
@@ -28,6 +29,19 @@ sealed interface Effect {
       case Start start -> Weight.unitsOfTerm(start.captures(), start.funds(), 1);
       case Register entry -> Weight.unitsOfTerm(Rope.of(entry.value()), Stack.EMPTY, 0);
       default -> 0;
+    };
+  }
+
+  /** The work of publishing it that cannot be put off. */
+  default long ticks() {
+    return switch (this) {
+      case Send send ->
+          Cost.ofValues(send.fields()) + (send.term().timeMs() == null ? 0 : Cost.RECORD_TICKS);
+      case Park park -> Cost.ofValues(park.captures());
+      case Start start -> Cost.RECORD_TICKS + Cost.ofValues(start.captures());
+      case Register entry -> Cost.RECORD_TICKS + Cost.ofValues(Rope.of(entry.value()));
+      case Emit emit -> Cost.RECORD_TICKS + 2L * Report.utf8Bytes(emit.text());
+      default -> Cost.RECORD_TICKS;
     };
   }
 

@@ -90,7 +90,9 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
       case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());
       case Task task ->
           switch (task.work()) {
-            case Task.Arrival arrival -> at(amount, Kind.QUEUED, arrival.term());
+            case Task.Delivery delivery -> at(amount, Kind.QUEUED, delivery.terms().getFirst());
+            case Task.Payment _, Task.Cleanup _ ->
+                in(amount, Kind.QUEUED, agenda.runOf(task).deployment(), Hash.ZERO, Position.NONE);
             case Task.Firing firing -> at(amount, Kind.QUEUED, firing.continuation());
             case Task.Start start ->
                 in(amount, Kind.QUEUED, agenda.runOf(task).deployment(), start.author(), 0);

@@ -156,9 +156,9 @@ final class Interpreter {
     activation.add(new Effect.Park(receive, List.of(ports), captures, reserve, timeOf(time)));
   }
 
-  /** A time in the past becomes the present, so that no timer can jump the queue. */
+  /** A time in the past becomes the run's present, so that no timer can jump the queue. */
   private long timeOf(@Nullable Value time) {
-    return time == null ? 0 : Math.max(Operands.integer(time), cut.timeMs());
+    return time == null ? 0 : Math.max(Operands.integer(time), activation.run().timeMs());
   }
 
   private Proc choose(Proc.Match match) {

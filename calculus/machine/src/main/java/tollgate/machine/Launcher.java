@@ -24,13 +24,13 @@ final class Launcher {
   /** The programs used last. Forgetting one changes no result. */
   private final Recent<Hash, Code> codes = new Recent<>(CODES_MAX);
 
-  void launch(Accepted deployment, Cut cut) {
+  Run launch(Accepted deployment, Cut cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
-    Run run = new Run(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
+    Run run = Run.ofDeployment(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
     Code code = codeOf(instance.program());
     Deposit deposit = deployment.deposit();
     Author author =
@@ -48,6 +48,7 @@ final class Launcher {
     var root = code.program().sites().getFirst();
     cut.queues()
         .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
+    return run;
   }
 
   Code codeOf(VerifiedProgram program) {

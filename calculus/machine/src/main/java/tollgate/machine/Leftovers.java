@@ -5,6 +5,7 @@ import java.util.List;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
+import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Rope;
@@ -18,6 +19,13 @@ final class Leftovers {
   /** Past this many, the oldest are forgotten sooner. */
   static final int RETIREMENTS_MAX = 1 << 15;
 
+  /** How many are forgotten in each cut, and how many more for each new one. */
+  private static final int FORGOTTEN_IN_A_CUT = 128;
+
+  private static final int FORGOTTEN_FOR_EACH = 2;
+
+  private static final int DROP_TICKS = 48;
+
   private final Cut cut;
   private final State state;
   private final Directory directory;
@@ -30,9 +38,11 @@ final class Leftovers {
 
   /** Notes that a run has seen a term's values. If another open run made it, its names escaped. */
   void noteTaken(Term term, Run taker) {
-    if (term.run() == taker.serial()
-        || term.values().newestRun() < term.run()
-        || state.agenda().run(term.run()) == null) {
+    if (term.run() == taker.serial() || term.values().newestRun() < term.run()) {
+      return;
+    }
+    Run maker = state.agenda().run(term.run());
+    if (maker == null || maker.stage() != Run.Stage.OPEN) {
       return;
     }
     List<Value> withNames = new ArrayList<>();
@@ -51,6 +61,7 @@ final class Leftovers {
     if (directory.retired(author.id()) != null) {
       return;
     }
+    forgetOldRetirements(FORGOTTEN_FOR_EACH);
     long untilMs = cut.timeMs() + RETIRED_MEMORY_MS;
     state.add(new Term.Retired(state.takeSerial(), author.id(), run.serial(), untilMs));
     for (String label : author.labels()) {
@@ -71,23 +82,70 @@ final class Leftovers {
   }
 
   void forgetOldRetirements() {
-    for (Term.Retired oldest = directory.oldestRetired();
-        oldest != null
-            && (oldest.untilMs() <= cut.timeMs() || directory.retirements() > RETIREMENTS_MAX);
-        oldest = directory.oldestRetired()) {
+    forgetOldRetirements(FORGOTTEN_IN_A_CUT);
+  }
+
+  /** Ends a run that has no task left, or queues what must still be done for that. */
+  void end(Run run) {
+    if (run.stage() != Run.Stage.SWEPT) {
+      cleanUp(run, Task.Cleanup.START);
+    }
+    if (!run.hasTasks()) {
+      cut.deposits().end(run);
+    }
+    if (!run.hasTasks()) {
+      state.remove(run);
+    }
+  }
+
+  /** Clears the names of the programs that retired in a run, and then drops the run's garbage. */
+  void cleanUp(Run run, Task.Cleanup from) {
+    Reach reach = new Reach(run, from, cut.meter());
+    while (run.stage() != Run.Stage.SWEPT && (run.hasTerms() || !run.retiring().isEmpty())) {
+      if (!cut.slice().hasRoom()) {
+        cut.queues().add(run, Task.NO_AUTHOR, reach.position());
+        return;
+      }
+      step(run, reach);
+      cut.deposits().settle(run);
+      cut.slice().advance();
+    }
+    run.setStage(Run.Stage.SWEPT);
+  }
+
+  private void step(Run run, Reach reach) {
+    if (!run.retiring().isEmpty()) {
+      Term owned = state.space().firstOwnedBy(run.retiring().first());
+      if (owned == null) {
+        run.retiring().removeFirst();
+      } else {
+        drop(owned);
+      }
+    } else if (run.stage() == Run.Stage.OPEN) {
+      run.setStage(reach.markNext() ? Run.Stage.OPEN : Run.Stage.MARKED);
+    } else {
+      Term next = reach.sweepNext();
+      if (next == null) {
+        run.setStage(Run.Stage.SWEPT);
+      } else if (reach.isGarbage(next)) {
+        drop(next);
+      }
+    }
+  }
+
+  private void forgetOldRetirements(int countMax) {
+    for (int i = 0; i < countMax; i++) {
+      Term.Retired oldest = directory.oldestRetired();
+      if (oldest == null
+          || (oldest.untilMs() > cut.timeMs() && directory.retirements() <= RETIREMENTS_MAX)) {
+        return;
+      }
       state.remove(oldest);
     }
   }
 
-  void end(Run run) {
-    for (long author : run.retiring()) {
-      state.space().ownedBy(author).forEach(this::drop);
-    }
-    Reach.garbageOf(run).forEach(this::drop);
-    state.remove(run);
-  }
-
   private void drop(Term term) {
+    cut.meter().count(DROP_TICKS);
     state.remove(term);
     term.stacks().forEach(cut.books()::sendHome);
   }

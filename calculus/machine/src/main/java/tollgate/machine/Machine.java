@@ -17,8 +17,10 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.state.Account;
+import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Counters;
+import tollgate.machine.state.Pacing;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
@@ -62,26 +64,17 @@ public final class Machine {
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
     Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
-    Scheduler scheduler = new Scheduler(cut, budget);
-    scheduler.begin(accepted.size());
-    for (Accepted deployment : accepted) {
-      launcher.launch(deployment, cut);
-      scheduler.serveNewcomer();
-    }
-    scheduler.serveCarried();
-    return commit(cut);
+    return commit(cut, new Scheduler(cut, budget).run(accepted, launcher));
   }
 
   /**
-   * Runs one deployment alone, for as much as a cut could give it, and then undoes it. Its id must
-   * not be that of one which has run.
+   * Runs one deployment alone, and then undoes it. If that takes too long, or it would have to wait
+   * for a carried run, it is reported as running. Its id must not be that of one which has run.
    */
   public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
     try {
       Cut cut = new Cut(state, height, timeMs, 1, tariff, purses);
-      Scheduler scheduler = new Scheduler(cut, budget);
-      launcher.launch(deployment, cut);
-      scheduler.serveAlone();
+      new Scheduler(cut, budget).runAlone(launcher.launch(deployment, cut));
       if (state.hasNoNewTerms()) {
         cut.placeholders().refundPrograms();
       }
@@ -145,9 +138,16 @@ public final class Machine {
     return state.agenda().tasks();
   }
 
-  /** Whether the carry queue is so long that acceptance must wait. */
-  public boolean isOverloaded() {
-    return carried() > budget.carriedMax();
+  /** How many deployments the next cut may accept. */
+  public int vacancies() {
+    return Math.max(0, Budget.DEPLOYMENTS_MAX - state.agenda().promptRuns());
+  }
+
+  /** Whether a payer has so much carried that its next deployment must wait. */
+  public boolean isBehind(Hash payer) {
+    Agenda.Backlog backlog = state.agenda().backlog(payer);
+    return backlog.promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
+        || (backlog.slowRuns() > 0 && carried() > budget.carriedMax());
   }
 
   /** When the earliest timer or deadline is due. */
@@ -193,18 +193,19 @@ public final class Machine {
     return Census.of(state);
   }
 
-  private Outcome commit(Cut cut) {
+  private Outcome commit(Cut cut, Pacing pacing) {
     Books books = cut.books();
     cut.deposits().carry();
+    long ticks = cut.slice().ticks();
     Map<Hash, byte @Nullable []> records = state.commit(state.counters());
     cut.placeholders().settle(this::held);
     List<Progress> progress = books.progress();
-    Counters counters = books.close(heldByPurse, cut.deposits().usage());
+    Counters counters = books.close(heldByPurse, cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     heldByRunning = null;
     records.putAll(state.commit(counters));
     List<Outcome.Change> changes = new ArrayList<>(records.size());
     records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
-    return new Outcome(progress, changes, totals(), counters.pairings());
+    return new Outcome(progress, changes, totals(), counters.pairings(), ticks);
   }
 }

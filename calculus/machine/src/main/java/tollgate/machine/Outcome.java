@@ -10,8 +10,10 @@ import tollgate.codec.Hash;
  * @param progress one entry for each deployment that moved, in the order in which they first did
  * @param changes the records that differ from the cut before, each key at most once
  * @param pairings a running hash of which messages met which continuations, since genesis
+ * @param ticks the work that the meter counted
  */
-public record Outcome(List<Progress> progress, List<Change> changes, Totals totals, Hash pairings) {
+public record Outcome(
+    List<Progress> progress, List<Change> changes, Totals totals, Hash pairings, long ticks) {
 
   /** A record of the machine's state with its new bytes, or with none if it was removed. */
   @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.

@@ -1,7 +1,6 @@
 package tollgate.machine;
 
 import java.util.List;
-import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Run;
@@ -14,22 +13,16 @@ import tollgate.machine.value.Stack;
 
 /** Ends an activation: burns its steps, and publishes all of its effects or none. */
 final class Publisher {
-  /** After this much work, an activation's remaining sends and parks arrive as separate tasks. */
-  static final long PUBLISH_TICKS_MAX = 1 << 15;
-
   private final Cut cut;
   private final State state;
   private final Books books;
-  private final Meter meter;
   private final Rendezvous rendezvous;
   private final Leftovers leftovers;
-  private long deferAfterTicks;
 
   Publisher(Cut cut, Rendezvous rendezvous, Leftovers leftovers) {
     this.cut = cut;
     this.state = cut.state();
     this.books = cut.books();
-    this.meter = cut.meter();
     this.rendezvous = rendezvous;
     this.leftovers = leftovers;
   }
@@ -53,7 +46,6 @@ final class Publisher {
     long dearestFuel = effects.isEmpty() ? 0 : effects.get(dearest).fuel();
     Stack.Halves shares = spare.rest().split(activation.promised() - dearestFuel);
     Stack front = shares.first();
-    deferAfterTicks = meter.ticks() + PUBLISH_TICKS_MAX;
     for (int i = 0; i < effects.size(); i++) {
       Stack.Halves share = front.split(i == dearest ? 0 : effects.get(i).fuel());
       front = share.rest();
@@ -102,11 +94,11 @@ final class Publisher {
       case Effect.Deposit deposit -> books.deposit(deposit.stack(), deposit.purse());
       case Effect.Drop drop -> books.sendHome(drop.stack());
       case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
-      case Effect.Emit emit -> books.report().emit(emit.topic(), emit.text(), author);
+      case Effect.Emit emit -> books.emit(emit.topic(), emit.text(), author);
       case Effect.Publish name ->
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->
-          rendezvous.keep(
+          state.add(
               new Term.Registered(state.takeSerial(), run.serial(), entry.uri(), entry.value()));
       case Effect.Retire _ -> leftovers.retire(author, run);
     }
@@ -130,14 +122,14 @@ final class Publisher {
             toll,
             send.term().persistent());
     if (send.term().timeMs() == null) {
-      deliver(message, activation);
+      rendezvous.arrive(message, run);
     } else {
-      rendezvous.keep(new Term.Timer(send.timeMs(), message));
+      state.add(new Term.Timer(send.timeMs(), message));
     }
   }
 
   private void park(Effect.Park park, Stack reserve, Activation activation) {
-    deliver(
+    rendezvous.arrive(
         new Continuation(
             state.takeSerial(),
             activation.run().serial(),
@@ -148,14 +140,6 @@ final class Publisher {
             park.captures(),
             reserve,
             park.deadlineMs()),
-        activation);
-  }
-
-  private void deliver(Term term, Activation activation) {
-    if (meter.ticks() < deferAfterTicks) {
-      rendezvous.arrive(term, activation.run());
-    } else {
-      cut.queues().add(activation.run(), activation.author().serial(), new Task.Arrival(term));
-    }
+        activation.run());
   }
 }

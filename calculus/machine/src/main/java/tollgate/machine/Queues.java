@@ -1,65 +1,48 @@
 package tollgate.machine;
 
-import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
-import tollgate.machine.state.Term;
 
-/**
- * Whose task comes next. An author with tasks is either awake, and shares the present slice with
- * the others who are, a task at a time, or has a turn in the carry queue.
- */
+/** Queues work under its author: as part of the call that is being served, or as a new call. */
 final class Queues {
   private final State state;
-  private final ArrayDeque<Long> awake = new ArrayDeque<>();
   private @Nullable Task serving;
 
   Queues(State state) {
     this.state = state;
   }
 
+  /** Says which task is being performed, if any. */
+  void serve(@Nullable Task task) {
+    serving = task;
+  }
+
+  boolean isServing(long author) {
+    return serving != null && serving.author() == author;
+  }
+
   void add(Run run, long author, Task.Work work) {
     long serial = state.takeSerial();
-    long call = serial;
-    if (serving != null && serving.author() == author) {
-      call = serving.call();
-    } else if (state.agenda().nextTask(author) == null) {
-      awake.add(author);
-    }
-    state.add(new Task(serial, run.serial(), author, call, work));
+    boolean isUnderWay = isServing(author);
+    long call = isUnderWay ? serving().call() : serial;
+    state.add(new Task(serial, run.serial(), author, call, isUnderWay, work));
   }
 
-  /** Starts serving the next awake author's next task, which stays in the state. */
-  @Nullable Task next() {
-    Long author = awake.poll();
-    serving = author == null ? null : state.agenda().nextTask(author);
-    return serving;
+  /** Queues work behind the rest of the call that is being served. */
+  void postpone(Run run, Task.Work work) {
+    add(run, serving().author(), work);
   }
 
-  /** Stops serving a task, done or not. */
-  void release(Task task) {
-    serving = null;
-    if (state.agenda().nextTask(task.author()) != null) {
-      awake.add(task.author());
-    }
+  /** Puts what is left of the task that is being served back in its place. */
+  void pause(Task.Work rest) {
+    Task task = serving();
+    state.add(new Task(task.serial(), task.run(), task.author(), task.call(), true, rest));
   }
 
-  /** Wakes the author who has been carried longest, if there is one. */
-  boolean wakeCarried() {
-    Term.Turn turn = state.agenda().nextTurn();
-    if (turn != null) {
-      state.remove(turn);
-      awake.add(turn.author());
-    }
-    return turn != null;
-  }
-
-  /** Ends a slice: all who are still awake go to the back of the carry queue. */
-  void carryTheRest() {
-    for (Long author = awake.poll(); author != null; author = awake.poll()) {
-      state.add(new Term.Turn(state.takeSerial(), author));
-    }
+  private Task serving() {
+    return Objects.requireNonNull(serving, "no task is being served");
   }
 }

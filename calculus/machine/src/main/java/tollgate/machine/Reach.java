@@ -1,83 +1,87 @@
 package tollgate.machine;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import tollgate.machine.state.Continuation;
-import tollgate.machine.state.Message;
+import org.jspecify.annotations.Nullable;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.state.Place;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
+import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Quoted;
 import tollgate.machine.value.Rope;
-import tollgate.machine.value.Shared;
 import tollgate.machine.value.Value;
 
 /**
  * Finds what a finished run parked on new names that never escaped it. A name escapes if a term
  * that others can reach holds it, and then so does all that waits on it.
  *
- * <p>It looks only at the run's own terms, and skips every node of a value that is older than the
- * run, so its work is bounded by what the run built.
+ * <p>It marks and then sweeps, a term at a time, and can stop after any. It looks only at the run's
+ * own terms, and skips every node of a value that is older than the run. What others take in the
+ * meantime they note as {@link Term.Exposed}, which it has yet to come to.
  */
 final class Reach {
-  private final long run;
-  private final TreeMap<Long, Term> garbage = new TreeMap<>();
-  private final Map<Long, List<Term>> waitingByName = new HashMap<>();
-  private final ArrayDeque<Term> reached = new ArrayDeque<>();
-  private final Set<Rope> seen = Collections.newSetFromMap(new IdentityHashMap<>(4));
+  private static final int TERM_TICKS = 16;
+  private static final int NAME_TICKS = 32;
 
-  private Reach(long run) {
+  private final Run run;
+  private final Meter meter;
+  private long publicAfter;
+  private Place after;
+  private Rope escaped;
+  private Rope unvisited;
+
+  Reach(Run run, Task.Cleanup from, Meter meter) {
     this.run = run;
+    this.meter = meter;
+    this.publicAfter = from.publicAfter();
+    this.after = from.after();
+    this.escaped = from.escaped();
+    this.unvisited = from.unvisited();
   }
 
-  /** The terms to drop, oldest first. Notes of what was exposed are among them. */
-  static Collection<Term> garbageOf(Run run) {
-    if (run.terms().isEmpty()
-        || run.terms().stream()
-            .noneMatch(t -> t instanceof Term.Exposed || isPrivate(t, run.serial()))) {
-      return List.of();
-    }
-    Reach reach = new Reach(run.serial());
-    run.terms().forEach(reach::sort);
-    while (!reach.waitingByName.isEmpty() && !reach.reached.isEmpty()) {
-      reach.follow(reach.reached.poll());
-    }
-    return reach.garbage.values();
+  Task.Cleanup position() {
+    return new Task.Cleanup(publicAfter, after, escaped, unvisited);
   }
 
-  private void sort(Term term) {
-    if (!isPrivate(term, run)) {
-      reached.add(term);
-      if (term instanceof Term.Exposed) {
-        garbage.put(term.serial(), term);
+  /** Follows one more reachable term or name. Returns false if there is none. */
+  boolean markNext() {
+    Map.Entry<Place, Term> next = after.key() == Run.PUBLIC ? null : run.termAfter(after);
+    if (next != null && next.getKey().key() == after.key()) {
+      after = next.getKey();
+      follow(next.getValue());
+    } else if (!unvisited.isEmpty()) {
+      after = new Place(((Value.Int) unvisited.get(0)).value(), 0);
+      unvisited = unvisited.splice(0, 1);
+    } else {
+      next = run.termAfter(new Place(Run.PUBLIC, publicAfter));
+      if (next == null || next.getKey().key() != Run.PUBLIC) {
+        after = Task.Cleanup.START.after();
+        return false;
       }
-      return;
+      publicAfter = next.getKey().serial();
+      follow(next.getValue());
     }
-    garbage.put(term.serial(), term);
-    for (Port port : term.ports()) {
-      if (port.anchor() != null) {
-        waitingByName.computeIfAbsent(port.anchor().index(), _ -> new ArrayList<>()).add(term);
-      }
-    }
+    return true;
   }
 
-  /** Whether only someone who knows one of the run's names can wake a term. */
-  private static boolean isPrivate(Term term, long run) {
-    if (!(term instanceof Message) && !(term instanceof Continuation c && !c.hasDeadline())) {
-      return false;
+  /** Once marking has ended: the next of the run's terms, or null after the last. */
+  @Nullable Term sweepNext() {
+    meter.count(TERM_TICKS);
+    Map.Entry<Place, Term> next = run.termAfter(after);
+    after = next == null ? after : next.getKey();
+    return next == null ? null : next.getValue();
+  }
+
+  /** Whether the term that the sweep has come to is to be dropped. */
+  boolean isGarbage(Term term) {
+    if (after.key() == Run.PUBLIC) {
+      return term instanceof Term.Exposed;
     }
     for (Port port : term.ports()) {
-      if (port.anchor() == null || port.anchor().run() != run) {
+      if (port.anchor() != null && find(port.anchor()) >= 0) {
         return false;
       }
     }
@@ -85,6 +89,7 @@ final class Reach {
   }
 
   private void follow(Term term) {
+    meter.count(TERM_TICKS);
     visit(term.values());
     for (Port port : term.ports()) {
       if (port.anchor() != null) {
@@ -94,13 +99,14 @@ final class Reach {
   }
 
   private void visit(Rope rope) {
-    if (rope.newestRun() < run || (rope.bytes() > Shared.INLINE_BYTES_MAX && !seen.add(rope))) {
+    if (rope.newestRun() < run.serial()) {
       return;
     }
     if (rope instanceof Rope.Branch branch) {
       visit(branch.left());
       visit(branch.right());
     } else {
+      meter.count(rope.size());
       for (int i = 0; i < rope.size(); i++) {
         visit(rope.get(i));
       }
@@ -109,7 +115,7 @@ final class Reach {
 
   private void visit(Value value) {
     switch (value) {
-      case Name name when name.run() == run -> escape(name);
+      case Name name when name.run() == run.serial() -> escape(name);
       case Bundle bundle -> visit(bundle.inside());
       case Value.Items list -> visit(list.items());
       case Value.MapOf map -> {
@@ -124,11 +130,17 @@ final class Reach {
   }
 
   private void escape(Name name) {
-    List<Term> waiting = waitingByName.remove(name.index());
-    for (Term term : waiting == null ? List.<Term>of() : waiting) {
-      if (garbage.remove(term.serial()) != null) {
-        reached.add(term);
-      }
+    meter.count(TERM_TICKS);
+    int found = find(name);
+    if (found < 0) {
+      meter.count(NAME_TICKS);
+      Value index = new Value.Int(Run.keyOf(name));
+      escaped = escaped.splice(-found - 1, 0, index);
+      unvisited = unvisited.splice(unvisited.size(), 0, index);
     }
+  }
+
+  private int find(Name name) {
+    return escaped.search(index -> Long.compare(((Value.Int) index).value(), Run.keyOf(name)));
   }
 }

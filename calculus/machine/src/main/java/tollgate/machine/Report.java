@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,16 +13,14 @@ import tollgate.machine.value.Author;
 
 /** One deployment's {@link Progress} while the cut runs. */
 final class Report {
-  /** The output and events of one deployment in one cut. The line that passes it is the last. */
-  static final int TEXT_CHARS_MAX = 1 << 20;
-
   /** The notices of one deployment in one cut. Later ones are left out. */
   static final int NOTICES_MAX = 32;
 
-  static final String OUTPUT_CUT_SHORT = "(more output and events were left out)";
-
-  /** What a line or an event takes in a receipt, besides its text. */
-  private static final int LINE_OVERHEAD_CHARS = 32;
+  // What each takes in a receipt, besides its text.
+  private static final int LINE_BYTES = 4;
+  private static final int EVENT_BYTES = 100;
+  private static final int LABEL_BYTES = 36;
+  private static final int NOTICE_BYTES = 64;
 
   private final Hash deployment;
   private final @Nullable Account account;
@@ -31,8 +30,7 @@ final class Report {
   private final List<Progress.Event> events = new ArrayList<>(0);
   private final List<Notice> notices = new ArrayList<>(0);
   private long reductions;
-  private long textChars;
-  private boolean isCutShort;
+  private long bytes;
 
   Report(Hash deployment, @Nullable Account account) {
     this.deployment = deployment;
@@ -56,31 +54,33 @@ final class Report {
     credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
   }
 
-  /** Whether more text fits. The first time that none does, the output says so. */
-  boolean hasRoom() {
-    if (textChars >= TEXT_CHARS_MAX && !isCutShort) {
-      isCutShort = true;
-      output.add(OUTPUT_CUT_SHORT);
-    }
-    return !isCutShort;
+  /** What its output, events and notices take in a receipt. */
+  long bytes() {
+    return bytes;
   }
 
   void print(String line, boolean isError) {
-    textChars += LINE_OVERHEAD_CHARS + line.length();
+    bytes += LINE_BYTES + utf8Bytes(line);
     (isError ? errorOutput : output).add(line);
   }
 
   void emit(Hash topic, String text, Author author) {
-    if (hasRoom()) {
-      textChars += LINE_OVERHEAD_CHARS + text.length();
-      events.add(new Progress.Event(topic, text, author.id(), author.deployer(), author.labels()));
+    bytes += EVENT_BYTES + utf8Bytes(text);
+    if (events.isEmpty() || !events.getLast().emitter().equals(author.id())) {
+      author.labels().forEach(label -> bytes += LABEL_BYTES + utf8Bytes(label));
     }
+    events.add(new Progress.Event(topic, text, author.id(), author.deployer(), author.labels()));
   }
 
   void note(Notice notice) {
     if (notices.size() < NOTICES_MAX) {
+      bytes += NOTICE_BYTES + notice.detail().length();
       notices.add(notice);
     }
+  }
+
+  static int utf8Bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
   }
 
   Progress toProgress(boolean isRunning) {

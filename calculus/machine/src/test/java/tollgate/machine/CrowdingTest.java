@@ -26,7 +26,7 @@ class CrowdingTest {
       """;
 
   /** Each candidate costs its own ticks and one for the pattern. */
-  private static final long MISSES_MAX = Rendezvous.SEARCH_TICKS_MAX / 7;
+  private static final long MISSES_MAX = Arrival.SEARCH_TICKS_MAX / 7;
 
   @Test
   void aThousandPatternsMeetAThousandMessagesThatMatchNoneOverManyCuts() {
@@ -46,9 +46,9 @@ class CrowdingTest {
     World world = new World().restartingAfterEachCut();
     world.deploy("picky", PARK_PICKY, new Data.Int(1_000));
     world.settle();
-    world.deploy("sender", "Nil" + " | @\"c\"!(1)".repeat(200));
+    world.deploy("sender", "Nil" + " | @\"c\"!(1)".repeat(600));
     assertThat(world.settle()).isGreaterThan(2);
-    assertThat(world.machine.census().messages()).isEqualTo(200);
+    assertThat(world.machine.census().messages()).isEqualTo(600);
   }
 
   @Test

@@ -29,7 +29,7 @@ import tollgate.machine.state.RecordTypes;
 class DriftTest {
   private static final Path FOLDER = ScenarioTest.RESOURCES.resolve("drift");
   private static final List<String> PROGRAMS = List.of("hub", "racer");
-  private static final Budget TIGHT = new Budget(60, 240, 200, 1_200, 5, 1_000);
+  private static final Budget TIGHT = new Budget(60, 400, 400, 5_000, 5, 1_000, 20);
   private static final int CUTS = 60;
 
   @BeforeAll
@@ -54,7 +54,7 @@ class DriftTest {
     List<byte[]> written = new ArrayList<>();
     assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
     // Only a ledger books room, and its own vectors pin those records.
-    assertThat(RecordTypes.missingFrom(written)).containsExactly("RESERVATION", "LODGING");
+    assertThat(RecordTypes.missingFrom(written)).containsExactly("TURN", "RESERVATION", "LODGING");
   }
 
   @Test

@@ -42,7 +42,7 @@ class LimitsTest {
   void anActivationPastTheWorkLimitFaultsAndTryDoesNotCatchIt() {
     // A comparison of these takes 8,192 ticks, and its steps a few more.
     Data text = new Data.Text("x".repeat(Limits.VALUE_BYTES_MAX - Limits.NODE_BYTES));
-    int fits = (int) (Scheduler.ACTIVATION_TICKS_MAX / Limits.ITEMS_MAX) - 1;
+    int fits = (int) (Worker.ACTIVATION_TICKS_MAX / Limits.ITEMS_MAX) - 1;
     String source = "param x\nnew o(`rho:io:stdout`) in { try { o!(1) %s } else { o!(2) } }";
     World world = new World();
     Hash under = world.deploy("a", source.formatted("| if (x == x) Nil".repeat(fits)), text);
@@ -73,17 +73,16 @@ class LimitsTest {
   }
 
   @Test
-  void outputPastTheLimitIsLeftOutAndSaysSo() {
-    int lines = 32;
-    Data text = new Data.Text("x".repeat(Report.TEXT_CHARS_MAX / lines - 34));
+  void longOutputIsSpreadOverCutsAndNoneIsLost() {
+    int lines = 48;
+    String text = "x".repeat(60_000);
     String source = "param x\nnew o(`rho:io:stdout`) in { Nil %s }";
-    World world = new World(new Budget(1 << 20, 1 << 20, 0, 1, 1, 1));
-    Hash under = world.deploy("a", source.formatted("| o!(x)".repeat(lines)), text);
-    Hash over = world.deploy("a", source.formatted("| o!(x)".repeat(lines + 2)), text);
-    world.cut();
+    World world = new World();
+    Hash id = world.deploy("a", source.formatted("| o!(x)".repeat(lines)), new Data.Text(text));
+    world.settle();
 
-    assertThat(world.outputOf(under)).hasSize(lines).doesNotContain(Report.OUTPUT_CUT_SHORT);
-    assertThat(world.outputOf(over)).hasSize(lines + 1).endsWith(Report.OUTPUT_CUT_SHORT);
+    assertThat(world.outputOf(id)).hasSize(lines).containsOnly('"' + text + '"');
+    assertThat(world.progressOf(id)).allMatch(cut -> cut.output().size() <= 8);
   }
 
   @Test

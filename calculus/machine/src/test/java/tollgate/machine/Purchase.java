@@ -93,8 +93,8 @@ record Purchase(String name, String term, Data x, Data y, String setting) {
     World world = new World();
     world.deploy("host", setting);
     world.settle();
-    // A second message of fresh bytes would be more than one activation may make.
-    int repeats = x instanceof Data.Blob && term.contains("slice") ? 1 : REPEATS;
+    // More would be more than one activation may make or publish.
+    int repeats = term.contains("slice") ? 1 : REPEATS;
     List<String> terms =
         IntStream.range(0, repeats).mapToObj(n -> term.replace("#", "" + n)).toList();
     String source =

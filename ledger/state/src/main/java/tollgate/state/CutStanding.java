@@ -27,15 +27,15 @@ final class CutStanding implements Standing<Candidate> {
   private final Books books;
   private final Pricing pricing;
   private final long timeMs;
-  private final Ruling whenReady;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
+  private int vacancies;
 
   CutStanding(Books books, Pricing pricing, long timeMs) {
     this.pricing = pricing;
     this.books = books;
     this.timeMs = timeMs;
-    this.whenReady = books.machine().isOverloaded() ? DELAY : ACCEPT;
+    this.vacancies = books.machine().vacancies();
   }
 
   @Override
@@ -74,11 +74,16 @@ final class CutStanding implements Standing<Candidate> {
       }
     }
     Refusal full = pricing.refusalOf(candidate);
-    return full == null ? whenReady : refuse(full);
+    if (full != null) {
+      return refuse(full);
+    }
+    Hash payer = candidate.call().parties().payer();
+    return vacancies == 0 || books.machine().isBehind(payer) ? DELAY : ACCEPT;
   }
 
   @Override
   public void onAccepted(Candidate candidate) {
+    vacancies--;
     for (Header.Open open : header(candidate).opens()) {
       for (Shape shape : open.type().shapes()) {
         declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);

@@ -227,13 +227,15 @@ class MergeCasesTest {
   }
 
   @Test
-  void acceptanceWaitsWhileTheCarryQueueIsOverItsLimit() {
+  void aPayerWhoseRunsCrowdTheCarryQueueWaitsAndOthersDoNot() {
     exchange = new Exchange(SMALL_SLICES);
     exchange.cutOf(List.of(IntStream.range(0, 8).mapToObj(_ -> spendTen(10, 20)).toList()));
-    Cut.Entry transfer = exchange.transfer(3, 4, 1);
-    exchange.cut(transfer);
-    assertThat(exchange.ledger.isDelayed(transfer.authorized().id())).isTrue();
+    Cut.Entry same = spendTen(10, 20);
+    Cut.Entry other = exchange.transfer(3, 4, 1);
+    exchange.cut(same, other);
+    assertThat(exchange.ledger.isDelayed(same.authorized().id())).isTrue();
+    assertThat(exchange.ledger.isJudged(other.authorized().id())).isTrue();
     exchange.settle();
-    assertThat(exchange.fate(transfer)).isEqualTo("EXECUTED");
+    assertThat(List.of(same, other)).extracting(exchange::fate).containsOnly("EXECUTED");
   }
 }

@@ -61,6 +61,11 @@ public final class Account {
     Arrays.stream(settled).forEach(out::nat);
   }
 
+  /** The purse that pays its fuel. */
+  Hash payer() {
+    return purses[0];
+  }
+
   public Account copy() {
     return new Account(purses, held.clone(), settled.clone());
   }

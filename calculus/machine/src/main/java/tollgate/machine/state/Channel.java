@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.value.Name;
@@ -138,14 +137,6 @@ public final class Channel {
 
   boolean isEmpty() {
     return !hasMessages() && !hasWaiting();
-  }
-
-  void forEach(Consumer<Term> action) {
-    messages.from(0).forEachRemaining(action);
-    unkeyedWaiting.from(0).forEachRemaining(action);
-    if (keyedWaiting != null) {
-      keyedWaiting.values().forEach(action);
-    }
   }
 
   private NavigableMap<Place, Message> messagesByKey() {

@@ -27,6 +27,12 @@ public record Continuation(
     long deadlineMs)
     implements Term {
 
+  /** The same, as if it had been parked only now. */
+  public Continuation as(long newSerial) {
+    return new Continuation(
+        newSerial, run, cause, author, receive, ports, values, fuel, deadlineMs);
+  }
+
   public boolean hasDeadline() {
     return receive.deadline() != null;
   }

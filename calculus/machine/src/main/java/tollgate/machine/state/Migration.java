@@ -34,7 +34,8 @@ public final class Migration {
             was.spent(),
             was.reductions(),
             was.pairings(),
-            new Usage(units, units));
+            new Usage(units, units),
+            was.pacing());
     Map<Hash, byte @Nullable []> changes = new HashMap<>();
     old.keys().forEach(key -> changes.put(key, null));
     changes.putAll(state.commit(counters));

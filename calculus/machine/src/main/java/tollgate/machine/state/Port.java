@@ -21,7 +21,7 @@ import tollgate.machine.value.Value;
  */
 public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
   /** The owner of a port that has no anchor. */
-  static final long NO_OWNER = 0;
+  public static final long NO_OWNER = 0;
 
   /** What tells ports apart. It has an order so that chosen collisions cannot slow a hash map. */
   public record Id(long w0, long w1, long w2, long w3, int arity) implements Comparable<Id> {
@@ -113,7 +113,7 @@ public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
   }
 
   /** The serial of the deployment whose retirement clears this port. */
-  long owner() {
+  public long owner() {
     return anchor == null ? NO_OWNER : anchor.owner().serial();
   }
 }

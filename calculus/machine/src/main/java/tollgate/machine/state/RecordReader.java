@@ -88,9 +88,8 @@ final class RecordReader {
         Message message = message();
         yield new Term.Timer(in.nat(), message);
       }
-      case TASK -> new Task(in.nat(), in.nat(), in.nat(), in.nat(), work());
-      case RUN -> Run.read(in);
-      case TURN -> new Term.Turn(in.nat(), in.nat());
+      case TASK -> task();
+      case RUN -> Run.read(in, isOfRules3());
       case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
       case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
       case REGISTERED -> new Term.Registered(in.nat(), run(), in.text(in.remaining()), value());
@@ -139,6 +138,14 @@ final class RecordReader {
     return in.natUpTo(Integer.MAX_VALUE);
   }
 
+  private Task task() {
+    long serial = in.nat();
+    long run = in.nat();
+    long author = in.nat();
+    long call = in.nat();
+    return new Task(serial, run, author, call, isOfRules3() ? call != serial : in.bool(), work());
+  }
+
   private Task.Work work() {
     return switch (in.tag(WorkForm.values())) {
       case START -> {
@@ -146,8 +153,14 @@ final class RecordReader {
         yield new Task.Start(author, site(author), rope(), new Stack(rope()), in.nat());
       }
       case FIRING -> new Task.Firing(continuation(), in.list(Limits.JOIN_MAX, _ -> message()));
-      case ARRIVING_MESSAGE -> new Task.Arrival(message());
-      case ARRIVING_CONTINUATION -> new Task.Arrival(continuation());
+      case ARRIVING_MESSAGE -> Task.Delivery.of(message());
+      case ARRIVING_CONTINUATION -> Task.Delivery.of(continuation());
+      case DELIVERY ->
+          new Task.Delivery(
+              in.list(in.remaining(), _ -> in.bool() ? message() : continuation()),
+              new Task.Cursor(in.nat(), in.nat(), in.nat()));
+      case PAYMENT -> new Task.Payment(new Stack(rope()), in.bool() ? in.hash() : null);
+      case CLEANUP -> new Task.Cleanup(in.nat(), new Place(in.nat(), in.nat()), rope(), rope());
     };
   }
 

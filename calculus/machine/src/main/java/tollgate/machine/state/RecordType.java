@@ -21,6 +21,7 @@ enum RecordType {
   TIMER,
   TASK,
   RUN,
+  // Only rules 3 wrote it.
   TURN,
   PUBLISHED,
   RETIRED,

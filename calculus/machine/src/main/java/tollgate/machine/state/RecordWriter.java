@@ -32,8 +32,12 @@ final class RecordWriter {
   enum WorkForm {
     START,
     FIRING,
+    // Only rules 3 wrote these two.
     ARRIVING_MESSAGE,
-    ARRIVING_CONTINUATION
+    ARRIVING_CONTINUATION,
+    DELIVERY,
+    PAYMENT,
+    CLEANUP
   }
 
   enum PortForm {
@@ -73,14 +77,17 @@ final class RecordWriter {
       case Continuation parked -> draft(RecordType.CONTINUATION, continuation(parked));
       case Term.Timer timer -> draft(RecordType.TIMER, message(timer.message()).nat(timer.dueMs()));
       case Task task -> {
-        out.nat(task.serial()).nat(task.run()).nat(task.author()).nat(task.call());
+        out.nat(task.serial())
+            .nat(task.run())
+            .nat(task.author())
+            .nat(task.call())
+            .bool(task.isUnderWay());
         yield draft(RecordType.TASK, work(task.work()));
       }
       case Run run -> {
         run.write(out);
         yield draft(RecordType.RUN, out);
       }
-      case Term.Turn turn -> draft(RecordType.TURN, out.nat(turn.serial()).nat(turn.author()));
       case Term.Published published -> {
         out.nat(published.serial()).text(published.label());
         yield draft(RecordType.PUBLISHED, name(published.name()));
@@ -128,12 +135,27 @@ final class RecordWriter {
         out.tag(WorkForm.FIRING);
         yield continuation(firing.continuation()).list(firing.messages(), (m, _) -> message(m));
       }
-      case Task.Arrival(Term term) -> {
-        boolean isMessage = term instanceof Message;
-        out.tag(isMessage ? WorkForm.ARRIVING_MESSAGE : WorkForm.ARRIVING_CONTINUATION);
-        yield isMessage ? message((Message) term) : continuation((Continuation) term);
+      case Task.Delivery(List<Term> terms, Task.Cursor cursor) -> {
+        out.tag(WorkForm.DELIVERY).list(terms, (term, _) -> arriving(term));
+        yield out.nat(cursor.from()).nat(cursor.parkedAt()).nat(cursor.firings());
+      }
+      case Task.Payment payment -> {
+        out.tag(WorkForm.PAYMENT);
+        rope(payment.stack().runs()).bool(payment.purse() != null);
+        yield payment.purse() == null ? out : out.hash(payment.purse());
+      }
+      case Task.Cleanup cleanup -> {
+        out.tag(WorkForm.CLEANUP).nat(cleanup.publicAfter());
+        out.nat(cleanup.after().key()).nat(cleanup.after().serial());
+        rope(cleanup.escaped());
+        yield rope(cleanup.unvisited());
       }
     };
+  }
+
+  private Encoder arriving(Term term) {
+    out.bool(term instanceof Message);
+    return term instanceof Message message ? message(message) : continuation((Continuation) term);
   }
 
   private Encoder message(Message message) {

@@ -47,9 +47,9 @@ final class Restoration {
         unread.put(hash, record);
         given.put(hash, bytes);
       } else if (record.type() == RecordType.COUNTERS) {
-        counters = Counters.read(record.body(), layout != Migration.RULES_3_LAYOUT);
+        counters = Counters.read(record.body(), layout == Migration.RULES_3_LAYOUT);
         given.put(Counters.KEY, bytes);
-      } else if (record.type() == RecordType.LODGING) {
+      } else if (record.type() == RecordType.LODGING || record.type() == RecordType.TURN) {
         given.put(Records.keyOf(record.body().nat()), bytes);
       } else if (record.type() == RecordType.RESERVATION) {
         long serial = record.body().nat();

@@ -1,45 +1,111 @@
 package tollgate.machine.state;
 
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.value.Name;
 
 /**
  * All that follows from accepting a deployment, or from one of its timers, until no task is left.
  * It is the only term that changes, and is stored only if it outlasts a cut.
  */
 public final class Run implements Term {
+  /** The key under which it files those of its terms that others can wake or read. */
+  public static final long PUBLIC = 0;
+
+  /** Its claim on the scheduler, which only ever falls. */
+  public enum Standing {
+    /** It has yet to get a whole slice. Every later timer waits for it. */
+    PROMPT,
+    /** Others' work has held it up. It keeps its place in their queues. */
+    WAITING,
+    /** It needs more than a whole slice. */
+    LONG
+  }
+
+  /** How far the search for its garbage has come. */
+  public enum Stage {
+    OPEN,
+    MARKED,
+    SWEPT
+  }
+
   private final long serial;
   private final Hash deployment;
   private final long height;
   private final long timeMs;
+  private final Hash payer;
+  private final long rank;
   private final SortedSet<Long> retiring = new TreeSet<>();
   private @Nullable Account account;
   private long namesMade;
+  private Standing standing = Standing.PROMPT;
+  private Stage stage = Stage.OPEN;
+  private long turn;
+  private long usedTicks;
+  private long waitedTicks;
 
   // Derived from the other terms.
-  final Map<Long, Term> terms = new HashMap<>();
-  int tasks;
+  final NavigableMap<Long, Task> tasks = new TreeMap<>();
+  private final NavigableMap<Place, Term> terms = new TreeMap<>();
 
-  /** Starts a deployment's first run, which has an account, or a timer's, which has none. */
-  public Run(long serial, Hash deployment, long height, long timeMs, @Nullable Account account) {
+  private Run(long serial, Hash deployment, long height, long timeMs, Hash payer, long rank) {
     this.serial = serial;
     this.deployment = deployment;
     this.height = height;
     this.timeMs = timeMs;
-    this.account = account;
+    this.payer = payer;
+    this.rank = rank;
   }
 
-  static Run read(Decoder in) {
-    Run run = new Run(in.nat(), in.hash(), in.nat(), in.nat(), in.bool() ? Account.read(in) : null);
+  public static Run ofDeployment(long serial, Hash id, long height, long timeMs, Account account) {
+    Run run = new Run(serial, id, height, timeMs, account.payer(), rankOfTimer(timeMs) + 1);
+    run.account = account;
+    return run;
+  }
+
+  /** A timer's run has no account, and takes its share of work from its author's signer. */
+  public static Run ofTimer(
+      long serial, Hash cause, long height, long timeMs, Hash signer, long dueMs) {
+    return new Run(serial, cause, height, timeMs, signer, rankOfTimer(dueMs));
+  }
+
+  /** A timer ranks just before the deployments that are accepted at its time. */
+  public static long rankOfTimer(long dueMs) {
+    return 2 * dueMs;
+  }
+
+  public static long timeOf(long rank) {
+    return rank / 2;
+  }
+
+  static Run read(Decoder in, boolean isOfRules3) {
+    long serial = in.nat();
+    Hash deployment = in.hash();
+    long height = in.nat();
+    long timeMs = in.nat();
+    Run run;
+    if (in.bool()) {
+      run = ofDeployment(serial, deployment, height, timeMs, Account.read(in));
+    } else {
+      Hash signer = isOfRules3 ? deployment : in.hash();
+      run = ofTimer(serial, deployment, height, timeMs, signer, isOfRules3 ? timeMs : in.nat());
+    }
     run.namesMade = in.nat();
     run.retiring.addAll(in.list(in.remaining(), Decoder::nat));
+    run.standing = isOfRules3 ? Standing.WAITING : in.tag(Standing.values());
+    if (!isOfRules3) {
+      run.stage = in.tag(Stage.values());
+      run.turn = in.nat();
+      run.usedTicks = in.nat();
+      run.waitedTicks = in.nat();
+    }
     return run;
   }
 
@@ -47,8 +113,11 @@ public final class Run implements Term {
     out.nat(serial).hash(deployment).nat(height).nat(timeMs).bool(account != null);
     if (account != null) {
       account.write(out);
+    } else {
+      out.hash(payer).nat(timeOf(rank));
     }
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
+    out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks);
   }
 
   @Override
@@ -101,12 +170,101 @@ public final class Run implements Term {
     return retiring;
   }
 
-  /** What it made that is still in the state, tasks aside, in no particular order. */
-  public Collection<Term> terms() {
-    return terms.values();
+  /** Whose share of the work it takes. */
+  public Hash payer() {
+    return payer;
+  }
+
+  /** Its place among calls and deadlines: by when it was accepted, or was due. */
+  public long rank() {
+    return rank;
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+
+  /** When it is served next, in the virtual time of the runs that are no longer prompt. */
+  public long turn() {
+    return turn;
+  }
+
+  void moveTo(Standing newStanding, long newTurn) {
+    standing = newStanding;
+    turn = newTurn;
+  }
+
+  /** Its own work, until it is long. */
+  public long usedTicks() {
+    return usedTicks;
+  }
+
+  public void addUsedTicks(long ticks) {
+    usedTicks += ticks;
+  }
+
+  /** The work of others that it had to wait for, while it is prompt. */
+  public long waitedTicks() {
+    return waitedTicks;
+  }
+
+  public void addWaitedTicks(long ticks) {
+    waitedTicks += ticks;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  public void setStage(Stage stage) {
+    this.stage = stage;
   }
 
   public boolean hasTasks() {
-    return tasks > 0;
+    return !tasks.isEmpty();
+  }
+
+  public Task oldestTask() {
+    return tasks.firstEntry().getValue();
+  }
+
+  /** Whether anything that it made is still in the state, tasks aside. */
+  public boolean hasTerms() {
+    return !terms.isEmpty();
+  }
+
+  /** The next of those. The {@link #PUBLIC} ones come first, and then those of each new name. */
+  public Map.@Nullable Entry<Place, Term> termAfter(Place place) {
+    return terms.higherEntry(place);
+  }
+
+  void file(Term term, boolean isAdded) {
+    boolean isPrivate = isPrivate(term);
+    for (int i = 0; i < (isPrivate ? term.ports().size() : 1); i++) {
+      Name anchor = isPrivate ? term.ports().get(i).anchor() : null;
+      Place place = new Place(anchor == null ? PUBLIC : keyOf(anchor), term.serial());
+      if (isAdded) {
+        terms.put(place, term);
+      } else {
+        terms.remove(place);
+      }
+    }
+  }
+
+  public static long keyOf(Name name) {
+    return name.index() + 1;
+  }
+
+  /** Whether only someone who knows one of the run's names can wake a term. */
+  private boolean isPrivate(Term term) {
+    if (!(term instanceof Message) && !(term instanceof Continuation c && !c.hasDeadline())) {
+      return false;
+    }
+    for (Port port : term.ports()) {
+      if (port.anchor() == null || port.anchor().run() != serial) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,16 +1,18 @@
 package tollgate.machine.state;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The index of what waits: messages and continuations by port, timers and deadlines by time. */
 public final class Space {
   private final Map<Port.Id, Channel> channels = new HashMap<>();
-  private final Groups<Long, Channel> channelsByOwner = new Groups<>();
-  private final Groups<Long, Term.Timer> timersByOwner = new Groups<>();
+
+  /** What each retirement would drop, by serial. */
+  private final SerialMap<NavigableMap<Long, Term>> byOwner = new SerialMap<>();
+
   private final Timetable timetable = new Timetable();
 
   /** Left open for now, since a program that takes its state is about to put it back. */
@@ -23,14 +25,10 @@ public final class Space {
     return channel == null || channel.isEmpty() ? null : channel;
   }
 
-  /** All that waits on a deployment's names or is timed to arrive there, oldest first. */
-  public Collection<Term> ownedBy(long author) {
-    TreeMap<Long, Term> terms = new TreeMap<>();
-    timersByOwner.of(author).forEach(timer -> terms.put(timer.serial(), timer));
-    for (Channel channel : channelsByOwner.of(author)) {
-      channel.forEach(term -> terms.put(term.serial(), term));
-    }
-    return terms.values();
+  /** The oldest of all that waits on a deployment's names or is timed to arrive there. */
+  public @Nullable Term firstOwnedBy(long author) {
+    NavigableMap<Long, Term> owned = byOwner.get(author);
+    return owned == null ? null : owned.firstEntry().getValue();
   }
 
   public Timetable timetable() {
@@ -39,15 +37,18 @@ public final class Space {
 
   void add(Message message) {
     open(message.port()).add(message);
+    own(message);
   }
 
   void remove(Message message) {
     Channel channel = open(message.port());
     channel.remove(message);
+    disown(message);
     closeIfEmpty(channel);
   }
 
   void add(Continuation continuation) {
+    own(continuation);
     for (int bind = 0; bind < continuation.ports().size(); bind++) {
       open(continuation.ports().get(bind)).add(continuation, bind);
     }
@@ -57,6 +58,7 @@ public final class Space {
   }
 
   void remove(Continuation continuation) {
+    disown(continuation);
     for (int bind = 0; bind < continuation.ports().size(); bind++) {
       Channel channel = open(continuation.ports().get(bind));
       channel.remove(continuation, bind);
@@ -69,12 +71,29 @@ public final class Space {
 
   void add(Term.Timer timer) {
     timetable.add(timer);
-    timersByOwner.add(timer.message().port().owner(), timer);
+    own(timer);
   }
 
   void remove(Term.Timer timer) {
     timetable.remove(timer);
-    timersByOwner.remove(timer.message().port().owner(), timer);
+    disown(timer);
+  }
+
+  private void own(Term term) {
+    for (Port port : term.ports()) {
+      if (port.owner() != Port.NO_OWNER) {
+        byOwner.getOrAdd(port.owner(), TreeMap::new).put(term.serial(), term);
+      }
+    }
+  }
+
+  private void disown(Term term) {
+    for (Port port : term.ports()) {
+      NavigableMap<Long, Term> owned = byOwner.get(port.owner());
+      if (owned != null && owned.remove(term.serial()) != null && owned.isEmpty()) {
+        byOwner.remove(port.owner());
+      }
+    }
   }
 
   private Channel open(Port port) {
@@ -82,7 +101,6 @@ public final class Space {
     if (channel == null) {
       channel = new Channel(port);
       channels.put(port.id(), channel);
-      channelsByOwner.add(port.owner(), channel);
     }
     return channel;
   }
@@ -101,7 +119,6 @@ public final class Space {
   void closeEmptied() {
     if (emptied != null && emptied.isEmpty()) {
       channels.remove(emptied.port().id());
-      channelsByOwner.remove(emptied.port().owner(), emptied);
     }
     emptied = null;
   }

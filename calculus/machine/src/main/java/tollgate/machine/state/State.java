@@ -32,6 +32,7 @@ public final class State {
   private Counters committed = Counters.GENESIS;
   private long nextSerial;
   private long heldTokens;
+  private long writeTicks;
 
   /** It changes no result and costs every cut, so it is kept only while someone asks. */
   private @Nullable Holders holders;
@@ -120,6 +121,11 @@ public final class State {
     return heldTokens + storage.tokens();
   }
 
+  /** The work of storing the changes since the last commit. What is used up again costs none. */
+  public long writeTicks() {
+    return writeTicks;
+  }
+
   /** The committed terms, in no particular order. */
   public Collection<Term> terms() {
     return records.terms();
@@ -146,6 +152,7 @@ public final class State {
   }
 
   public void add(Term term) {
+    writeTicks += Cost.ofRecord(term);
     if (term instanceof Task task) {
       if (fleeting.size() == FLEETING_MAX) {
         enterFleeting();
@@ -163,6 +170,7 @@ public final class State {
     for (int i = 0; i < fleeting.size(); i++) {
       if (fleeting.get(i).serial() == term.serial()) {
         agenda.remove(fleeting.remove(i));
+        writeTicks -= Cost.ofRecord(term);
         return;
       }
     }
@@ -170,6 +178,9 @@ public final class State {
     storage.noteRemoved(term);
     if (added.remove(term.serial()) == null) {
       removed.put(term.serial(), term);
+      writeTicks += Cost.RECORD_TICKS;
+    } else {
+      writeTicks -= Cost.ofRecord(term);
     }
   }
 
@@ -177,6 +188,7 @@ public final class State {
   public void touch(Run run) {
     if (added.putIfAbsent(run.serial(), run) == null) {
       removed.put(run.serial(), run);
+      writeTicks += Cost.ofRecord(run);
     }
   }
 
@@ -218,6 +230,7 @@ public final class State {
   private void startAfresh() {
     storage.commit();
     space.closeEmptied();
+    writeTicks = 0;
     added = new LinkedHashMap<>();
     removed = new LinkedHashMap<>();
   }
@@ -242,7 +255,6 @@ public final class State {
       case Continuation continuation -> space.add(continuation);
       case Run run -> agenda.add(run);
       case Term.Timer timer -> space.add(timer);
-      case Term.Turn turn -> agenda.add(turn);
       case Term.Published published -> directory.add(published);
       case Term.Retired retired -> directory.add(retired);
       case Term.Registered registered -> directory.add(registered);
@@ -251,7 +263,7 @@ public final class State {
     }
     Run maker = makerOf(term);
     if (maker != null) {
-      maker.terms.put(term.serial(), term);
+      maker.file(term, true);
     }
   }
 
@@ -263,7 +275,6 @@ public final class State {
       case Continuation continuation -> space.remove(continuation);
       case Run run -> agenda.remove(run);
       case Term.Timer timer -> space.remove(timer);
-      case Term.Turn turn -> agenda.remove(turn);
       case Term.Published published -> directory.remove(published);
       case Term.Retired retired -> directory.remove(retired);
       case Term.Registered registered -> directory.remove(registered);
@@ -272,7 +283,7 @@ public final class State {
     }
     Run maker = makerOf(term);
     if (maker != null) {
-      maker.terms.remove(term.serial());
+      maker.file(term, false);
     }
   }
 

@@ -2,6 +2,8 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.Node;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Rope;
@@ -15,9 +17,13 @@ import tollgate.machine.value.Weight;
  * @param author the serial of the deployment that wrote its code
  * @param call the serial of the task with which this line of work entered the author's code. A
  *     queue finishes one call before it starts the next, so callers are served in order
+ * @param isUnderWay whether that call has begun
  */
-public record Task(long serial, long run, long author, long call, Work work)
+public record Task(long serial, long run, long author, long call, boolean isUnderWay, Work work)
     implements Term, Comparable<Task> {
+
+  /** The author of the machine's own chores, which wait for no one. */
+  public static final long NO_AUTHOR = 0;
 
   public sealed interface Work {
     /** Every stack that it holds. */
@@ -29,7 +35,8 @@ public record Task(long serial, long run, long author, long call, Work work)
     default long units() {
       return switch (this) {
         case Start start -> Weight.unitsOfTerm(start.frame(), start.hand(), 1);
-        case Arrival arrival -> arrival.term().units();
+        case Delivery delivery -> delivery.held().stream().mapToLong(Term::units).sum();
+        case Payment _, Cleanup _ -> 0;
         case Firing firing -> {
           Continuation fired = firing.continuation();
           long units = fired.receive().persistent() ? 0 : fired.units();
@@ -96,16 +103,81 @@ public record Task(long serial, long run, long author, long call, Work work)
     }
   }
 
-  /** A message or continuation that is published, and has yet to reach its channels. */
-  public record Arrival(Term term) implements Work {
+  /**
+   * How far a message or continuation has come.
+   *
+   * @param from the serial of the next continuation to offer it to, or the next field to print
+   * @param parkedAt the next serial when a join had the message parked. It is then in its channel
+   * @param firings how many activations it has queued since it last let them run
+   */
+  public record Cursor(long from, long parkedAt, long firings) {
+    public static final long NOT_PARKED = 0;
+    public static final Cursor START = new Cursor(0, NOT_PARKED, 0);
+  }
+
+  /**
+   * Messages and continuations that are published, and have yet to reach their channels, in order.
+   *
+   * @param cursor the first one's
+   */
+  public record Delivery(List<Term> terms, Cursor cursor) implements Work {
+    public static Delivery of(Term term) {
+      return new Delivery(List.of(term), Cursor.START);
+    }
+
     @Override
     public List<Stack> stacks() {
-      return term.stacks();
+      return held().stream().flatMap(term -> term.stacks().stream()).toList();
     }
 
     @Override
     public long tokens() {
-      return term.tokens();
+      long tokens = 0;
+      for (Term term : held()) {
+        tokens += term.tokens();
+      }
+      return tokens;
+    }
+
+    private List<Term> held() {
+      return terms.subList(cursor.parkedAt() == Cursor.NOT_PARKED ? 0 : 1, terms.size());
+    }
+  }
+
+  /** The rest of a long stack, on its way to a purse or, if it names none, home. */
+  public record Payment(Stack stack, @Nullable Hash purse) implements Work {
+    @Override
+    public List<Stack> stacks() {
+      return List.of(stack);
+    }
+
+    @Override
+    public long tokens() {
+      return stack.tokens();
+    }
+  }
+
+  /**
+   * How far the search for a finished run's garbage has come.
+   *
+   * @param publicAfter the serial of the last term that others can reach which it has followed
+   * @param after the place of the last other term that it has followed, or has swept
+   * @param escaped the keys of the names that have escaped, in order
+   * @param unvisited those of them whose terms it has yet to follow
+   */
+  public record Cleanup(long publicAfter, Place after, Rope escaped, Rope unvisited)
+      implements Work {
+    public static final Cleanup START =
+        new Cleanup(0, new Place(Run.PUBLIC, 0), Rope.EMPTY, Rope.EMPTY);
+
+    @Override
+    public List<Stack> stacks() {
+      return List.of();
+    }
+
+    @Override
+    public long tokens() {
+      return 0;
     }
   }
 

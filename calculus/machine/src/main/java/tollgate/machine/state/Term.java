@@ -16,7 +16,6 @@ public sealed interface Term
         Task,
         Run,
         Term.Timer,
-        Term.Turn,
         Term.Published,
         Term.Retired,
         Term.Registered,
@@ -88,14 +87,6 @@ public sealed interface Term
     @Override
     public List<Port> ports() {
       return message.ports();
-    }
-  }
-
-  /** An author's place in the carry queue. */
-  record Turn(long serial, long author) implements Term {
-    @Override
-    public long units() {
-      return 0;
     }
   }
 

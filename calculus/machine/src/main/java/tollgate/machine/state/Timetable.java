@@ -1,92 +1,98 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 
-/**
- * The index of timers, and of continuations with deadlines. They are filed by the author of their
- * code, so that one author's million timers do not stand in front of another's one.
- */
+/** The index of timers, and of continuations with deadlines: all by time, and each author's. */
 public final class Timetable {
-  /** How many of one author's timers fire in one cut. */
-  public static final int AUTHOR_TIMERS_MAX = 100;
+  /**
+   * A timed term, as far as scheduling needs to know it. Their order lets a sweep pass over all
+   * that one author, or one signer, has due at one time.
+   *
+   * @param signer stands for its author's deployer
+   * @param run the run that set it
+   */
+  public record Alarm(long dueMs, long signer, long author, long serial, long run)
+      implements Comparable<Alarm> {
+    public static final Alarm FIRST = new Alarm(0, 0, 0, 0, 0);
 
-  private final SerialMap<NavigableMap<Place, Term>> byAuthor = new SerialMap<>();
+    public Alarm pastAuthor() {
+      return new Alarm(dueMs, signer, author + 1, 0, 0);
+    }
 
-  /** Each author's terms, under the place of the earliest. */
-  private final NavigableMap<Place, NavigableMap<Place, Term>> byEarliest = new TreeMap<>();
+    public Alarm pastSigner() {
+      return new Alarm(dueMs, signer + 1, 0, 0, 0);
+    }
+
+    static Alarm of(Term timed) {
+      if (timed instanceof Term.Timer(long dueMs, Message message)) {
+        Message.Sender sender = message.sender();
+        return of(timed, dueMs, sender.deployer(), sender.author());
+      }
+      Continuation parked = (Continuation) timed;
+      return of(timed, parked.deadlineMs(), parked.author().deployer(), parked.author().serial());
+    }
+
+    private static Alarm of(Term timed, long dueMs, Hash signer, long author) {
+      return new Alarm(dueMs, signer.w0() >>> 2, author, timed.serial(), timed.run());
+    }
+
+    @Override
+    public int compareTo(Alarm other) {
+      if (dueMs != other.dueMs) {
+        return Long.compare(dueMs, other.dueMs);
+      }
+      if (signer != other.signer) {
+        return Long.compare(signer, other.signer);
+      }
+      return author != other.author
+          ? Long.compare(author, other.author)
+          : Long.compare(serial, other.serial);
+    }
+  }
+
+  private final NavigableMap<Alarm, Term> all = new TreeMap<>();
+  private final SerialMap<NavigableMap<Alarm, Term>> byAuthor = new SerialMap<>();
 
   Timetable() {}
 
-  /** The terms that are to fire at a time, earliest first. */
-  public List<Term> due(long timeMs, int countMax) {
-    List<Term> due = new ArrayList<>();
-    Place end = new Place(timeMs, Long.MAX_VALUE);
-    for (NavigableMap<Place, Term> terms : byEarliest.headMap(end).values()) {
-      int room = Math.min(AUTHOR_TIMERS_MAX, countMax - due.size());
-      if (room == 0) {
-        break;
-      }
-      for (var next = terms.firstEntry();
-          room-- > 0 && next != null && next.getKey().key() <= timeMs;
-          next = terms.higherEntry(next.getKey())) {
-        due.add(next.getValue());
-      }
-    }
-    due.sort(Comparator.comparing(Timetable::placeOf));
-    return due;
+  /** The first alarm from a bound on. */
+  public @Nullable Alarm from(Alarm bound) {
+    return all.ceilingKey(bound);
   }
 
-  /** Whether a term that {@link #due} gave is still waiting. */
-  public boolean holds(Term timed) {
-    NavigableMap<Place, Term> terms = byAuthor.get(authorOf(timed));
-    return terms != null && terms.containsKey(placeOf(timed));
+  /** The earliest that an author's code has set. */
+  public @Nullable Alarm firstOf(long author) {
+    NavigableMap<Alarm, Term> own = byAuthor.get(author);
+    return own == null ? null : own.firstKey();
+  }
+
+  public Term termOf(Alarm alarm) {
+    return Objects.requireNonNull(all.get(alarm), "an alarm outlived its term");
   }
 
   public OptionalLong nextDueMs() {
-    return byEarliest.isEmpty()
-        ? OptionalLong.empty()
-        : OptionalLong.of(byEarliest.firstKey().key());
+    return all.isEmpty() ? OptionalLong.empty() : OptionalLong.of(all.firstKey().dueMs());
   }
 
   void add(Term timed) {
-    NavigableMap<Place, Term> terms = takeOut(timed);
-    terms.put(placeOf(timed), timed);
-    byEarliest.put(terms.firstKey(), terms);
+    Alarm alarm = Alarm.of(timed);
+    all.put(alarm, timed);
+    byAuthor.getOrAdd(alarm.author(), TreeMap::new).put(alarm, timed);
   }
 
   void remove(Term timed) {
-    NavigableMap<Place, Term> terms = takeOut(timed);
-    terms.remove(placeOf(timed));
-    if (terms.isEmpty()) {
-      byAuthor.remove(authorOf(timed));
-    } else {
-      byEarliest.put(terms.firstKey(), terms);
+    Alarm alarm = Alarm.of(timed);
+    all.remove(alarm);
+    Map<Alarm, Term> own = byAuthor.getOrAdd(alarm.author(), TreeMap::new);
+    own.remove(alarm);
+    if (own.isEmpty()) {
+      byAuthor.remove(alarm.author());
     }
-  }
-
-  /** The terms of the same author, no longer filed under their earliest, which may change. */
-  private NavigableMap<Place, Term> takeOut(Term timed) {
-    NavigableMap<Place, Term> terms = byAuthor.getOrAdd(authorOf(timed), TreeMap::new);
-    if (!terms.isEmpty()) {
-      byEarliest.remove(terms.firstKey());
-    }
-    return terms;
-  }
-
-  private static long authorOf(Term timed) {
-    return timed instanceof Term.Timer timer
-        ? timer.message().sender().author()
-        : ((Continuation) timed).author().serial();
-  }
-
-  private static Place placeOf(Term timed) {
-    long timeMs =
-        timed instanceof Term.Timer timer ? timer.dueMs() : ((Continuation) timed).deadlineMs();
-    return new Place(timeMs, timed.serial());
   }
 }

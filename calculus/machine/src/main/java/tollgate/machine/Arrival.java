@@ -1,0 +1,376 @@
+package tollgate.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Pattern;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Patterns;
+import tollgate.machine.state.Channel;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Cost;
+import tollgate.machine.state.Message;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Task;
+import tollgate.machine.state.Task.Cursor;
+import tollgate.machine.state.Term;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.SystemName;
+import tollgate.machine.value.Value;
+
+/**
+ * One message or continuation on its way past what waits on its channels, where the oldest that
+ * match meet. A join takes the oldest match for each bind in turn, and never goes back on one.
+ */
+final class Arrival {
+  /** The work that it may spend before its next match. Past that it is turned away. */
+  static final long SEARCH_TICKS_MAX = 1 << 15;
+
+  /** How many activations it queues before it lets them run. */
+  static final int FIRINGS_MAX = 256;
+
+  /** A firing counts once more for each so many bytes of its messages. */
+  private static final int FIRING_BYTES = 4096;
+
+  private static final int ARRIVAL_TICKS = 24;
+  private static final int CANDIDATE_TICKS = 6;
+
+  /** A value prints to at most so many times its weight. */
+  private static final int PRINTED_BYTES_PER_BYTE = 3;
+
+  /** A value as light as this is printed however little is left of the slice. */
+  private static final int LIGHT_BYTES = 128;
+
+  /** How a stretch of an arrival ends. */
+  private enum Outcome {
+    /** It has met all that it will meet here. */
+    PASSED,
+    PAUSED,
+    /** It goes on later, as a task. */
+    QUEUED
+  }
+
+  /** A continuation's captures, which is all that a pattern reads while it is only tested. */
+  private record Captures(Rope values) implements Patterns.Slots {
+    @Override
+    public Value get(int slot) {
+      return values.get(slot);
+    }
+
+    @Override
+    public void bind(int slot, Value value) {
+      throw new UnsupportedOperationException("a test binds nothing");
+    }
+  }
+
+  private final Cut cut;
+  private final State state;
+  private final Meter meter;
+  private final Slice slice;
+  private final Leftovers leftovers;
+  private final Term term;
+  private final Run run;
+  private long from;
+  private long parkedAt;
+  private long firings;
+  private long searchTicks;
+  private boolean isTaken;
+
+  Arrival(Cut cut, Leftovers leftovers, Term term, Cursor cursor, Run run) {
+    this.cut = cut;
+    this.state = cut.state();
+    this.meter = cut.meter();
+    this.slice = cut.slice();
+    this.leftovers = leftovers;
+    this.term = term;
+    this.run = run;
+    this.from = cursor.from();
+    this.parkedAt = cursor.parkedAt();
+    this.firings = cursor.firings();
+  }
+
+  Cursor cursor() {
+    return new Cursor(from, parkedAt, firings);
+  }
+
+  /** Goes as far as the slice allows, and returns whether that was all the way. */
+  boolean proceed() {
+    if (!slice.hasRoom()) {
+      return false;
+    }
+    meter.count(ARRIVAL_TICKS);
+    Outcome outcome;
+    try {
+      outcome = arrive();
+    } catch (Fault overrun) {
+      if (overrun.reason() == Fault.Reason.WORK_LIMIT && searchTicks < SEARCH_TICKS_MAX) {
+        slice.cutShort();
+        return false;
+      }
+      outcome = turnAway(Fault.Reason.CROWDED, "too much that does not match waits on this name");
+    }
+    if (outcome != Outcome.PAUSED) {
+      slice.advance();
+    }
+    return outcome != Outcome.PAUSED;
+  }
+
+  private Outcome arrive() {
+    if (term instanceof Message message && message.port().isConsole()) {
+      return print(message);
+    }
+    if (term instanceof Message message && isParked() && !isInChannel(message)) {
+      return Outcome.PASSED;
+    }
+    long owner = term.ports().getFirst().owner();
+    if (owner != Port.NO_OWNER
+        && !cut.queues().isServing(owner)
+        && cut.precedence().mustQueue(owner, run)) {
+      return queueUnder(owner);
+    }
+    if (isReshaped()) {
+      return turnAway(Fault.Reason.WRONG_TYPE, "the open name took another type in the meantime");
+    }
+    return term instanceof Message message ? send(message) : park((Continuation) term);
+  }
+
+  private Outcome print(Message message) {
+    for (; from < message.values().size(); from++) {
+      Value value = message.values().get((int) from);
+      long bytes = PRINTED_BYTES_PER_BYTE * value.bytes();
+      if (!slice.admits(value.bytes() <= LIGHT_BYTES ? 1 : bytes * Cost.RECEIPT_BYTE_TICKS)) {
+        return Outcome.PAUSED;
+      }
+      cut.books().print(value, message.port().isOf(SystemName.STDERR));
+      slice.advance();
+    }
+    return Outcome.PASSED;
+  }
+
+  /** Whether an open name has taken another shape since the term's type test. */
+  private boolean isReshaped() {
+    for (Port port : term.ports()) {
+      Channel channel = port.open() == null ? null : state.space().channel(port.id());
+      if (channel != null && !channel.port().shape().equals(port.shape())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Outcome send(Message message) {
+    Name published = message.port().published();
+    boolean isCall = published != null && published.owner().serial() != message.sender().author();
+    if (published != null && isCall && state.directory().retired(published.owner().id()) != null) {
+      return turnAway(Fault.Reason.NO_CONTRACT, "the program that published this name has retired");
+    }
+    Outcome outcome = offer(message);
+    if (outcome != Outcome.PASSED || isTaken || isParked()) {
+      return outcome;
+    }
+    if (isCall) {
+      return turnAway(Fault.Reason.NO_CONTRACT, "no contract on this published name matches");
+    }
+    state.add(message);
+    return Outcome.PASSED;
+  }
+
+  /** Takes a message past the continuations on its channel. Most are taken before being parked. */
+  private Outcome offer(Message message) {
+    while (!isTaken) {
+      Channel channel = state.space().channel(message.port().id());
+      Outcome stop = channel == null ? Outcome.PASSED : beginSearch();
+      if (channel == null || stop != null) {
+        return stop == null ? Outcome.PASSED : stop;
+      }
+      Continuation next = channel.firstWaiting(message.key(), from, it -> fits(it, message));
+      // One that came after the message was parked has seen it already.
+      if (next == null || (isParked() && next.serial() >= parkedAt)) {
+        break;
+      }
+      from = next.serial();
+      Outcome outcome = next.ports().size() > 1 ? offerToJoin(message, next) : hand(message, next);
+      if (outcome != Outcome.PASSED) {
+        return outcome;
+      }
+      from++;
+      slice.advance();
+    }
+    return Outcome.PASSED;
+  }
+
+  private Outcome hand(Message message, Continuation continuation) {
+    if (hasTimerFirst(continuation.author().serial())) {
+      return queueUnder(continuation.author().serial());
+    }
+    isTaken = continuation.takes(0, message);
+    if (isTaken && isParked()) {
+      state.remove(message);
+    }
+    fire(new Task.Firing(continuation, List.of(message)), true);
+    return Outcome.PASSED;
+  }
+
+  /** A join that fits would take the message once its other messages come, so it is parked. */
+  private Outcome offerToJoin(Message message, Continuation join) {
+    if (hasTimerFirst(join.author().serial())) {
+      return queueUnder(join.author().serial());
+    }
+    if (!isParked()) {
+      state.add(message);
+      parkedAt = state.nextSerial();
+    }
+    Outcome outcome = fireWhileMatched(join, message);
+    isTaken = !isInChannel(message);
+    return outcome;
+  }
+
+  private Outcome park(Continuation continuation) {
+    Outcome outcome = fireWhileMatched(continuation, null);
+    if (outcome == Outcome.PASSED && !isTaken) {
+      state.add(continuation);
+    }
+    return outcome;
+  }
+
+  /**
+   * Fires a continuation on parked messages: once, or for a contract as often as it can.
+   *
+   * @param offered the message that arrives, if the continuation is parked
+   */
+  private Outcome fireWhileMatched(Continuation continuation, @Nullable Message offered) {
+    long[] fromSerials = new long[continuation.ports().size()];
+    do {
+      Outcome stop = beginSearch();
+      if (stop != null) {
+        return stop;
+      }
+      List<Message> messages = new ArrayList<>(fromSerials.length);
+      for (int bind = 0; bind < fromSerials.length; bind++) {
+        Message found = oldestMatch(continuation, bind, fromSerials[bind], messages);
+        if (found == null) {
+          return Outcome.PASSED;
+        }
+        if (offered == null && hasTimerFirst(found.sender().author())) {
+          return queueUnder(found.sender().author());
+        }
+        fromSerials[bind] = found.serial();
+        messages.add(found);
+      }
+      Task.Firing firing = new Task.Firing(continuation, messages);
+      firing.taken().forEach(state::remove);
+      fire(firing, offered != null);
+      isTaken = offered == null ? !continuation.receive().persistent() : !isInChannel(offered);
+    } while (!isTaken && continuation.receive().persistent());
+    return Outcome.PASSED;
+  }
+
+  /** Sets the meter for the search for a next match, or says why there is none for now. */
+  private @Nullable Outcome beginSearch() {
+    if (firings >= FIRINGS_MAX) {
+      firings = 0;
+      cut.queues().postpone(run, new Task.Delivery(List.of(term), cursor()));
+      return Outcome.QUEUED;
+    }
+    searchTicks = slice.allowance(SEARCH_TICKS_MAX);
+    meter.allow(searchTicks);
+    return slice.hasRoom() ? null : Outcome.PAUSED;
+  }
+
+  private @Nullable Message oldestMatch(
+      Continuation continuation, int bind, long fromSerial, List<Message> chosen) {
+    Channel channel = state.space().channel(continuation.ports().get(bind).id());
+    if (channel == null) {
+      return null;
+    }
+    return channel.firstMessage(
+        continuation.key(bind),
+        fromSerial,
+        next -> !isChosen(next, chosen) && matches(continuation, bind, next));
+  }
+
+  private static boolean isChosen(Message message, List<Message> chosen) {
+    for (Message other : chosen) {
+      if (other.serial() == message.serial()) {
+        return !message.persistent();
+      }
+    }
+    return false;
+  }
+
+  private boolean fits(Continuation continuation, Message message) {
+    for (int bind = 0; bind < continuation.ports().size(); bind++) {
+      if (continuation.ports().get(bind).id().equals(message.port().id())
+          && matches(continuation, bind, message)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean matches(Continuation continuation, int bind, Message message) {
+    meter.charge(CANDIDATE_TICKS);
+    List<Pattern> fields = continuation.receive().binds().get(bind).patterns();
+    Patterns patterns =
+        new Patterns(continuation.author().code(), new Captures(continuation.values()), meter);
+    for (int field = 0; field < fields.size(); field++) {
+      if (!patterns.test(fields.get(field), message.values().get(field))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Queues the activation of a continuation whose messages have left their channels. */
+  private void fire(Task.Firing firing, boolean isParked) {
+    Continuation continuation = firing.continuation();
+    if (isParked && !continuation.receive().persistent()) {
+      state.remove(continuation);
+    }
+    leftovers.noteTaken(continuation, run);
+    long bytes = 0;
+    for (Message message : firing.messages()) {
+      leftovers.noteTaken(message, run);
+      bytes += message.values().bytes();
+    }
+    cut.books().pair(firing);
+    cut.queues().add(run, continuation.author().serial(), firing);
+    meter.count(ARRIVAL_TICKS);
+    firings += 1 + bytes / FIRING_BYTES;
+    slice.advance();
+  }
+
+  /** Whether a partner's author has a timer to fire first, which may take the partner away. */
+  private boolean hasTimerFirst(long author) {
+    return !cut.queues().isServing(author) && cut.precedence().alarmBefore(author, run) != null;
+  }
+
+  private Outcome queueUnder(long author) {
+    cut.queues().add(run, author, new Task.Delivery(List.of(term), cursor()));
+    return Outcome.QUEUED;
+  }
+
+  private Outcome turnAway(Fault.Reason reason, String detail) {
+    if (term instanceof Message message && isParked()) {
+      if (!isInChannel(message)) {
+        return Outcome.PASSED;
+      }
+      state.remove(message);
+    }
+    cut.books().turnAway(term, new Fault(reason, detail));
+    return Outcome.PASSED;
+  }
+
+  private boolean isParked() {
+    return parkedAt != Cursor.NOT_PARKED;
+  }
+
+  private boolean isInChannel(Message message) {
+    Channel channel = state.space().channel(message.port().id());
+    return channel != null && channel.holds(message);
+  }
+}

@@ -1,0 +1,120 @@
+package tollgate.machine;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.machine.state.Agenda;
+import tollgate.machine.state.Agenda.Tier;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.Task;
+import tollgate.machine.state.Timetable;
+import tollgate.machine.state.Timetable.Alarm;
+
+/**
+ * What goes first in an author's code. Calls and deadlines go by {@linkplain Run#rank rank}, each
+ * call whole, however late they are served. The exception is a long run, which could otherwise hold
+ * the others up for as long as its tokens last: short runs pass it between its calls, and nothing
+ * waits for it for longer than {@link #PATIENCE_MS}.
+ */
+final class Precedence {
+  static final long PATIENCE_MS = 10_000;
+
+  private final Cut cut;
+  private final Agenda agenda;
+  private final Timetable timetable;
+
+  Precedence(Cut cut) {
+    this.cut = cut;
+    this.agenda = cut.state().agenda();
+    this.timetable = cut.state().space().timetable();
+  }
+
+  /**
+   * The task that must be done next if a run is to get on, which may be another run's. It is null
+   * if a timer comes first: see {@link #alarmBefore}.
+   */
+  @Nullable Task next(Run run) {
+    Task oldest = run.oldestTask();
+    long author = oldest.author();
+    boolean isAlone = agenda.tasksOf(author) == 1;
+    if (author == Task.NO_AUTHOR || (isAlone && oldest.isUnderWay())) {
+      return oldest;
+    }
+    Task own = isAlone ? null : agenda.underWay(author, run);
+    if (own != null) {
+      return own;
+    }
+    Alarm alarm = alarmBefore(author, run);
+    if (alarm != null) {
+      return ahead(alarm);
+    }
+    Task other = isAlone ? null : ahead(author, run);
+    return other == null ? oldest : other;
+  }
+
+  /** An author's timer that fell due before a run began, and has yet to fire. */
+  @Nullable Alarm alarmBefore(long author, Run run) {
+    Alarm first = timetable.firstOf(author);
+    return first != null && comesBefore(first, run) ? first : null;
+  }
+
+  /** Whether what a run sends to an author's name must wait in that author's queue. */
+  boolean mustQueue(long author, Run run) {
+    if (agenda.tasksOf(author) == 0) {
+      return alarmBefore(author, run) != null;
+    }
+    return agenda.hasDeliveries(author)
+        || (agenda.underWay(author, run) == null
+            && (alarmBefore(author, run) != null || ahead(author, run) != null));
+  }
+
+  /** Whether a timer's time has come. One that was set for now waits for the next cut. */
+  boolean isDue(Alarm alarm) {
+    return alarm.dueMs() < cut.timeMs()
+        || (alarm.dueMs() == cut.timeMs() && alarm.serial() < cut.firstSerial());
+  }
+
+  /** Whether an earlier run is still prompt. It may yet call anyone, so every timer waits. */
+  boolean isHeld(Alarm alarm) {
+    Run first = agenda.firstPrompt();
+    return first != null && first.rank() < Run.rankOfTimer(alarm.dueMs());
+  }
+
+  /** The task in its author's queue that a due timer waits for. */
+  @Nullable Task ahead(Alarm alarm) {
+    return ahead(alarm.author(), Run.rankOfTimer(alarm.dueMs()), Long.MAX_VALUE, true);
+  }
+
+  private @Nullable Task ahead(long author, Run run) {
+    return ahead(author, run.rank(), run.serial(), run.standing() == Run.Standing.LONG);
+  }
+
+  private @Nullable Task ahead(long author, long rank, long serial, boolean waitsForLongCallers) {
+    Task underWay = agenda.first(author, Tier.SHORT_UNDER_WAY);
+    if (underWay != null) {
+      return underWay;
+    }
+    Task earlier = ifBefore(agenda.first(author, Tier.SHORT), rank, serial);
+    long waitingSinceMs = Run.timeOf(earlier == null ? rank : agenda.runOf(earlier).rank());
+    if (cut.timeMs() - waitingSinceMs >= PATIENCE_MS) {
+      return earlier;
+    }
+    underWay = agenda.first(author, Tier.LONG_UNDER_WAY);
+    if (underWay != null || earlier != null) {
+      return underWay != null ? underWay : earlier;
+    }
+    return waitsForLongCallers ? ifBefore(agenda.first(author, Tier.LONG), rank, serial) : null;
+  }
+
+  private @Nullable Task ifBefore(@Nullable Task task, long rank, long serial) {
+    if (task == null) {
+      return null;
+    }
+    long itsRank = agenda.runOf(task).rank();
+    return itsRank < rank || (itsRank == rank && task.run() < serial) ? task : null;
+  }
+
+  private boolean comesBefore(Alarm alarm, Run run) {
+    return isDue(alarm)
+        && Run.rankOfTimer(alarm.dueMs()) < run.rank()
+        && alarm.run() != run.serial();
+  }
+}

@@ -1,0 +1,222 @@
+package tollgate.machine;
+
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Message;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.Run.Standing;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Task;
+import tollgate.machine.state.Term;
+import tollgate.machine.state.Timetable.Alarm;
+import tollgate.machine.value.Fault;
+
+/**
+ * Serves one run for one slice. What has {@link Precedence} over the run's next task is done first,
+ * in the same slice, so no run waits for another's turn.
+ */
+final class Worker {
+  /** The most that one activation may do, and then publish. It has no loop, so few come near. */
+  static final long ACTIVATION_TICKS_MAX = 1 << 21;
+
+  /** Choosing a task, and filing it and what follows from it. */
+  private static final int TASK_TICKS = 48;
+
+  private final Cut cut;
+  private final State state;
+  private final Meter meter;
+  private final Slice slice;
+  private final Precedence precedence;
+  private final long wholeSliceTicks;
+  private final FairQueue slowRuns;
+  private final Rendezvous rendezvous;
+  private final Publisher publisher;
+  private final Leftovers leftovers;
+  private long oldestRunToMove;
+
+  Worker(Cut cut, Budget budget, FairQueue slowRuns) {
+    this.cut = cut;
+    this.state = cut.state();
+    this.meter = cut.meter();
+    this.slice = cut.slice();
+    this.precedence = cut.precedence();
+    this.wholeSliceTicks = budget.sliceTicks();
+    this.slowRuns = slowRuns;
+    this.leftovers = new Leftovers(cut);
+    this.rendezvous = new Rendezvous(cut, leftovers);
+    this.publisher = new Publisher(cut, rendezvous, leftovers);
+  }
+
+  /** Does what every cut begins with. */
+  void begin() {
+    leftovers.forgetOldRetirements();
+  }
+
+  /** For a dry run, since a change to a run cannot be undone. */
+  void leaveOlderRunsAlone() {
+    oldestRunToMove = cut.firstSerial();
+  }
+
+  /**
+   * Serves a run until it ends, the slice does, or it must wait for a prompt run.
+   *
+   * @param mustAdvance whether the first task may overrun the slice, so that every task can finish
+   * @return whether anything changed
+   */
+  boolean serve(Run run, long sliceTicks, boolean mustAdvance) {
+    long endTicks = slice.ticks() + sliceTicks;
+    boolean moved = false;
+    while (run.hasTasks() && (slice.ticks() < endTicks || (mustAdvance && !moved))) {
+      long start = slice.ticks();
+      Task task = precedence.next(run);
+      if (task == null) {
+        Alarm alarm = precedence.alarmBefore(run.oldestTask().author(), run);
+        if (alarm == null || precedence.isHeld(alarm)) {
+          break;
+        }
+        noteWait(run, fire(alarm), slice.ticks() - start);
+        moved = true;
+        continue;
+      }
+      if (task.run() < oldestRunToMove) {
+        break;
+      }
+      Run owner = state.agenda().runOf(task);
+      Standing before = owner.standing();
+      boolean isDone = perform(task, owner, endTicks - start, mustAdvance && !moved);
+      noteWait(run, owner, isDone ? slice.ticks() - start : endTicks - start);
+      moved |= isDone || slice.hasAdvanced() || owner.standing() != before;
+      if (!isDone) {
+        break;
+      }
+    }
+    return moved;
+  }
+
+  /** Starts the run of a timer or a deadline. */
+  Run fire(Alarm alarm) {
+    Term timed = state.space().timetable().termOf(alarm);
+    state.remove(timed);
+    Run run;
+    Task.Work work;
+    if (timed instanceof Term.Timer(long _, Message message)) {
+      run = startRun(message.cause(), message.sender().deployer(), alarm);
+      work = Task.Delivery.of(message.arriving(state.takeSerial(), run.serial()));
+    } else {
+      Continuation expired = (Continuation) timed;
+      run = startRun(expired.cause(), expired.author().deployer(), alarm);
+      work = new Task.Firing(expired, List.of());
+    }
+    leftovers.noteTaken(timed, run);
+    cut.queues().add(run, alarm.author(), work);
+    return run;
+  }
+
+  private Run startRun(Hash cause, Hash signer, Alarm alarm) {
+    Run run =
+        Run.ofTimer(state.takeSerial(), cause, cut.height(), cut.timeMs(), signer, alarm.dueMs());
+    state.add(run);
+    cut.books().turnTo(run);
+    cut.deposits().settle(run);
+    return run;
+  }
+
+  /**
+   * Counts work that stood in a prompt run's way. Every timer waits for that run, so past a slice
+   * of it they stop doing so. Other prompt deployments are few and short, and do not count.
+   */
+  private void noteWait(Run run, Run ahead, long ticks) {
+    boolean isPromptDeployment = ahead.standing() == Standing.PROMPT && ahead.account() != null;
+    if (run.serial() == ahead.serial() || isPromptDeployment || run.standing() != Standing.PROMPT) {
+      return;
+    }
+    state.touch(run);
+    run.addWaitedTicks(Math.max(1, ticks));
+    if (run.waitedTicks() >= wholeSliceTicks) {
+      slowRuns.demote(run, Standing.WAITING);
+    }
+  }
+
+  /** Performs as much of a task as fits, and returns whether that was all of it. */
+  private boolean perform(Task task, Run run, long ticksLeft, boolean mustAdvance) {
+    state.touch(run);
+    cut.books().turnTo(run);
+    meter.count(TASK_TICKS);
+    boolean isShort = run.standing() != Standing.LONG;
+    long ownTicksLeft = wholeSliceTicks - run.usedTicks();
+    boolean isLastChance = isShort && (mustAdvance || ownTicksLeft <= ticksLeft);
+    long start = slice.ticks();
+    slice.begin(isLastChance ? ownTicksLeft : ticksLeft, mustAdvance && !isShort);
+    cut.queues().serve(task);
+    perform(task, run);
+    cut.queues().serve(null);
+    cut.deposits().settle(run);
+    if (!run.hasTasks()) {
+      leftovers.end(run);
+    }
+    if (isShort && run.hasTasks()) {
+      // A try that was thrown away because the cut was crowded is not the run's own doing.
+      run.addUsedTicks(slice.hasAdvanced() ? Math.max(0, slice.ticks() - start) + TASK_TICKS : 0);
+      if (run.usedTicks() >= wholeSliceTicks || (isLastChance && slice.isCutShort())) {
+        slowRuns.demote(run, Standing.LONG);
+      }
+    }
+    return !slice.isCutShort();
+  }
+
+  private void perform(Task task, Run run) {
+    switch (task.work()) {
+      case Task.Start _, Task.Firing _ -> activate(task, run);
+      case Task.Delivery delivery -> {
+        state.remove(task);
+        rendezvous.resume(delivery, run);
+      }
+      case Task.Payment payment -> {
+        state.remove(task);
+        slice.advance();
+        cut.books().pay(payment.stack(), payment.purse());
+      }
+      case Task.Cleanup cleanup -> {
+        state.remove(task);
+        leftovers.cleanUp(run, cleanup);
+      }
+    }
+    rendezvous.pauseTheRest();
+  }
+
+  /** Evaluates and publishes an activation, unless that takes more than the slice has left. */
+  private void activate(Task task, Run run) {
+    long allowed = slice.allowance(ACTIVATION_TICKS_MAX);
+    meter.allow(allowed);
+    Activation activation = Activation.of(task.work(), run, cut);
+    Fault fault = new Interpreter(activation).run(task.work());
+    if (fault == null) {
+      long ticks = 0;
+      for (Effect effect : activation.effects()) {
+        ticks += effect.ticks();
+      }
+      if (ticks > ACTIVATION_TICKS_MAX) {
+        fault = new Fault(Fault.Reason.WORK_LIMIT, "one activation may not publish so much");
+      } else if (!slice.admits(ticks)) {
+        return;
+      }
+    } else if (fault.reason() == Fault.Reason.WORK_LIMIT && allowed < ACTIVATION_TICKS_MAX) {
+      slice.cutShort();
+      return;
+    }
+    state.remove(task);
+    slice.advance();
+    if (fault == null && !cut.deposits().covers(activation, task.work())) {
+      fault = new Fault(Fault.Reason.NO_ROOM, Deposits.OUTGROWN);
+    }
+    if (fault == null) {
+      cut.placeholders().openPurses(activation);
+      publisher.publish(activation);
+    } else {
+      publisher.unwind(activation, task.work(), fault);
+    }
+    leftovers.noteRan(activation.author(), run);
+  }
+}
