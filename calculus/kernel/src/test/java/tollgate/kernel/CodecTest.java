@@ -46,7 +46,7 @@ class CodecTest {
             it -> Notation.of(it.fuel(), it.header()),
             it -> Notation.of(it.header().publications().getFirst().type()))
         .containsExactly(
-            "15 + 11*|turns((end - now()) by a)|", "(Nat, Nat) toll 9 + 9*|#1| + 5*|#1|*|#2|");
+            "15 + 11*|turns((end - now()) by a)|", "(Nat, Nat) toll 3 + 9*|#1| + 5*|#1|*|#2|");
   }
 
   @Test
