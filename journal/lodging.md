@@ -4,7 +4,7 @@
 
 Under [the second rules](booking.md), once others had crowded the purse table, paying an address that was not booked and had no place faulted.
 A one-shot continuation was then gone, and the escrow that it took went back to a channel that no one would read again. Nothing that the program
-could book prevented it. `LodgedPursesTest.theSecondRulesStrandThePayment` shows it, and `vectors/cuts-0.2.0.txt` has two cases.
+could book prevented it. In release 0.3.0, `LodgedPursesTest.theSecondRulesStrandThePayment` shows it, and `vectors/cuts-0.2.0.txt` has two cases.
 
 ## What cannot be had
 

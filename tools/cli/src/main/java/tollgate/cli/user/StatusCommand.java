@@ -28,7 +28,14 @@ final class StatusCommand implements Action {
       String phase,
       boolean ready,
       long height,
-      List<Status.Warning> warnings) {}
+      long rules,
+      long rulesSupported,
+      List<Status.Warning> warnings) {
+    String describeRules() {
+      String inForce = rules == 0 ? "" : "rules " + rules;
+      return rules > 0 && rulesSupported > rules ? inForce + ", has " + rulesSupported : inForce;
+    }
+  }
 
   @Override
   public int run(Console console) throws IOException {
@@ -45,8 +52,14 @@ final class StatusCommand implements Action {
       lines.add(ready + " of " + rows.size() + " ready in network " + client.network().networkId());
       for (Row row : rows) {
         lines.add(
-            "%4s  %-10s %-12s height %-9s %s"
-                .formatted(row.index(), row.region(), row.phase(), row.height(), row.api()));
+            "%4s  %-10s %-12s height %-9s %-15s %s"
+                .formatted(
+                    row.index(),
+                    row.region(),
+                    row.phase(),
+                    row.height(),
+                    row.describeRules(),
+                    row.api()));
         row.warnings()
             .forEach(it -> lines.add("      warning: " + it.message() + " " + it.validators()));
       }
@@ -68,7 +81,15 @@ final class StatusCommand implements Action {
         .thenApply(
             said ->
                 new Row(
-                    index, region, api, said.phase(), said.ready(), said.height(), said.warnings()))
-        .exceptionally(_ -> new Row(index, region, api, "unreachable", false, 0, List.of()));
+                    index,
+                    region,
+                    api,
+                    said.phase(),
+                    said.ready(),
+                    said.height(),
+                    said.rules(),
+                    said.rulesSupported(),
+                    said.warnings()))
+        .exceptionally(_ -> new Row(index, region, api, "unreachable", false, 0, 0, 0, List.of()));
   }
 }

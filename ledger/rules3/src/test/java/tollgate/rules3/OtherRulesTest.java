@@ -1,0 +1,98 @@
+package tollgate.rules3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Verdict;
+import tollgate.protocol.Window;
+import tollgate.state.Cut;
+import tollgate.state.Helper;
+import tollgate.state.Ledger;
+import tollgate.state.Rulebook;
+import tollgate.state.Rules4;
+import tollgate.state.UnsupportedRulesException;
+
+/** How rules 3 treat what belongs to later rules, or to earlier ones. */
+class OtherRulesTest {
+  private static final Domain NETWORK = new Domain(Hash.ofText("test"), 0);
+  private static final Genesis GENESIS = Genesis.forDevelopment(8);
+  private static final Rulebook BOTH = Rulebook.of(Rules3.STANDARD, Rules4.STANDARD);
+  private static final VerifiedProgram NEWER =
+      Checker.check(
+              ProgramCodec.encode(
+                  new Program(
+                      Header.PLAIN, Linear.of(1), Proc.NIL, "", ProgramCodec.NONLINEAR_VERSION)))
+          .orThrow();
+
+  private static Cut.Entry entry(long nonce, boolean isAttached) {
+    Intent intent =
+        Intent.builder(NETWORK, NEWER.hash(), Window.starting(0, 60_000), nonce)
+            .signer(DevelopmentPurses.key(0).publicKey())
+            .purse(DevelopmentPurses.purse(0, 0))
+            .build();
+    Deployment signed = Deployment.unsigned(intent).signedBy(DevelopmentPurses.key(0));
+    Authorized byHash = Authorized.check(signed, NETWORK).orThrow();
+    return isAttached
+        ? new Cut.Entry(byHash.withProgram(Bytes.wrap(NEWER.bytes())), NEWER)
+        : new Cut.Entry(byHash, null);
+  }
+
+  private static Cut cut(long height, Cut.Entry... entries) {
+    return new Cut(height, Hash.ZERO, 1_000, List.of(new Cut.Lane(0, List.of(entries))));
+  }
+
+  @Test
+  void aProgramOfALaterVersionIsAsIfItWereNotInTheCutUntilTheSwitch() {
+    Ledger ledger = Ledger.create(GENESIS, BOTH);
+    assertThat(ledger.rules().admit(NEWER)).isInstanceOf(Verdict.Rejected.class);
+    assertThat(ledger.apply(cut(1, entry(0, true), entry(1, false))).checkpoint())
+        .isEqualTo(Ledger.create(GENESIS, BOTH).apply(cut(1)).checkpoint());
+
+    Cut again = cut(2, entry(0, true), entry(1, false));
+    assertThat(ledger.switchRulesAndApply(again, Helper.NONE).receipts())
+        .extracting(Receipt::status)
+        .containsExactly(Receipt.Status.EXECUTED, Receipt.Status.EXECUTED);
+    assertThat(ledger.rules().admit(NEWER)).isInstanceOf(Verdict.Valid.class);
+  }
+
+  @Test
+  void aStateOfLaterRulesIsRefusedWithTheRemedy() {
+    Ledger ledger = Ledger.create(GENESIS, BOTH);
+    ledger.switchRulesAndApply(cut(1), Helper.NONE);
+    assertThatThrownBy(() -> ReplayTest.restored(ledger, Rulebook.of(Rules3.STANDARD)))
+        .isInstanceOf(UnsupportedRulesException.class)
+        .hasMessageContaining("a newer release");
+  }
+
+  @Test
+  void aCutFromBeforeTheseRulesIsNotRunUnderThem() {
+    Ledger ledger = Ledger.create(GENESIS, Rulebook.of(Rules3.from(1_001)));
+    assertThatThrownBy(() -> ledger.apply(cut(1)))
+        .isInstanceOf(UnsupportedRulesException.class)
+        .hasMessageContaining("release 0.3.0");
+    assertThat(
+            Ledger.create(GENESIS, Rulebook.of(Rules3.from(1_000)))
+                .apply(cut(1))
+                .checkpoint()
+                .height())
+        .isOne();
+  }
+}
