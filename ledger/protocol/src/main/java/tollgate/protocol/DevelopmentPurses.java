@@ -18,7 +18,7 @@ import tollgate.crypto.SigningKey;
  */
 public record DevelopmentPurses(int count) {
   public static final int COUNT_MIN = 8;
-  public static final int COUNT_MAX = 8_000_000;
+  public static final int COUNT_MAX = 100_000_000;
   public static final int USERS_MAX = 40_000;
   public static final int COMPANIES = 64;
   public static final int STAFF = 4;
@@ -33,7 +33,7 @@ public record DevelopmentPurses(int count) {
   public DevelopmentPurses {
     Require.that(
         count >= COUNT_MIN && count <= COUNT_MAX,
-        "a development network has from 8 to 8,000,000 purses");
+        "a development network has from 8 to 100,000,000 purses");
   }
 
   public static SigningKey key(int user) {

@@ -1,5 +1,6 @@
 package tollgate.protocol;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -9,9 +10,10 @@ import tollgate.codec.Hash;
 /**
  * The ledger at height 0: all the tokens that there will ever be.
  *
- * @param balances an address that appears twice gets the sum
+ * @param balances an address that appears twice gets the sum. They are not copied, since they may
+ *     lie on a disk
  */
-public record Genesis(List<Amount> balances, @Nullable DevelopmentPurses development) {
+public record Genesis(Collection<Amount> balances, @Nullable DevelopmentPurses development) {
   public static final int VERSION = 1;
 
   /** Leaves room to add any two amounts without overflow. */
@@ -20,7 +22,6 @@ public record Genesis(List<Amount> balances, @Nullable DevelopmentPurses develop
   private static final int HASH_TAG = 'G';
 
   public Genesis {
-    balances = List.copyOf(balances);
     long room = SUPPLY_MAX - (development == null ? 0 : development.supply());
     for (Amount balance : balances) {
       room -= balance.tokens();

@@ -1,13 +1,17 @@
 package tollgate.node.genesis;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.node.host.SetupException;
@@ -22,18 +26,17 @@ public final class FirstBalances {
 
   private FirstBalances() {}
 
-  /** The ledger at height 0 of the network whose file this is. */
+  /** The ledger at height 0 of the network whose file this is. Its list stays on the disk. */
   public static Genesis read(Path networkFile, Funding funding) throws IOException {
-    List<Amount> listed = List.of();
+    Collection<Amount> listed = List.of();
     if (funding.balancesHash().isPresent()) {
       Path file = networkFile.resolveSibling(NAME);
-      byte[] bytes = Files.readAllBytes(file);
-      if (!Hash.of(bytes).equals(funding.balancesHash().get())) {
+      if (!hashOf(file).equals(funding.balancesHash().get())) {
         throw new SetupException(
             "wrong-balances",
             file + " is damaged, or is not the list that " + networkFile + " names");
       }
-      listed = Decoder.whole(bytes, Genesis::decode).balances();
+      listed = new StoredBalances(file);
     }
     int count = funding.developmentPurses();
     return new Genesis(listed, count == 0 ? null : new DevelopmentPurses(count));
@@ -45,12 +48,28 @@ public final class FirstBalances {
     if (genesis.balances().isEmpty()) {
       return new Funding(count, Optional.empty());
     }
-    byte[] bytes = Genesis.of(genesis.balances()).encode(new Encoder()).toArray();
-    Path file = Files.write(folder.resolve(NAME), bytes);
+    Path file = folder.resolve(NAME);
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
+      Encoder next = new Encoder().u8(Genesis.VERSION).nat(genesis.balances().size());
+      for (Amount balance : genesis.balances()) {
+        balance.encode(next);
+        out.write(next.toArray());
+        next.reset();
+      }
+      out.write(next.bool(false).toArray());
+    }
     // The network file is written next, which syncs the folder.
     try (FileChannel written = FileChannel.open(file, StandardOpenOption.WRITE)) {
       written.force(/* metaData= */ true);
     }
-    return new Funding(count, Optional.of(Hash.of(bytes)));
+    return new Funding(count, Optional.of(hashOf(file)));
+  }
+
+  private static Hash hashOf(Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file);
+        var in = new DigestInputStream(bytes, Hash.sha256())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return Hash.read(in.getMessageDigest().digest(), 0);
+    }
   }
 }

@@ -1,0 +1,33 @@
+package tollgate.node.genesis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Genesis;
+
+class FirstBalancesTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50_000})
+  void aListOfAnyLengthIsStreamedInTheReleasedFormat(int count, @TempDir Path folder)
+      throws IOException {
+    List<Amount> balances =
+        LongStream.range(0, count).mapToObj(i -> new Amount(new Hash(i, 1, 2, 3), i * i)).toList();
+    Genesis genesis = Genesis.of(balances);
+
+    var funding = FirstBalances.write(folder, genesis);
+
+    assertThat(folder.resolve(FirstBalances.NAME))
+        .hasBinaryContent(genesis.encode(new Encoder()).toArray());
+    Genesis read = FirstBalances.read(folder.resolve("network.json"), funding);
+    assertThat(List.copyOf(read.balances())).isEqualTo(balances);
+  }
+}
