@@ -99,7 +99,7 @@ class UpgradeTest {
 
   /** The genesis lists each user's purse for fuel, and then the wallet that bids and pays. */
   private static Stream<Hash> wallets(ReleasedHistory history) {
-    List<Amount> purses = history.genesis().balances();
+    List<Amount> purses = List.copyOf(history.genesis().balances());
     return IntStream.range(0, purses.size() / 2).mapToObj(user -> purses.get(2 * user + 1).purse());
   }
 

@@ -20,6 +20,9 @@ import tollgate.protocol.Genesis;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
+import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.SavedRoot;
+import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
 
 /** The state after some height. One thread at a time may use it, unless a method says otherwise. */
@@ -46,7 +49,11 @@ public final class Ledger {
   }
 
   public static Ledger create(Genesis genesis, Rulebook rulebook) {
-    Store store = new Store();
+    return create(genesis, rulebook, Storage.MEMORY);
+  }
+
+  public static Ledger create(Genesis genesis, Rulebook rulebook, Storage storage) {
+    Store store = new Store(storage);
     DevelopmentPurses development = genesis.development();
     if (development != null) {
       store.creditAll(development.balances());
@@ -56,6 +63,16 @@ public final class Ledger {
     Checkpoint first =
         new Checkpoint(0, Hash.ZERO, Hash.ZERO, 0, store.commit(), Hash.ZERO, 0, Hash.ZERO, supply);
     return new Ledger(store, first.under(rulebook.first().version()), rulebook);
+  }
+
+  /** Goes on from a view that was saved. */
+  public static Ledger open(
+      Storage storage, SavedRoot saved, Checkpoint checkpoint, Rulebook rulebook) {
+    Store store = Store.open(storage, saved, checkpoint.supply().purses());
+    if (!store.commit().equals(checkpoint.stateRoot())) {
+      throw new DamagedStateException(saved.endOffset() - 1);
+    }
+    return new Ledger(store, checkpoint, rulebook);
   }
 
   public Checkpoint checkpoint() {
@@ -84,6 +101,7 @@ public final class Ledger {
    */
   public Applied switchRulesAndApply(Cut cut, Helper helper) {
     Rules next = rulebook.get(checkpoint.rules() + 1);
+    commons.store().beginHeight(cut.height());
     next.migrate(commons.store());
     commons.store().commit();
     engine = next.open(commons);
@@ -93,6 +111,7 @@ public final class Ledger {
   private Applied applyUnder(Rules rules, Cut cut, Helper helper) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
+    commons.store().beginHeight(cut.height());
     Applied applied = engine.apply(checkpoint, cut, helper).under(rules.version());
     checkpoint = applied.checkpoint();
     return applied;

@@ -1,8 +1,11 @@
 package tollgate.state;
 
+import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
+import tollgate.state.store.NodeLog;
+import tollgate.state.store.SavedRoot;
 import tollgate.state.store.StoreView;
 
 /**
@@ -16,6 +19,11 @@ public final class LedgerView implements AutoCloseable {
   LedgerView(Checkpoint checkpoint, StoreView store) {
     this.checkpoint = checkpoint;
     this.store = store;
+  }
+
+  /** A view that was saved. It needs no ledger. */
+  public static LedgerView saved(Checkpoint checkpoint, NodeLog log, SavedRoot root) {
+    return new LedgerView(checkpoint, StoreView.of(log, root));
   }
 
   public Checkpoint checkpoint() {
@@ -42,6 +50,16 @@ public final class LedgerView implements AutoCloseable {
   /** At most 512 KiB and a byte. */
   public byte[] chunk(int index) {
     return store.chunk(index);
+  }
+
+  /** The chunk for a reader who has the ledger of an earlier height. */
+  public byte[] chunkSince(int index, long height) {
+    return store.chunkSince(index, height);
+  }
+
+  /** See {@link StoreView#save}. Only the thread that applies cuts may call this. */
+  public Optional<SavedRoot> save(long bytesMax) {
+    return store.save(bytesMax);
   }
 
   @Override

@@ -1,7 +1,11 @@
 package tollgate.state;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.protocol.Checkpoint;
+import tollgate.state.store.SavedRoot;
+import tollgate.state.store.Storage;
 import tollgate.state.store.StoreLoader;
+import tollgate.state.store.StoreView;
 
 /**
  * Rebuilds a ledger from a {@link LedgerView}'s manifest and chunks. Only the checkpoint is
@@ -19,7 +23,19 @@ public final class Restorer {
   }
 
   public static Restorer begin(Checkpoint certified, byte[] manifest) {
-    return new Restorer(certified, new StoreLoader(certified.stateRoot(), manifest));
+    return begin(certified, manifest, Storage.MEMORY, null);
+  }
+
+  /** With a {@code base}, an earlier version in the same storage, only changes are needed. */
+  public static Restorer begin(
+      Checkpoint certified, byte[] manifest, Storage storage, @Nullable SavedRoot base) {
+    return new Restorer(
+        certified,
+        new StoreLoader(storage, base, certified.height(), certified.stateRoot(), manifest));
+  }
+
+  public boolean lacks(int index) {
+    return loader.lacks(index);
   }
 
   public int chunkCount() {
@@ -33,6 +49,13 @@ public final class Restorer {
 
   public boolean isComplete() {
     return loader.isComplete();
+  }
+
+  /** Leaves the state in its storage, for {@link Ledger#open}. */
+  public SavedRoot save() {
+    try (StoreView view = loader.finish(checkpoint.supply().purses()).view()) {
+      return view.save(Long.MAX_VALUE).orElseThrow();
+    }
   }
 
   /** Throws {@link UnsupportedRulesException} if the checkpoint names rules that the book lacks. */

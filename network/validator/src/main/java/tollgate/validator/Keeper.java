@@ -23,8 +23,10 @@ import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.snapshot.Pin;
 import tollgate.validator.snapshot.Recovery;
+import tollgate.validator.snapshot.SavedSnapshots;
 import tollgate.validator.snapshot.SnapshotWriter;
 import tollgate.validator.snapshot.Snapshots;
+import tollgate.validator.snapshot.Source;
 
 /** The past: puts certified results on the disk, and trades them with peers. */
 final class Keeper {
@@ -47,14 +49,11 @@ final class Keeper {
     backfill = new Backfill(host, history, peers, metrics);
     server = new HistoryServer(history, peers);
     oldCertificates = new OldCertificates(host.loop(), history, peers, onOldCertificate);
-    snapshots = new Snapshots(host, peers, settings.rulebook());
+    var saved = new SavedSnapshots(host, peers.committee(), settings.rulebook(), settings.state());
+    snapshots = new Snapshots(host, peers, saved);
     writer =
         new SnapshotWriter(
-            host,
-            snapshots,
-            settings.snapshotIntervalMs(),
-            history::sync,
-            _ -> metrics.count(Count.SNAPSHOTS_WRITTEN));
+            host.loop(), snapshots, history::sync, () -> metrics.count(Count.SNAPSHOTS_WRITTEN));
   }
 
   /** What is left of a phase once history is considered, for a ledger that began at a height. */
@@ -80,10 +79,13 @@ final class Keeper {
       Pin pin = cut.pinned();
       if (pin == null || i < certified.firstProvable()) {
         cut.release();
-      } else if (pin.isForDisk()) {
-        writer.write(pin.view(), cut.anchor(), certified.proofOf(i));
+        continue;
+      }
+      Source source = new Source(pin.view(), cut.anchor(), certified.proofOf(i));
+      if (pin.purpose() == Pin.Purpose.LIVE) {
+        snapshots.hold(source);
       } else {
-        snapshots.hold(pin.view(), cut.anchor(), certified.proofOf(i));
+        writer.write(source, pin.purpose() == Pin.Purpose.OFFER);
       }
     }
     history.add(records, () -> {});

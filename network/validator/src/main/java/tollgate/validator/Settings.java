@@ -4,6 +4,7 @@ import java.time.Duration;
 import tollgate.consensus.Tuning;
 import tollgate.state.Rulebook;
 import tollgate.validator.history.Retention;
+import tollgate.validator.snapshot.StateSizes;
 
 /**
  * What an operator, or a simulation, may choose.
@@ -22,7 +23,8 @@ public record Settings(
     long snapshotIntervalMs,
     int busyPerSecond,
     Rulebook rulebook,
-    long switchWaitMs) {
+    long switchWaitMs,
+    StateSizes state) {
   public static final Settings STANDARD =
       new Settings(
           Tuning.STANDARD,
@@ -30,7 +32,8 @@ public record Settings(
           60_000,
           2_000,
           Rulebook.CURRENT,
-          Duration.ofDays(3).toMillis());
+          Duration.ofDays(3).toMillis(),
+          StateSizes.STANDARD);
 
   public Settings {
     if (snapshotIntervalMs <= 0) {
@@ -40,22 +43,30 @@ public record Settings(
 
   public Settings withTuning(Tuning other) {
     return new Settings(
-        other, retention, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs);
+        other, retention, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs, state);
   }
 
   public Settings withRetention(Retention other) {
-    return new Settings(tuning, other, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs);
+    return new Settings(
+        tuning, other, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs, state);
   }
 
   public Settings withSnapshotIntervalMs(long other) {
-    return new Settings(tuning, retention, other, busyPerSecond, rulebook, switchWaitMs);
+    return new Settings(tuning, retention, other, busyPerSecond, rulebook, switchWaitMs, state);
   }
 
   public Settings withRulebook(Rulebook other) {
-    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, other, switchWaitMs);
+    return new Settings(
+        tuning, retention, snapshotIntervalMs, busyPerSecond, other, switchWaitMs, state);
   }
 
   public Settings withSwitchWaitMs(long other) {
-    return new Settings(tuning, retention, snapshotIntervalMs, busyPerSecond, rulebook, other);
+    return new Settings(
+        tuning, retention, snapshotIntervalMs, busyPerSecond, rulebook, other, state);
+  }
+
+  public Settings withState(StateSizes other) {
+    return new Settings(
+        tuning, retention, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs, other);
   }
 }

@@ -25,6 +25,7 @@ import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
+import tollgate.state.store.DamagedStateException;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Subscription;
@@ -90,7 +91,7 @@ public final class Validator implements Network.Receiver {
     Verdicts verdicts = new Verdicts(committee.domain());
     var seat = new BlockChecks.Seat(committee, self, settings.busyPerSecond());
     checks = new BlockChecks(host, seat, verdicts, metrics, this::onChecked);
-    executor = new Executor(loop, checks, this::onExecuted);
+    executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
     Peers peers = new Peers(host, committee, self);
@@ -278,6 +279,10 @@ public final class Validator implements Network.Receiver {
     keeper.keep(certified);
     publisher.publish(certified);
     lane.onCertified(certified.votes().ballot().number());
+  }
+
+  private void onDamage(DamagedStateException damage) {
+    recovery.onDamage(damage);
   }
 
   private void onDrift(Drift drift) {

@@ -15,6 +15,7 @@ import tollgate.sim.faults.Nemesis;
 import tollgate.state.Rulebook;
 import tollgate.validator.Settings;
 import tollgate.validator.history.Retention;
+import tollgate.validator.snapshot.StateSizes;
 
 /**
  * All that a seed decides before its run begins.
@@ -35,6 +36,10 @@ public record Scenario(
   /** Small committees are the quickest to run, and the likeliest to hit a bare quorum. */
   private static final List<Integer> SIZES = List.of(4, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10, 10, 13, 16);
 
+  /** These ledgers are small, so most seeds cache little or nothing, and have short segments. */
+  private static final List<StateSizes> STATE_SIZES =
+      List.of(new StateSizes(0, 64 << 10), new StateSizes(50_000, 16 << 10), StateSizes.STANDARD);
+
   /** Keeps all of a run, in several volumes. */
   private static final Retention RETENTION = new Retention(3_600_000, 4 << 20);
 
@@ -53,7 +58,8 @@ public record Scenario(
             random.nextLong(2_000, 8_000),
             busyPerSecond,
             Rulebook.CURRENT,
-            Settings.STANDARD.switchWaitMs());
+            Settings.STANDARD.switchWaitMs(),
+            STATE_SIZES.get(Math.floorMod(seed, STATE_SIZES.size())));
     List<Fault> faults = shuffled(List.of(Fault.values()), random);
     return new Scenario(
         seed,

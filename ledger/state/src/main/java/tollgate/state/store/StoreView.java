@@ -37,10 +37,6 @@ public final class StoreView implements AutoCloseable {
     return new StoreView(log, (Branch) Node.load(log, saved.place()), () -> {});
   }
 
-  public Hash stateRoot() {
-    return read(root::hash);
-  }
-
   public long balance(Hash address) {
     Hash key = StateTree.purseKey(address);
     Tree.Descent pastCache = (parent, index) -> parent.peek(index, log);

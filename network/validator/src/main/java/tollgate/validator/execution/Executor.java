@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import tollgate.state.Applied;
 import tollgate.state.Cut;
 import tollgate.state.Helper;
 import tollgate.state.Ledger;
+import tollgate.state.store.DamagedStateException;
 import tollgate.validator.snapshot.Pin;
 
 /** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
@@ -39,11 +41,13 @@ public final class Executor {
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
   /** One ledger's life. Results from an earlier one are thrown away. */
-  private record Run(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {}
+  private record Run(
+      Ledger ledger, Function<Ledger, Optional<Pin>> pinner, AtomicBoolean isDamaged) {}
 
   private final Loop loop;
   private final BlockChecks checks;
   private final Consumer<Executed> onExecuted;
+  private final Consumer<DamagedStateException> onDamage;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private @Nullable Run run;
   private long startHeight;
@@ -52,7 +56,12 @@ public final class Executor {
   private long executedTimeMs;
   private int executedRules;
 
-  public Executor(Loop loop, BlockChecks checks, Consumer<Executed> onExecuted) {
+  public Executor(
+      Loop loop,
+      BlockChecks checks,
+      Consumer<Executed> onExecuted,
+      Consumer<DamagedStateException> onDamage) {
+    this.onDamage = onDamage;
     this.loop = loop;
     this.checks = checks;
     this.onExecuted = onExecuted;
@@ -71,7 +80,7 @@ public final class Executor {
 
   /** Takes the ledger for the last {@link #restartAt}. Until then, cuts wait. */
   public void install(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {
-    run = new Run(ledger, pinner);
+    run = new Run(ledger, pinner, new AtomicBoolean());
     executedRules = ledger.checkpoint().rules();
     runChecked();
   }
@@ -132,10 +141,10 @@ public final class Executor {
       waiting.remove();
       List<CheckedBlock> blocks =
           cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
-      loop.work(
-          Loop.Worker.EXECUTE,
-          () -> execute(current, cut, blocks),
-          executed -> finish(current, executed));
+      use(
+          current,
+          _ -> execute(current, cut, blocks),
+          result -> result.ifPresent(executed -> finish(current, executed)));
     }
   }
 
@@ -146,10 +155,29 @@ public final class Executor {
       answer.accept(Optional.empty());
       return;
     }
+    use(current, query, value -> answer.accept(value.filter(_ -> current.equals(run))));
+  }
+
+  /** Runs a job on the worker. There is no result once the ledger has met a damaged disk. */
+  private <T> void use(Run on, Function<Ledger, T> job, Consumer<Optional<T>> done) {
     loop.work(
         Loop.Worker.EXECUTE,
-        () -> query.apply(current.ledger()),
-        value -> answer.accept(current.equals(run) ? Optional.of(value) : Optional.empty()));
+        () -> {
+          try {
+            return on.isDamaged().get() ? Optional.<T>empty() : Optional.of(job.apply(on.ledger()));
+          } catch (DamagedStateException damage) {
+            on.isDamaged().set(true);
+            loop.after(0, () -> report(on, damage));
+            return Optional.<T>empty();
+          }
+        },
+        done);
+  }
+
+  private void report(Run on, DamagedStateException damage) {
+    if (on.equals(run)) {
+      onDamage.accept(damage);
+    }
   }
 
   private Executed execute(Run on, Waiting cut, List<CheckedBlock> blocks) {

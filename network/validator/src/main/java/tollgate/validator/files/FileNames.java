@@ -11,7 +11,7 @@ public record FileNames(String kind, int version) {
     return String.format(Locale.ROOT, "%s%016d", prefix(), number);
   }
 
-  /** The numbers of the sealed files, rising. Refuses a disk that another format has written. */
+  /** The numbers of the sealed files, rising. Refuses a disk that a later format has written. */
   public List<Long> sealed(Disk disk) {
     return numbers(disk, "");
   }
@@ -23,7 +23,7 @@ public record FileNames(String kind, int version) {
   private List<Long> numbers(Disk disk, String suffix) {
     List<String> names = disk.names();
     for (String name : names) {
-      if (name.matches(kind + "-v\\d+-.*") && !name.startsWith(prefix())) {
+      if (name.matches(kind + "-v\\d{1,9}-.*") && versionOf(name) > version) {
         throw new MalformedException(name + " was written by a later release");
       }
     }
@@ -31,6 +31,11 @@ public record FileNames(String kind, int version) {
         .filter(name -> name.matches(prefix() + "\\d{16}" + suffix))
         .map(name -> Long.parseLong(name, prefix().length(), name.length() - suffix.length(), 10))
         .toList();
+  }
+
+  private int versionOf(String name) {
+    int start = kind.length() + "-v".length();
+    return Integer.parseInt(name, start, name.indexOf('-', start), 10);
   }
 
   private String prefix() {

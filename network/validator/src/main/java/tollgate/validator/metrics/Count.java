@@ -30,7 +30,9 @@ public enum Count {
   ENDORSEMENTS_OVERDUE("final blocks that were checked here because endorsements were late"),
   LANES_HELD_BACK("times that a lane was held back"),
   SNAPSHOTS_WRITTEN("snapshots written"),
+  DAMAGED_STATES("times that the state on disk did not read back"),
   SNAPSHOTS_FETCHED("snapshots fetched from peers"),
+  SNAPSHOT_BYTES_FETCHED("the bytes of their chunks"),
   BAD_SERVERS("peers dropped for serving bad snapshot chunks or history"),
   HEIGHTS_BACKFILLED("heights of history fetched from peers"),
   DRIFTS("times that this validator's result differed from the certified one");

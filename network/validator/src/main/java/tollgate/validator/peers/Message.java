@@ -25,8 +25,12 @@ public sealed interface Message {
    */
   record Offers(List<Long> heights, long liveHeight, boolean asks) implements Message {}
 
-  /** Asks for a piece of a snapshot: its head, which is piece 0, or chunk {@code piece - 1}. */
-  record PieceRequest(long height, int piece) implements Message {}
+  /**
+   * Asks for a piece of a snapshot: its head, which is piece 0, or chunk {@code piece - 1}.
+   *
+   * @param sinceHeight the asker has this earlier version and wants only the changes; or 0
+   */
+  record PieceRequest(long height, int piece, long sinceHeight) implements Message {}
 
   /** The bytes are empty if the sender cannot serve them. */
   record Piece(long height, int piece, Bytes bytes) implements Message {}
@@ -47,7 +51,10 @@ public sealed interface Message {
         switch (this) {
           case Offers(var heights, var liveHeight, var asks) ->
               start(0).list(heights, (height, to) -> to.nat(height)).nat(liveHeight).bool(asks);
-          case PieceRequest(var height, var piece) -> start(1).nat(height).nat(piece);
+          case PieceRequest(var height, var piece, var since) ->
+              since == 0
+                  ? start(1).nat(height).nat(piece)
+                  : start(7).nat(height).nat(piece).nat(since);
           case Piece(var height, var piece, var bytes) ->
               start(2).nat(height).nat(piece).bytes(bytes.array());
           case HistoryRequest(var top, var offset) -> start(3).nat(top).nat(offset);
@@ -64,12 +71,13 @@ public sealed interface Message {
     in.version(VERSION, "a validator's frame");
     return switch (kind) {
       case 0 -> new Offers(in.list(OFFERS_MAX, Decoder::nat), in.nat(), in.bool());
-      case 1 -> new PieceRequest(in.nat(), small(in));
+      case 1 -> new PieceRequest(in.nat(), small(in), 0);
       case 2 -> new Piece(in.nat(), small(in), bytes(in));
       case 3 -> new HistoryRequest(in.nat(), small(in));
       case 4 -> new HistorySlice(in.nat(), small(in), small(in), bytes(in));
       case 5 -> new CertificateRequest(in.nat());
       case 6 -> new CertificateReply(Votes.decode(in));
+      case 7 -> new PieceRequest(in.nat(), small(in), in.nat());
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

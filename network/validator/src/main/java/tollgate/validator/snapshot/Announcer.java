@@ -49,10 +49,6 @@ final class Announcer {
     if (Integer.bitCount(round) <= 1 || round % ROUNDS_BETWEEN_ASKS_MAX == 0) {
       asked.clear();
     }
-    askNewPeers();
-  }
-
-  void askNewPeers() {
     for (int peer : peers.linked()) {
       if (!asked.get(peer)) {
         asked.set(peer);

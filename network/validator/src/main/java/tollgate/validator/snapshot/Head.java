@@ -1,5 +1,6 @@
 package tollgate.validator.snapshot;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -7,8 +8,9 @@ import tollgate.codec.MalformedException;
 import tollgate.consensus.Anchor;
 import tollgate.crypto.Committee;
 import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
+import tollgate.state.store.SavedRoot;
+import tollgate.state.store.Storage;
 
 /** All of a snapshot but its chunks. */
 record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
@@ -18,10 +20,6 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
    * Release 0.3.0 refuses this one by its version, and so never takes up a state of later rules.
    */
   private static final int VERSION = 2;
-
-  static Head of(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
-    return new Head(anchor, certified, Bytes.wrap(view.manifest()));
-  }
 
   static Head decode(Decoder in) {
     int version = in.u8();
@@ -38,16 +36,25 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
     return out.bytes(manifest.array()).toArray();
   }
 
+  /** Release 0.3.0, which may run beside us until the rules change, serves only whole chunks. */
+  boolean isServedAsChanges() {
+    return certified.checkpoint().rules() > 3;
+  }
+
   long height() {
     return certified.checkpoint().height();
   }
 
   /** Throws {@link MalformedException} unless a quorum stands behind every part of this head. */
-  Restorer beginRestoring(Committee committee) {
+  Restorer beginRestoring(Committee committee, Storage storage, @Nullable SavedRoot base) {
+    requireCertified(anchor, certified, committee);
+    return Restorer.begin(certified.checkpoint(), manifest.array(), storage, base);
+  }
+
+  static void requireCertified(Anchor anchor, CertifiedCheckpoint certified, Committee committee) {
     if (!anchor.cut().hash().equals(certified.checkpoint().cutHash())
         || !certified.isValid(committee)) {
       throw new MalformedException("the snapshot is not certified by this network");
     }
-    return Restorer.begin(certified.checkpoint(), manifest.array());
   }
 }

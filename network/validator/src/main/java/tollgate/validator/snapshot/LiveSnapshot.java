@@ -2,20 +2,16 @@ package tollgate.validator.snapshot;
 
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
-import tollgate.consensus.Anchor;
 import tollgate.host.Loop;
-import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.state.Ledger;
-import tollgate.state.LedgerView;
+import tollgate.validator.peers.Message;
 
 /**
  * A snapshot that is never written: a view of the present, pinned when a peer asks and served from
- * memory. The peer then replays seconds, where a snapshot from disk would leave it over a minute.
- * All who are asked pin the first cut of the next second, so most pin the same one.
+ * memory. The peer then replays seconds, where an offered one would leave it up to a minute. All
+ * who are asked pin the first cut of the next second, so most pin the same one.
  */
 final class LiveSnapshot {
   private static final long GRID_MS = 1_000;
@@ -26,34 +22,26 @@ final class LiveSnapshot {
   static final long AGE_MICROS_MAX = 60_000_000;
 
   private static final class Held {
-    private final LedgerView view;
-    private final Anchor anchor;
-    private final CertifiedCheckpoint certified;
+    private final Source source;
     private final long sinceMicros;
     private long usedMicros;
 
     /** Only the bulk worker reads or sets this. */
     private boolean isClosed;
 
-    Held(LedgerView view, Anchor anchor, CertifiedCheckpoint certified, long nowMicros) {
-      this.view = view;
-      this.anchor = anchor;
-      this.certified = certified;
+    Held(Source source, long nowMicros) {
+      this.source = source;
       this.sinceMicros = nowMicros;
       this.usedMicros = nowMicros;
     }
 
-    Bytes piece(int piece) {
-      if (isClosed || piece > view.chunkCount()) {
-        return Bytes.EMPTY;
-      }
-      return Bytes.wrap(
-          piece == 0 ? Head.of(view, anchor, certified).toBytes() : view.chunk(piece - 1));
+    Bytes piece(Message.PieceRequest request) {
+      return isClosed ? Bytes.EMPTY : source.piece(request);
     }
 
     void close() {
       isClosed = true;
-      view.close();
+      source.view().close();
     }
   }
 
@@ -65,16 +53,9 @@ final class LiveSnapshot {
     this.loop = loop;
   }
 
-  /** Decides after each cut, on the worker that runs them, whether to pin the ledger. */
-  Function<Ledger, Optional<Pin>> pinner(Schedule schedule) {
-    return ledger -> {
-      boolean opensSecond =
-          ledger.checkpoint().timeMs() / GRID_MS > schedule.lastTimeMs() / GRID_MS;
-      boolean isForDisk = schedule.test(ledger.checkpoint());
-      return isForDisk || (opensSecond && isWanted.getAndSet(false))
-          ? Optional.of(new Pin(ledger.view(), isForDisk))
-          : Optional.empty();
-    };
+  /** Whether to pin the ledger at a cut. For the worker that runs cuts. */
+  boolean takeWish(long previousTimeMs, long timeMs) {
+    return timeMs / GRID_MS > previousTimeMs / GRID_MS && isWanted.getAndSet(false);
   }
 
   void want() {
@@ -83,11 +64,11 @@ final class LiveSnapshot {
     }
   }
 
-  void hold(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
+  void hold(Source source) {
     if (held == null) {
-      held = new Held(view, anchor, certified, loop.nowMicros());
+      held = new Held(source, loop.nowMicros());
     } else {
-      view.close();
+      source.view().close();
     }
   }
 
@@ -95,17 +76,17 @@ final class LiveSnapshot {
   long offeredHeight() {
     return held == null || loop.nowMicros() - held.sinceMicros > OFFERED_MICROS_MAX
         ? 0
-        : held.anchor.height();
+        : held.source.height();
   }
 
   /** What reads a piece on the bulk worker, if this is the height that is held. */
-  Optional<Supplier<Bytes>> reader(long height, int piece) {
+  Optional<Supplier<Bytes>> reader(Message.PieceRequest request) {
     Held current = held;
-    if (current == null || current.anchor.height() != height) {
+    if (current == null || current.source.height() != request.height()) {
       return Optional.empty();
     }
     current.usedMicros = loop.nowMicros();
-    return Optional.of(() -> current.piece(piece));
+    return Optional.of(() -> current.piece(request));
   }
 
   void tick() {

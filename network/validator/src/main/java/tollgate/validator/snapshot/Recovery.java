@@ -3,12 +3,14 @@ package tollgate.validator.snapshot;
 import static java.lang.System.Logger.Level.INFO;
 
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Anchor;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
+import tollgate.state.store.DamagedStateException;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
@@ -51,12 +53,12 @@ public final class Recovery {
   }
 
   private enum State {
-    /** Our own snapshot is being read, which takes long enough to hear of a much newer one. */
-    OPENING,
     LOADING,
     /** The disk was empty. Building a large genesis would only delay a snapshot. */
     UNDECIDED,
     RUNNING,
+    /** Our own state did not read back. */
+    DAMAGED,
     WANTING_SNAPSHOT
   }
 
@@ -74,10 +76,7 @@ public final class Recovery {
   private long lastFetchMicros;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
-  private long ownHeight;
-
-  /** The snapshot for which our own was abandoned, until we have a ledger; or 0. */
-  private volatile long preferredHeight;
+  private @Nullable DamagedStateException damage;
 
   public Recovery(
       Host host,
@@ -95,12 +94,8 @@ public final class Recovery {
   }
 
   public void start() {
-    if (host.disk().names().isEmpty()) {
-      state = State.UNDECIDED;
-      patient.restartAt(Anchor.genesis(peers.committee()));
-    } else {
-      restoreOwn(State.OPENING);
-    }
+    boolean isEmpty = host.disk().names().isEmpty();
+    snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty));
   }
 
   public boolean isFetching() {
@@ -123,6 +118,14 @@ public final class Recovery {
     want();
   }
 
+  /** Goes back to a snapshot from before the damage, or else to the peers. */
+  public void onDamage(DamagedStateException found) {
+    metrics.count(Count.DAMAGED_STATES);
+    damage = found;
+    state = State.DAMAGED;
+    patient.dropLedger();
+  }
+
   public void onPiece(int peer, Message.Piece piece) {
     if (transfer != null) {
       transfer.onPiece(peer, piece);
@@ -132,8 +135,12 @@ public final class Recovery {
   public void tick() {
     if (transfer != null) {
       transfer.tick(areDisksUseful());
-    } else if (state == State.OPENING) {
-      lookForNewerThanOwn();
+    } else if (state == State.DAMAGED) {
+      // A snapshot that is still being written may need the damaged part too.
+      if (damage != null && !patient.isWritingSnapshot()) {
+        snapshots.saved().onDamage(damage);
+        openNewest(/* mayWaitForPeers= */ true);
+      }
     } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
       lookForSnapshot();
     } else {
@@ -141,31 +148,17 @@ public final class Recovery {
     }
   }
 
-  private void restoreOwn(State meanwhile) {
-    state = meanwhile;
-    preferredHeight = 0;
-    ownHeight = snapshots.restoreNewest(() -> preferredHeight > 0, this::onOwnRestored);
-  }
-
-  private void onOwnRestored(Optional<Restored> restored) {
-    if (restored.isPresent()) {
-      adopt(restored.get());
-    } else if (preferredHeight > 0) {
-      fetch(preferredHeight);
+  private void openNewest(boolean mayWaitForPeers) {
+    Optional<Snapshot> newest = snapshots.saved().newest();
+    if (newest.isPresent()) {
+      open(newest.get(), () -> {});
+      return;
+    }
+    patient.restartAt(Anchor.genesis(peers.committee()));
+    if (mayWaitForPeers) {
+      state = State.UNDECIDED;
     } else {
-      patient.restartAt(Anchor.genesis(peers.committee()));
       buildGenesis();
-    }
-  }
-
-  /** Each peer is asked only once, since after a power cut everyone is asking. */
-  private void lookForNewerThanOwn() {
-    if (peers.linked().size() >= peers.committee().quorum() - 1) {
-      snapshots.askNewPeers();
-    }
-    long offered = snapshots.newestOfferedLive();
-    if (offered > ownHeight + WORTH_FETCHING_HEIGHTS) {
-      preferredHeight = offered;
     }
   }
 
@@ -221,50 +214,74 @@ public final class Recovery {
   private void fetch(long height) {
     LOG.log(INFO, "fetching the snapshot at height " + height);
     want();
+    snapshots.saved().discardUnnamed();
     long begunMicros = host.loop().nowMicros();
     transfer =
         new Transfer(
-            host, peers, snapshots, metrics, height, fetched -> onFetched(fetched, begunMicros));
+            host,
+            peers,
+            snapshots,
+            metrics,
+            height,
+            isFetched -> onFetched(isFetched, begunMicros));
     transfer.tick(areDisksUseful());
   }
 
-  private void onFetched(Optional<Restored> fetched, long begunMicros) {
+  private void onFetched(boolean isFetched, long begunMicros) {
     transfer = null;
     snapshots.forgetLiveOffers();
     // After a failure, what is on disks goes first: it stays for as long as it is being read.
-    asks = fetched.isPresent() ? 0 : ASKS_FOR_LIVE + 1;
-    failures += fetched.isPresent() ? 0 : 1;
-    if (fetched.isPresent()) {
-      metrics.count(Count.SNAPSHOTS_FETCHED);
+    asks = isFetched ? 0 : ASKS_FOR_LIVE + 1;
+    failures += isFetched ? 0 : 1;
+    if (isFetched) {
       lastFetchMicros = host.loop().nowMicros() - begunMicros;
-      adopt(fetched.get());
-    } else if (preferredHeight > 0) {
-      restoreOwn(State.LOADING);
+      open(snapshots.saved().newest().orElseThrow(), () -> metrics.count(Count.SNAPSHOTS_FETCHED));
+    } else {
+      snapshots
+          .saved()
+          .newest()
+          .filter(own -> own.height() >= wantedHeightMin)
+          .ifPresent(own -> open(own, () -> {}));
     }
   }
 
-  /** The old ledger goes first, since there may not be memory for two. */
+  /** The old ledger goes first, since a log has one writer. */
   private void want() {
     state = State.WANTING_SNAPSHOT;
     patient.dropLedger();
   }
 
-  private void adopt(Restored restored) {
-    LOG.log(INFO, "going on from the snapshot at height " + restored.anchor().height());
-    preferredHeight = 0;
-    patient.restartAt(restored.anchor());
-    install(restored.ledger());
+  private void open(Snapshot snapshot, Runnable onOpened) {
+    load(
+        () -> snapshots.saved().ledgerOf(snapshot),
+        () -> {
+          LOG.log(INFO, "going on from the snapshot at height " + snapshot.height());
+          patient.restartAt(snapshot.anchor());
+          onOpened.run();
+        });
   }
 
   private void buildGenesis() {
-    state = State.LOADING;
-    host.loop()
-        .work(
-            Loop.Worker.EXECUTE, () -> Ledger.create(genesis, snapshots.rulebook()), this::install);
+    load(() -> snapshots.saved().ledgerAt(genesis), () -> {});
   }
 
-  private void install(Ledger ledger) {
-    state = State.RUNNING;
-    patient.install(ledger);
+  private void load(Supplier<Ledger> open, Runnable beforeInstalling) {
+    state = State.LOADING;
+    host.loop()
+        .<Runnable>work(
+            Loop.Worker.EXECUTE,
+            () -> {
+              try {
+                Ledger ledger = open.get();
+                return () -> {
+                  beforeInstalling.run();
+                  state = State.RUNNING;
+                  patient.install(ledger);
+                };
+              } catch (DamagedStateException found) {
+                return () -> onDamage(found);
+              }
+            },
+            Runnable::run);
   }
 }

@@ -1,47 +1,37 @@
 package tollgate.validator.snapshot;
 
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import tollgate.consensus.Anchor;
-import tollgate.host.Host;
+import org.jspecify.annotations.Nullable;
 import tollgate.host.Loop;
-import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.state.LedgerView;
+import tollgate.state.store.SavedRoot;
 
 /**
- * Writes a pinned view of the ledger a chunk at a time, with pauses that leave the core to cuts.
+ * Saves what a pinned view has changed, a slice at a time, with pauses that leave the core to cuts.
  */
 public final class SnapshotWriter {
-  private static final long PAUSE_MICROS_MAX = 200_000;
+  /** About a quarter of a millisecond's work. */
+  private static final int SLICE_BYTES = 256 << 10;
 
-  /**
-   * The share of the interval between snapshots over which one is spread. It is drawn anew each
-   * time, or all validators would sync one file and delete another at the same moment.
-   */
-  private static final double SPREAD_MIN = 0.15;
+  private static final long PAUSE_MICROS = 10_000;
 
-  private static final double SPREAD_MAX = 0.25;
+  private record Job(Source source, boolean isOffered) {}
 
-  private final Host host;
+  private final Loop loop;
   private final Snapshots snapshots;
-  private final long intervalMs;
   private final Consumer<Runnable> syncHistory;
-  private final LongConsumer onWritten;
+  private final Runnable onWritten;
   private boolean isWriting;
+  private @Nullable Job next;
 
   /**
    * A restart replays only from the snapshot, so {@code syncHistory} must make earlier receipts
    * durable first.
    */
   public SnapshotWriter(
-      Host host,
-      Snapshots snapshots,
-      long intervalMs,
-      Consumer<Runnable> syncHistory,
-      LongConsumer onWritten) {
-    this.host = host;
+      Loop loop, Snapshots snapshots, Consumer<Runnable> syncHistory, Runnable onWritten) {
+    this.loop = loop;
     this.snapshots = snapshots;
-    this.intervalMs = intervalMs;
     this.syncHistory = syncHistory;
     this.onWritten = onWritten;
   }
@@ -50,52 +40,40 @@ public final class SnapshotWriter {
     return isWriting;
   }
 
-  /** Closes the view when done. It writes nothing if the last one is still being written. */
-  public void write(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
-    if (isWriting || anchor.height() <= snapshots.newestHeight()) {
-      view.close();
-      return;
+  /** Closes the view when done. While one is being written, only one that is offered may wait. */
+  public void write(Source source, boolean isOffered) {
+    if (!isWriting) {
+      isWriting = true;
+      save(new Job(source, isOffered));
+    } else if (isOffered && next == null) {
+      next = new Job(source, true);
+    } else {
+      source.view().close();
     }
-    isWriting = true;
-    SnapshotFile file = new SnapshotFile(host.disk(), anchor.height());
-    host.loop()
-        .work(
-            Loop.Worker.BULK,
-            () -> file.draft(Head.of(view, anchor, certified), view.chunkCount()),
-            draft -> new Job(view, draft, anchor.height()).writeFrom(0));
   }
 
-  private final class Job {
-    private final LedgerView view;
-    private final SnapshotFile.Draft draft;
-    private final long height;
-    private final long pauseMicros;
+  private void save(Job job) {
+    loop.work(
+        Loop.Worker.EXECUTE, () -> job.source.view().save(SLICE_BYTES), root -> onSlice(job, root));
+  }
 
-    Job(LedgerView view, SnapshotFile.Draft draft, long height) {
-      this.view = view;
-      this.draft = draft;
-      this.height = height;
-      double spreadMicros = intervalMs * 1000 * host.random().nextDouble(SPREAD_MIN, SPREAD_MAX);
-      this.pauseMicros = Math.min(PAUSE_MICROS_MAX, (long) spreadMicros / (view.chunkCount() + 1));
+  private void onSlice(Job job, Optional<SavedRoot> root) {
+    if (root.isEmpty()) {
+      loop.after(PAUSE_MICROS, () -> save(job));
+      return;
     }
+    job.source.view().close();
+    var snapshot =
+        new Snapshot(job.source.anchor(), job.source.certified(), root.get(), job.isOffered);
+    syncHistory.accept(() -> snapshots.add(snapshot, this::finish));
+  }
 
-    void writeFrom(int chunk) {
-      Loop loop = host.loop();
-      if (chunk == view.chunkCount()) {
-        view.close();
-        syncHistory.accept(() -> loop.work(Loop.Worker.BULK, draft::seal, this::finish));
-        return;
-      }
-      loop.work(
-          Loop.Worker.BULK,
-          () -> draft.add(chunk, view.chunk(chunk)),
-          () -> loop.after(pauseMicros, () -> writeFrom(chunk + 1)));
-    }
-
-    private void finish() {
-      isWriting = false;
-      snapshots.add(height);
-      onWritten.accept(height);
+  private void finish() {
+    onWritten.run();
+    isWriting = next != null;
+    if (next != null) {
+      save(next);
+      next = null;
     }
   }
 }

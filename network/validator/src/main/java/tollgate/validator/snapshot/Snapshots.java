@@ -1,7 +1,5 @@
 package tollgate.validator.snapshot;
 
-import static java.lang.System.Logger.Level.WARNING;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,46 +10,46 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
-import tollgate.codec.MalformedException;
-import tollgate.consensus.Anchor;
 import tollgate.host.Host;
-import tollgate.host.Loop;
-import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Ledger;
-import tollgate.state.LedgerView;
-import tollgate.state.Rulebook;
-import tollgate.validator.files.FramedFile;
+import tollgate.state.store.DamagedStateException;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /** The snapshots that we keep, and those that peers say they keep. */
 public final class Snapshots {
-  private static final System.Logger LOG = System.getLogger(Snapshots.class.getName());
-
   /** The older serves a transfer that is under way, and a restart if the newer is damaged. */
   private static final int KEPT_MIN = 2;
 
   private static final long IN_USE_MICROS = 10_000_000;
 
+  /** Restart points are saved this many times as often as the snapshots that are offered. */
+  private static final int RESTARTS_PER_OFFER = 6;
+
+  /** A snapshot that peers are fetching. Only the bulk worker opens and reads its source. */
+  private static final class InUse {
+    private long untilMicros;
+    private @Nullable Source source;
+  }
+
   private final Host host;
   private final Peers peers;
-  private final Rulebook rulebook;
-  private final NavigableMap<Long, Long> inUseUntilMicros = new TreeMap<>();
+  private final SavedSnapshots saved;
+  private final Map<Long, InUse> inUse = new TreeMap<>();
   private final List<List<Long>> offers;
   private final long[] liveOffers;
   private final LiveSnapshot live;
   private final Announcer announcer;
   private final BitSet askers = new BitSet();
 
-  public Snapshots(Host host, Peers peers, Rulebook rulebook) {
-    this.rulebook = rulebook;
+  public Snapshots(Host host, Peers peers, SavedSnapshots saved) {
+    this.saved = saved;
     this.host = host;
     this.peers = peers;
     this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
@@ -62,55 +60,45 @@ public final class Snapshots {
 
   /** What decides after each cut whether to pin a ledger that starts at a checkpoint. */
   public Function<Ledger, Optional<Pin>> pinner(long intervalMs, Checkpoint start) {
-    return live.pinner(new Schedule(intervalMs, start));
+    Schedule offered = new Schedule(intervalMs, start);
+    Schedule restarts = new Schedule(Math.ceilDiv(intervalMs, RESTARTS_PER_OFFER), start);
+    return ledger -> {
+      Checkpoint now = ledger.checkpoint();
+      long previousTimeMs = offered.lastTimeMs();
+      Pin.Purpose purpose = restarts.test(now) ? Pin.Purpose.RESTART : null;
+      if (offered.test(now)) {
+        purpose = Pin.Purpose.OFFER;
+      } else if (live.takeWish(previousTimeMs, now.timeMs())) {
+        purpose = Pin.Purpose.LIVE;
+      }
+      return Optional.ofNullable(purpose).map(why -> new Pin(ledger.view(), why));
+    };
   }
 
   /**
    * Takes a view that was pinned for peers, now that it is certified, and tells those who asked.
    */
-  public void hold(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
-    live.hold(view, anchor, certified);
+  public void hold(Source source) {
+    live.hold(source);
     askers.stream().forEach(peer -> peers.send(peer, ourOffers(false)));
     askers.clear();
   }
 
-  Rulebook rulebook() {
-    return rulebook;
+  public SavedSnapshots saved() {
+    return saved;
   }
 
   public void tick() {
+    saved.tick();
     live.tick();
+    inUse.values().removeIf(use -> use.untilMicros < host.loop().nowMicros());
     announcer.tick();
   }
 
-  /**
-   * Restores the newest snapshot on disk that is whole, and deletes any above it.
-   *
-   * @param isAbandoned is asked on a worker, and ends the restoring with nothing
-   * @return the height that is tried first, or 0
-   */
-  long restoreNewest(BooleanSupplier isAbandoned, Consumer<Optional<Restored>> done) {
-    for (long height : SnapshotFile.NAMES.unsealed(host.disk())) {
-      host.disk().delete(SnapshotFile.NAMES.of(height) + FramedFile.UNSEALED);
-    }
-    List<Long> heights = new ArrayList<>(SnapshotFile.NAMES.sealed(host.disk()));
-    long newest = heights.isEmpty() ? 0 : heights.getLast();
-    inUseUntilMicros.clear();
-    host.loop()
-        .work(
-            Loop.Worker.EXECUTE,
-            () -> restoreLastWhole(heights, isAbandoned),
-            restored -> {
-              heights.forEach(height -> inUseUntilMicros.put(height, Long.MIN_VALUE));
-              prune();
-              done.accept(restored);
-            });
-    return newest;
-  }
-
-  /** The height of our newest snapshot, or 0. */
+  /** The height of the newest snapshot that we offer, or 0. */
   public long newestHeight() {
-    return inUseUntilMicros.isEmpty() ? 0 : inUseUntilMicros.lastKey();
+    List<Long> ours = saved.offered();
+    return ours.isEmpty() ? 0 : ours.getLast();
   }
 
   /**
@@ -118,9 +106,8 @@ public final class Snapshots {
    * one is too new for that, since peers may still be replaying towards it.
    */
   public long prunableHeight() {
-    return inUseUntilMicros.size() < KEPT_MIN
-        ? 0
-        : Math.min(inUseUntilMicros.firstKey(), quorumHeight());
+    List<Long> ours = saved.offered();
+    return ours.size() < KEPT_MIN ? 0 : Math.min(ours.getFirst(), quorumHeight());
   }
 
   /** The newest snapshot on disk that some honest peer offers, since more do than can lie; or 0. */
@@ -163,10 +150,6 @@ public final class Snapshots {
     announcer.ask(round);
   }
 
-  void askNewPeers() {
-    announcer.askNewPeers();
-  }
-
   public void onOffers(int peer, Message.Offers theirs) {
     offers.set(peer, theirs.heights().stream().distinct().sorted().toList());
     liveOffers[peer] = theirs.liveHeight();
@@ -180,32 +163,38 @@ public final class Snapshots {
   public void onRequest(int peer, Message.PieceRequest request) {
     long height = request.height();
     int piece = request.piece();
-    live.reader(height, piece)
-        .or(() -> diskReader(height, piece))
+    live.reader(request)
+        .or(() -> diskReader(request))
         .ifPresentOrElse(
             reader ->
                 peers.serve(
-                    peer, () -> Optional.of(new Message.Piece(height, piece, reader.get()))),
+                    peer, () -> Optional.of(new Message.Piece(height, piece, unlessGone(reader)))),
             () -> peers.send(peer, new Message.Piece(height, piece, Bytes.EMPTY)));
   }
 
-  /** Takes in a snapshot that has just been sealed. */
-  void add(long height) {
-    inUseUntilMicros.put(height, Long.MIN_VALUE);
-    prune();
-    announcer.tellAllInTurn();
+  /** Makes a snapshot durable, and then offers it if it is to be offered. */
+  void add(Snapshot snapshot, Runnable done) {
+    saved.add(
+        snapshot,
+        () -> {
+          if (snapshot.isOffered()) {
+            prune();
+            announcer.tellAllInTurn();
+          }
+          done.run();
+        });
   }
 
   private void prune() {
-    Long sharedWithQuorum = inUseUntilMicros.floorKey(quorumHeight());
-    List<Long> heights = List.copyOf(inUseUntilMicros.keySet());
-    for (long height : heights.subList(0, Math.max(0, heights.size() - KEPT_MIN))) {
-      boolean isInUse =
-          inUseUntilMicros.getOrDefault(height, Long.MIN_VALUE) > host.loop().nowMicros();
-      boolean isShared = sharedWithQuorum != null && sharedWithQuorum == height;
-      if (!isShared && (!isInUse || inUseUntilMicros.size() > Message.OFFERS_MAX)) {
-        inUseUntilMicros.remove(height);
-        host.loop().work(Loop.Worker.BULK, new SnapshotFile(host.disk(), height)::delete, () -> {});
+    List<Long> ours = saved.offered();
+    long quorumHeight = quorumHeight();
+    long shared = ours.stream().filter(it -> it <= quorumHeight).reduce(0L, Math::max);
+    int count = ours.size();
+    for (long height : ours.subList(0, Math.max(0, count - KEPT_MIN))) {
+      if (height != shared && (!inUse.containsKey(height) || count > Message.OFFERS_MAX)) {
+        count--;
+        inUse.remove(height);
+        saved.remove(snapshot -> snapshot.height() == height);
       }
     }
   }
@@ -220,7 +209,7 @@ public final class Snapshots {
 
   private Message ourOffers(boolean asks) {
     return new Message.Offers(
-        inUseUntilMicros.descendingKeySet().stream().limit(Message.OFFERS_MAX).toList(),
+        saved.offered().reversed().stream().limit(Message.OFFERS_MAX).toList(),
         live.offeredHeight(),
         asks);
   }
@@ -237,36 +226,29 @@ public final class Snapshots {
     return servers;
   }
 
-  private Optional<Supplier<Bytes>> diskReader(long height, int piece) {
-    return inUseUntilMicros.replace(height, host.loop().nowMicros() + IN_USE_MICROS) == null
-        ? Optional.empty()
-        : Optional.of(() -> read(height, piece));
+  private Optional<Supplier<Bytes>> diskReader(Message.PieceRequest request) {
+    return saved
+        .at(request.height())
+        .filter(Snapshot::isOffered)
+        .map(
+            snapshot -> {
+              InUse use = inUse.computeIfAbsent(snapshot.height(), _ -> new InUse());
+              use.untilMicros = host.loop().nowMicros() + IN_USE_MICROS;
+              return () -> {
+                if (use.source == null) {
+                  use.source = snapshot.source(saved.storage().log());
+                }
+                return use.source.piece(request);
+              };
+            });
   }
 
-  private Bytes read(long height, int piece) {
+  /** The snapshot may be damaged, or have been pruned while the request waited. */
+  private static Bytes unlessGone(Supplier<Bytes> reader) {
     try {
-      // The snapshot may have been pruned while the request waited.
-      return host.disk().names().contains(SnapshotFile.NAMES.of(height))
-          ? Bytes.wrap(new SnapshotFile(host.disk(), height).piece(piece))
-          : Bytes.EMPTY;
-    } catch (MalformedException damage) {
+      return reader.get();
+    } catch (DamagedStateException gone) {
       return Bytes.EMPTY;
     }
-  }
-
-  private Optional<Restored> restoreLastWhole(List<Long> heights, BooleanSupplier isAbandoned) {
-    while (!heights.isEmpty()) {
-      SnapshotFile file = new SnapshotFile(host.disk(), heights.getLast());
-      try {
-        return file.restore(peers.committee(), rulebook, isAbandoned);
-      } catch (MalformedException damage) {
-        LOG.log(
-            WARNING,
-            "dropping the snapshot at height " + file.height() + ": " + damage.getMessage());
-        file.delete();
-        heights.removeLast();
-      }
-    }
-    return Optional.empty();
   }
 }

@@ -3,6 +3,7 @@ package tollgate.validator.snapshot;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -11,21 +12,24 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.state.Restorer;
+import tollgate.state.store.DamagedStateException;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Fetches one snapshot from several peers at once, into a ledger and onto the disk. A server gets
- * its next piece when it has delivered the last, so the fast ones do most. One that lies or falls
- * silent is dropped. A live snapshot is given up when it seems that only liars still serve it.
+ * Fetches one snapshot onto the disk from several peers at once, or only what has changed since one
+ * that we have. A server gets its next piece when it has delivered the last, so the fast ones do
+ * most. One that lies or falls silent is dropped. A live snapshot is given up when it seems that
+ * only liars still serve it.
  */
 public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
@@ -40,19 +44,23 @@ public final class Transfer {
   /** The pace: about 5 MB a second, counting only the time in which we have nothing to check. */
   private static final long IDLE_MICROS_PER_PIECE = 60_000;
 
-  private record Request(int server, long askedMicros) {}
+  private record Request(int server, long askedMicros, boolean isForChanges) {}
 
   /** What exists once the head has been checked. */
-  private record Target(Head head, Restorer restorer, SnapshotFile.Draft draft) {}
+  private record Target(Head head, Restorer restorer, long sinceHeight) {}
 
   private final Host host;
   private final Peers peers;
   private final Snapshots snapshots;
   private final Metrics metrics;
   private final long height;
-  private final Consumer<Optional<Restored>> done;
+  private final Consumer<Boolean> done;
   private final Deque<Integer> wanted = new ArrayDeque<>(List.of(0));
   private final Map<Integer, Request> requests = new TreeMap<>();
+
+  /** Pieces whose changes did not add up. That may be no lie, since dates in a tree are hints. */
+  private final BitSet wantedWhole = new BitSet();
+
   private final Servers servers;
   private final boolean isLive;
   private final long begunMicros;
@@ -63,14 +71,14 @@ public final class Transfer {
   private boolean isGivenUp;
   private boolean isOver;
 
-  /** {@code done} gets nothing if every server was dropped, or if it was given up. */
+  /** {@code done} hears whether the snapshot is saved. If not, it was given up or had no server. */
   public Transfer(
       Host host,
       Peers peers,
       Snapshots snapshots,
       Metrics metrics,
       long height,
-      Consumer<Optional<Restored>> done) {
+      Consumer<Boolean> done) {
     this.host = host;
     this.peers = peers;
     this.snapshots = snapshots;
@@ -126,89 +134,89 @@ public final class Transfer {
     piecesInHand++;
     patienceMicros += IDLE_MICROS_PER_PIECE;
     if (piece.piece() == 0) {
-      takeHead(peer, bytes);
+      takeHead(request, bytes);
     } else {
-      takeChunk(peer, piece.piece() - 1, bytes);
+      takeChunk(request, piece.piece(), bytes);
     }
   }
 
-  private void takeHead(int server, byte[] bytes) {
-    record Begun(Head head, Restorer restorer) {}
+  private void takeHead(Request request, byte[] bytes) {
+    Optional<Snapshot> earlier = snapshots.saved().newestBelow(height);
     check(
-        server,
+        request,
         0,
         () -> {
           Head head = Decoder.whole(bytes, Head::decode);
           if (head.height() != height) {
             throw new MalformedException("the snapshot is of another height");
           }
-          return new Begun(head, head.beginRestoring(peers.committee()));
-        },
-        begun -> {
-          int chunks = begun.restorer().chunkCount();
-          store(
-              () -> new SnapshotFile(host.disk(), height).draft(begun.head(), chunks),
-              draft -> {
-                target = new Target(begun.head(), begun.restorer(), draft);
-                for (int piece = 1; piece <= chunks; piece++) {
-                  wanted.add(piece);
-                }
-              });
+          Optional<Snapshot> base = earlier.filter(_ -> head.isServedAsChanges());
+          Restorer restorer =
+              head.beginRestoring(
+                  peers.committee(),
+                  snapshots.saved().storage(),
+                  base.map(Snapshot::root).orElse(null));
+          List<Integer> lacking =
+              IntStream.rangeClosed(1, restorer.chunkCount())
+                  .filter(piece -> restorer.lacks(piece - 1))
+                  .boxed()
+                  .toList();
+          return () -> {
+            target = new Target(head, restorer, base.map(Snapshot::height).orElse(0L));
+            wanted.addAll(lacking);
+          };
         });
   }
 
-  private void takeChunk(int server, int chunk, byte[] bytes) {
+  private void takeChunk(Request request, int piece, byte[] bytes) {
     Target into = Objects.requireNonNull(target);
     check(
-        server,
-        1 + chunk,
+        request,
+        piece,
         () -> {
-          into.restorer().add(chunk, bytes);
-          return bytes;
-        },
-        good ->
-            store(
-                () -> {
-                  into.draft().add(chunk, good);
-                  return chunk;
-                },
-                _ -> {}));
+          into.restorer().add(piece - 1, bytes);
+          return () -> metrics.count(Count.SNAPSHOT_BYTES_FETCHED, bytes.length);
+        });
   }
 
-  private <T> void check(int server, int piece, Supplier<T> check, Consumer<T> onGood) {
+  /** Runs a check on the worker, and then on the loop whatever it returns. */
+  private void check(Request request, int piece, Supplier<Runnable> check) {
     host.loop()
-        .work(
+        .<Runnable>work(
             Loop.Worker.EXECUTE,
             () -> {
               try {
-                return Optional.of(check.get());
+                return check.get();
               } catch (MalformedException lie) {
-                LOG.log(
-                    WARNING, "validator " + server + " served a bad snapshot: " + lie.getMessage());
-                return Optional.<T>empty();
+                return () -> onWrong(request, piece, lie);
+              } catch (DamagedStateException damage) {
+                return () -> onDamagedBase(piece, damage);
               }
             },
-            checked -> checked.ifPresentOrElse(onGood, () -> onLie(server, piece)));
-  }
-
-  private void onLie(int server, int piece) {
-    metrics.count(Count.BAD_SERVERS);
-    drop(server);
-    wanted.addFirst(piece);
-    piecesInHand--;
-    advance();
-  }
-
-  private <T> void store(Supplier<T> write, Consumer<T> onStored) {
-    host.loop()
-        .work(
-            Loop.Worker.BULK,
-            write,
-            stored -> {
-              onStored.accept(stored);
+            then -> {
+              then.run();
               piecesInHand--;
               advance();
             });
+  }
+
+  private void onWrong(Request request, int piece, MalformedException lie) {
+    wanted.addFirst(piece);
+    if (request.isForChanges()) {
+      wantedWhole.set(piece);
+      servers.relieve(request.server());
+      return;
+    }
+    LOG.log(
+        WARNING, "validator " + request.server() + " served a bad snapshot: " + lie.getMessage());
+    metrics.count(Count.BAD_SERVERS);
+    drop(request.server());
+  }
+
+  private void onDamagedBase(int piece, DamagedStateException damage) {
+    snapshots.saved().onDamage(damage);
+    wanted.addFirst(piece);
+    isGivenUp = true;
   }
 
   private boolean isBehindPace() {
@@ -248,8 +256,9 @@ public final class Transfer {
         break;
       }
       int piece = wanted.remove();
-      requests.put(piece, new Request(server.get(), host.loop().nowMicros()));
-      peers.send(server.get(), new Message.PieceRequest(height, piece));
+      long since = target == null || wantedWhole.get(piece) ? 0 : target.sinceHeight();
+      requests.put(piece, new Request(server.get(), host.loop().nowMicros(), since > 0));
+      peers.send(server.get(), new Message.PieceRequest(height, piece, since));
     }
     if (requests.isEmpty() && piecesInHand == 0) {
       isOver = true;
@@ -258,24 +267,18 @@ public final class Transfer {
   }
 
   private void end() {
-    Loop loop = host.loop();
     Target into = target;
-    if (into == null) {
-      done.accept(Optional.empty());
-    } else if (!wanted.isEmpty()) {
-      loop.work(Loop.Worker.BULK, into.draft()::discard, () -> done.accept(Optional.empty()));
-    } else {
-      loop.work(
-          Loop.Worker.EXECUTE,
-          () -> into.restorer().finish(snapshots.rulebook()),
-          ledger ->
-              loop.work(
-                  Loop.Worker.BULK,
-                  into.draft()::seal,
-                  () -> {
-                    snapshots.add(height);
-                    done.accept(Optional.of(new Restored(ledger, into.head().anchor())));
-                  }));
+    if (into == null || !wanted.isEmpty()) {
+      done.accept(false);
+      return;
     }
+    host.loop()
+        .work(
+            Loop.Worker.EXECUTE,
+            into.restorer()::save,
+            root ->
+                snapshots.add(
+                    new Snapshot(into.head().anchor(), into.head().certified(), root, true),
+                    () -> done.accept(true)));
   }
 }

@@ -3,8 +3,10 @@
  *
  * <ul>
  *   <li>Every validator takes one at the same heights, so a peer can fetch from many at once.
- *   <li>A snapshot's head carries a certificate, and each chunk is checked against its state root,
- *       whether it comes from a peer or from our own disk.
+ *   <li>On disk a snapshot is a root in the state's log, so it costs only what has changed.
+ *   <li>A snapshot's head carries a certificate, and each chunk from a peer is checked against its
+ *       state root. What is read from our own disk is checked against its checksum, when it is
+ *       used.
  *   <li>A snapshot is offered only once it is synced, with all the history up to it.
  *   <li>Cuts are pruned only below a snapshot that a quorum offers.
  * </ul>

@@ -47,7 +47,8 @@ class VectorsTest {
     for (Message message :
         List.of(
             new Message.Offers(List.of(1200L, 2400L), 2500, true),
-            new Message.PieceRequest(1200, 3),
+            new Message.PieceRequest(1200, 3, 0),
+            new Message.PieceRequest(1200, 3, 600),
             new Message.Piece(1200, 3, some),
             new Message.HistoryRequest(900, 5),
             new Message.HistorySlice(900, 5, 8, some),

@@ -174,7 +174,8 @@ class ComingBackTest {
     rig.payFor(14);
     rig.kill(2);
     List<String> sealed = sealed(rig.files(2, "snapshot-"));
-    rig.member(2).disk().corrupt(sealed.getLast(), 20_000);
+    rig.member(2).disk().corrupt(sealed.getLast(), 100);
+    sealed(rig.files(2, "restart-")).forEach(name -> rig.member(2).disk().corrupt(name, 100));
     rig.start(2);
 
     rig.assertHasAllSaved(2);

@@ -5,9 +5,11 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
+import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
@@ -18,17 +20,20 @@ class FarBehindTest {
   private long ownHeight;
 
   @Test
-  void aRecentSnapshotIsReadToItsEnd() {
+  void aRecentSnapshotIsGoneOnFrom() {
     stayAway(2);
     assertThat(restartSlowly()).isEqualTo(ownHeight);
     rig.assertHasAllSaved(0);
   }
 
   @Test
-  void anOldSnapshotIsAbandonedForThePresent() {
+  void anOldSnapshotIsLeftForThePresent() {
     stayAway(60);
     long height = rig.at(1).status().height();
-    assertThat(restartSlowly()).isGreaterThan(height);
+    restartSlowly();
+    rig.await("a snapshot is fetched", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+    assertThat(rig.at(0).status().executedHeight()).isGreaterThan(height);
+    assertThat(rig.count(0, Count.CUTS)).isZero();
     rig.assertHasAllSaved(0);
     assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
     rig.kill(2);
@@ -36,7 +41,7 @@ class FarBehindTest {
   }
 
   @Test
-  void anAbandonedSnapshotIsReadAfterAllIfPeersDoNotServeTheirs() {
+  void anOldSnapshotIsKeptIfPeersDoNotServeTheirs() {
     stayAway(60);
     AtomicBoolean isServing = new AtomicBoolean();
     for (int member = 1; member < 4; member++) {
@@ -48,6 +53,9 @@ class FarBehindTest {
                   : said);
     }
     assertThat(restartSlowly()).isEqualTo(ownHeight);
+    rig.await("it tries to fetch", () -> rig.at(0).phase() == Phase.RESTORING);
+    rig.await("it gives up", () -> rig.at(0).phase() == Phase.CATCHING_UP);
+    assertThat(rig.at(0).status().executedHeight()).isEqualTo(ownHeight);
     isServing.set(true);
     rig.assertHasAllSaved(0);
   }
@@ -94,7 +102,12 @@ class FarBehindTest {
 
   private void stayAway(int seconds) {
     rig.payFor(6);
-    ownHeight = rig.at(0).status().snapshotHeight();
+    ownHeight =
+        Stream.of("snapshot-", "restart-")
+            .flatMap(kind -> rig.files(0, kind).stream())
+            .mapToLong(name -> Long.parseLong(name.substring(name.lastIndexOf('-') + 1)))
+            .max()
+            .orElseThrow();
     assertThat(ownHeight).isPositive();
     rig.kill(0);
     rig.payFor(seconds);

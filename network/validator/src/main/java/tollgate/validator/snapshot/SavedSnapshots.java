@@ -1,0 +1,187 @@
+package tollgate.validator.snapshot;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.host.Disk;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.protocol.Genesis;
+import tollgate.state.Ledger;
+import tollgate.state.Rulebook;
+import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.Storage;
+import tollgate.validator.files.FramedFile;
+
+/** The state on our disk: its log, and the snapshots that name roots in it. */
+public final class SavedSnapshots {
+  private static final System.Logger LOG = System.getLogger(SavedSnapshots.class.getName());
+
+  private final Loop loop;
+  private final Disk disk;
+  private final Committee committee;
+  private final Rulebook rulebook;
+  private final StateLog log;
+  private final Storage storage;
+  private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
+  private boolean isTending;
+
+  public SavedSnapshots(Host host, Committee committee, Rulebook rulebook, StateSizes sizes) {
+    this.loop = host.loop();
+    this.disk = host.disk();
+    this.committee = committee;
+    this.rulebook = rulebook;
+    this.log = new StateLog(disk, sizes.segmentBytes());
+    this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes());
+  }
+
+  /** Finds what the disk has, and clears away what a crash left half written. */
+  void open(Runnable done) {
+    log.open();
+    loop.work(
+        Loop.Worker.EXECUTE,
+        this::readAll,
+        found -> {
+          found.forEach(snapshot -> byHeight.put(snapshot.height(), snapshot));
+          discardUnnamed();
+          done.run();
+        });
+  }
+
+  Storage storage() {
+    return storage;
+  }
+
+  public long diskBytes() {
+    return log.sizeBytes();
+  }
+
+  Optional<Snapshot> at(long height) {
+    return Optional.ofNullable(byHeight.get(height));
+  }
+
+  Optional<Snapshot> newest() {
+    return newestBelow(Long.MAX_VALUE);
+  }
+
+  Optional<Snapshot> newestBelow(long height) {
+    return byHeight.headMap(height).values().stream().reduce((_, later) -> later);
+  }
+
+  /** Their heights, rising. */
+  List<Long> offered() {
+    return byHeight.values().stream().filter(Snapshot::isOffered).map(Snapshot::height).toList();
+  }
+
+  /** For the execute worker, like {@link #ledgerOf}. */
+  Ledger ledgerAt(Genesis genesis) {
+    return Ledger.create(genesis, rulebook, storage);
+  }
+
+  Ledger ledgerOf(Snapshot snapshot) {
+    return Ledger.open(storage, snapshot.root(), snapshot.certified().checkpoint(), rulebook);
+  }
+
+  /** Makes a snapshot durable. It replaces those above it, and those that were only ours. */
+  void add(Snapshot snapshot, Runnable done) {
+    long height = snapshot.height();
+    remove(other -> other.height() >= height);
+    loop.work(
+        Loop.Worker.BULK,
+        () -> write(snapshot),
+        () -> {
+          byHeight.put(height, snapshot);
+          remove(other -> other.height() < height && !other.isOffered());
+          done.run();
+        });
+  }
+
+  /** Deletes snapshots, and then the part of the log that only they needed. */
+  void remove(Predicate<Snapshot> isUnwanted) {
+    List<Snapshot> removed = byHeight.values().stream().filter(isUnwanted).toList();
+    if (removed.isEmpty()) {
+      return;
+    }
+    byHeight.values().removeAll(removed);
+    long keepFrom =
+        byHeight.values().stream().mapToLong(it -> it.root().keepFromOffset()).min().orElse(0);
+    onBulk(
+        () -> {
+          removed.forEach(snapshot -> disk.delete(snapshot.fileName()));
+          log.deleteWithin(0, keepFrom);
+        });
+  }
+
+  void onDamage(DamagedStateException damage) {
+    LOG.log(WARNING, damage.getMessage() + ". Dropping the snapshots that may need that part");
+    remove(snapshot -> snapshot.root().endOffset() > damage.offset());
+  }
+
+  /** Frees the end of the log that no snapshot names. There must be no ledger that needs it. */
+  void discardUnnamed() {
+    long from = byHeight.values().stream().mapToLong(it -> it.root().endOffset()).max().orElse(0);
+    long to = log.end();
+    onBulk(() -> log.deleteWithin(from, to));
+  }
+
+  void tick() {
+    if (!isTending && log.needsTending()) {
+      isTending = true;
+      loop.work(
+          Loop.Worker.BULK,
+          log::tend,
+          () -> {
+            isTending = false;
+            tick();
+          });
+    }
+  }
+
+  private void write(Snapshot snapshot) {
+    log.sync();
+    snapshot.write(disk);
+  }
+
+  private void onBulk(Runnable job) {
+    loop.work(Loop.Worker.BULK, job, () -> {});
+  }
+
+  private List<Snapshot> readAll() {
+    List<Snapshot> found = new ArrayList<>();
+    for (boolean isOffered : List.of(false, true)) {
+      var names = Snapshot.names(isOffered);
+      names.unsealed(disk).forEach(height -> disk.delete(names.of(height) + FramedFile.UNSEALED));
+      for (long height : names.sealed(disk)) {
+        try {
+          found.add(checked(Snapshot.read(disk, height, isOffered)));
+        } catch (MalformedException damage) {
+          LOG.log(WARNING, "dropping " + names.of(height) + ": " + damage.getMessage());
+          disk.delete(names.of(height));
+          // Its offsets may be used again, so it must not come back after a power cut.
+          disk.syncNames();
+        }
+      }
+    }
+    if (found.isEmpty()) {
+      WholeCopies.convertNewest(disk, committee, storage).ifPresent(found::add);
+      found.forEach(this::write);
+    }
+    WholeCopies.names(disk).forEach(disk::delete);
+    return found;
+  }
+
+  private Snapshot checked(Snapshot snapshot) {
+    Head.requireCertified(snapshot.anchor(), snapshot.certified(), committee);
+    if (snapshot.root().endOffset() > log.end()) {
+      throw new MalformedException("the state's log ends before its root");
+    }
+    return snapshot;
+  }
+}

@@ -1,0 +1,121 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.Genesis;
+import tollgate.validator.Settings;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
+import tollgate.validator.snapshot.StateSizes;
+
+/** Validators whose state is far larger than their memory. */
+class StateOnDiskTest {
+  private static final Settings UNCACHED = Rig.SETTINGS.withState(new StateSizes(0, 32 << 10));
+  private static final int MANY_PURSES = 250_000;
+  private static final Genesis LARGE = Rig.genesisOf(MANY_PURSES);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void powerCutsEverywhereLoseNothingThatWasEvicted(long seed) {
+    Rig rig = new Rig(seed, 4, UNCACHED);
+    for (int round = 0; round < 4; round++) {
+      rig.payFor(rig.world.random().nextInt(1, 6));
+      rig.members().forEach(rig::kill);
+      rig.members().forEach(member -> rig.member(member).disk().losePower(rig.world.random()));
+      rig.members().forEach(rig::start);
+      rig.members().forEach(rig::awaitReady);
+    }
+    rig.members().forEach(rig::assertHasAllSaved);
+    assertThat(rig.members().mapToLong(member -> rig.count(member, Count.DAMAGED_STATES)))
+        .containsOnly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageThatShowsInMidRunCostsOnlyTime(boolean isEverywhere) {
+    Rig rig = new Rig(5, 4, UNCACHED);
+    rig.payFor(10);
+    MemoryDisk disk = rig.member(1).disk();
+    List<String> segments = rig.files(1, "state-");
+    for (String name :
+        isEverywhere ? segments : segments.subList(segments.size() - 2, segments.size())) {
+      for (int at = 0; at < disk.open(name).size(); at += 100) {
+        disk.corrupt(name, at);
+      }
+    }
+    rig.payFor(8);
+
+    assertThat(rig.count(1, Count.DAMAGED_STATES)).isPositive();
+    assertThat(rig.count(1, Count.DRIFTS)).isZero();
+    rig.assertHasAllSaved(1);
+    rig.kill(2);
+    rig.deploy(1, rig.payment());
+  }
+
+  @Test
+  void aValidatorWhoseLogIsGoneButNotItsSnapshotsComesBack() {
+    Rig rig = new Rig(6, 4, UNCACHED);
+    rig.payFor(14);
+    rig.kill(1);
+    rig.files(1, "state-").forEach(rig.member(1).disk()::delete);
+    rig.start(1);
+    rig.payFor(5);
+    rig.assertHasAllSaved(1);
+  }
+
+  @Test
+  void theDiskStaysFlat() {
+    Rig rig = new Rig(7, 4, UNCACHED);
+    rig.payFor(45);
+    long before = stateBytes(rig);
+    rig.payFor(90);
+    assertThat(stateBytes(rig)).isLessThan(before * 3 / 2);
+  }
+
+  @Test
+  void aValidatorThatWasAwayFetchesOnlyWhatChanged() {
+    Rig rig = awayForLong(8);
+    rig.assertHasAllSaved(0);
+
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED)).isBetween(1L, MANY_PURSES * 40L / 20);
+  }
+
+  @Test
+  void falseChangesCostAWholeChunkAndNoMore() {
+    Rig rig = awayForLong(9);
+    Bytes nothingChanged = Bytes.wrap(new byte[] {2, 0});
+    rig.lie(
+        1,
+        said ->
+            said instanceof Message.Piece it && it.piece() > 0
+                ? new Message.Piece(it.height(), it.piece(), nothingChanged)
+                : said);
+    rig.assertHasAllSaved(0);
+
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    assertThat(rig.count(0, Count.DRIFTS)).isZero();
+  }
+
+  private static Rig awayForLong(long seed) {
+    Rig rig = new Rig(seed, 4, Rig.SETTINGS, LARGE);
+    rig.payFor(5);
+    rig.kill(0);
+    rig.payFor(2);
+    rig.world.runFor(400 * SECOND);
+    rig.start(0);
+    return rig;
+  }
+
+  private static long stateBytes(Rig rig) {
+    MemoryDisk disk = rig.member(0).disk();
+    return rig.files(0, "state-").stream().mapToLong(name -> disk.open(name).size()).sum();
+  }
+}
