@@ -29,8 +29,9 @@ import tollgate.machine.state.RecordTypes;
 class DriftTest {
   private static final Path FOLDER = ScenarioTest.RESOURCES.resolve("drift");
   private static final List<String> PROGRAMS = List.of("hub", "racer");
-  private static final Budget TIGHT = new Budget(60, 400, 400, 5_000, 5, 1_000, 20);
-  private static final int CUTS = 60;
+  private static final Budget TIGHT = new Budget(60, 900, 900, 8_000, 5, 1_000, 20);
+  private static final int CUTS = 90;
+  private static final int RACING_CUTS = 20;
 
   @BeforeAll
   static void update() throws IOException {
@@ -93,7 +94,7 @@ class DriftTest {
     Random random = new Random(20);
     List<String> lines = new ArrayList<>();
     for (int cut = 0; cut < CUTS; cut++) {
-      for (int i = cut < CUTS / 3 ? random.nextInt(4) : 0; i > 0; i--) {
+      for (int i = cut < RACING_CUTS ? random.nextInt(4) : 0; i > 0; i--) {
         Data text = new Data.Text("İstanbul ".repeat(random.nextInt(40)));
         world.deploy("racer " + random.nextInt(9), racer, new Data.Int(random.nextInt(12)), text);
       }
