@@ -1,8 +1,10 @@
 // Bids on a lot of examples/auction.rho, and tries its next amount whenever it is outbid.
 // It exits with 0 if it won.
 import { readFileSync } from "node:fs";
+import { isDeepStrictEqual } from "node:util";
 import {
   Client,
+  type Data,
   eventsFrom,
   parseNetwork,
   Program,
@@ -42,14 +44,15 @@ async function bid(lot: string, amount: bigint): Promise<Receipt> {
 
 /** Waits while a bid is in escrow. Anyone can emit "won" to this purse, so only the auction counts. */
 async function outcome(lot: string, amount: bigint, placed: Receipt): Promise<"outbid" | "won"> {
-  const name = JSON.stringify(lot);
   let isPlaced = false;
   // The bid may be beaten in its own cut, so the stream starts just below it.
   for await (const { receipt } of client.events(me, placed.height - 1)) {
-    const told = (value: string) =>
-      eventsFrom(receipt, auction.pin).some((event) => event.topic === me && event.value === value);
-    if (isPlaced && told(`("outbid", ${name})`)) return "outbid";
-    if (isPlaced && told(`("won", ${name}, ${amount})`)) return "won";
+    const told = (...tuple: Data[]) =>
+      eventsFrom(receipt, auction.pin).some(
+        (event) => event.topic === me && isDeepStrictEqual(event.data, { tuple }),
+      );
+    if (isPlaced && told("outbid", lot)) return "outbid";
+    if (isPlaced && told("won", lot, amount)) return "won";
     isPlaced ||= receipt.id === placed.id;
   }
   throw new Error("the stream ended");

@@ -1,4 +1,4 @@
-import { checkHash, Decoder, demand, type Hash } from "./codec.js";
+import { Decoder, demand, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Deployment, Import, Name } from "./deployment.js";
 import { Follower, type News, pathOf, type Subject } from "./events.js";
@@ -9,12 +9,15 @@ import { parseJson, Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
+import { follows, hasEarlier, type Run, runOf } from "./run.js";
+import { Sweep } from "./sweep.js";
 import { toAddress } from "./text.js";
 
 const RECEIPT_WAIT_MS = 10_000;
 const BALANCE_AGE_MS_MAX = 30_000;
 /** "Not here" proves nothing however many say it, so a few are as good as all. */
 const DENIALS_MAX = 3;
+const PAGE_ITEMS_MAX = 200;
 
 export interface Options extends Timing {
   /** A stream that is silent for this long moves on. A validator speaks every 15 s. */
@@ -38,7 +41,10 @@ export type Fate =
   | { readonly kind: "invalid"; readonly problem: ApiError }
   /** It was never judged and never will be, so it is safe to sign another in its place. */
   | { readonly kind: "expired" }
-  /** It may have run, or may yet. Submit the same one again: a new one could pay twice. */
+  /**
+   * It may have run, or may yet. Submit the same one again: a new one could pay twice. If the problem
+   * is `pruned`, it will not run now, and only an archive can tell whether it did.
+   */
   | { readonly kind: "unknown"; readonly problem: ApiError };
 
 /** Talks to a network. It believes proofs, and no single validator. */
@@ -73,6 +79,7 @@ export class Client {
       body: deployment.toBytes(),
     };
     const witnesses = { invalid: new Set<Peer>(), expired: new Set<Peer>() };
+    const sweep = new Sweep(this.#peers.length);
     const job: Job<Fate> = {
       ask: async (peer, signal) => {
         const receipt = this.#receiptOf(deployment.id, await peer.fetch(request, signal));
@@ -81,13 +88,16 @@ export class Client {
       },
       onProblem: (problem, peer) => {
         const { code } = problem;
+        const isNews = sweep.hear(problem, peer);
+        if (sweep.isOver) return { result: job.onTimeout(problem) };
+        if (isNews) return "widen";
         if ((code !== "invalid" && code !== "expired") || witnesses[code].has(peer)) return "retry";
         const isProved = witnesses[code].add(peer).size >= this.#witnessesMin;
         if (code === "expired") return isProved ? { result: { kind: code } } : "widen";
         const isInvalid = isProved || !deployment.isAuthorized(this.network);
         return isInvalid ? { result: { kind: code, problem } } : "widen";
       },
-      onTimeout: (problem) => ({ kind: "unknown", problem }),
+      onTimeout: (problem) => ({ kind: "unknown", problem: sweep.pruned ?? problem }),
     };
     return carry(job, this.#peers, this.#options);
   }
@@ -100,21 +110,53 @@ export class Client {
     );
   }
 
-  /** A page of up to 200 receipts about a purse or a name, newest first. */
+  /** A page of up to 200 receipts, newest first. There is `more` while any validator has it. */
   async history(subject: Subject, { cursor = "", limit = 20 } = {}): Promise<History> {
-    const from = cursor === "" ? "" : `&cursor=${encodeURIComponent(cursor)}`;
-    const path = `${pathOf(subject)}/history?limit=${limit}${from}`;
-    return this.#read(async (peer, signal) =>
-      verifyHistory(await peer.fetch({ path }, signal), subject, this.#committee),
-    );
+    const page = await this.#read(this.#page(subject, cursor, limit));
+    if (page.more || page.retainedFromHeight <= 1) return page;
+    const older = await this.#read(this.#page(subject, page.cursor, 1)).catch(() => undefined);
+    return older && (older.more || older.items.length > 0)
+      ? { ...page, more: true, retainedFromHeight: older.retainedFromHeight }
+      : page;
   }
 
-  /** A deployment's receipt, which may not be final. The error `unknown` proves nothing. */
+  /**
+   * A deployment's receipt, which may not be final. An old one is found if any validator archives
+   * it. The error `unknown` proves nothing.
+   */
   async receipt(id: Hash): Promise<Certified<Receipt>> {
-    const path = `/v1/deployments/${checkHash(id)}`;
-    return this.#read(async (peer, signal) =>
-      this.#receiptOf(id, await peer.fetch({ path }, signal)),
-    );
+    const path = pathOf({ deployment: id });
+    let followUp: Certified<Receipt> | undefined;
+    try {
+      return await this.#read(async (peer, signal) => {
+        const receipt = this.#receiptOf(id, await peer.fetch({ path }, signal));
+        if (receipt.status !== "follow-up") return receipt;
+        followUp = receipt;
+        throw new ApiError("pruned", "only a follow-up of it is kept");
+      });
+    } catch (thrown) {
+      if (followUp === undefined) throw thrown;
+      return followUp;
+    }
+  }
+
+  /**
+   * A receipt with all the earlier ones of its run, which have the rest of its movements and
+   * events. That none is left out is verified too. A run of one cut takes no request.
+   */
+  async run(last: Certified<Receipt>): Promise<Run> {
+    const receipts = [last];
+    for (let oldest = last; hasEarlier(oldest); oldest = receipts.at(-1) ?? last) {
+      const ask = this.#page({ deployment: last.id }, `${oldest.height}.0`, PAGE_ITEMS_MAX);
+      const earlier = await this.#read(async (peer, signal) => {
+        const page = (await ask(peer, signal)).items.map(({ receipt }) => receipt);
+        const broken = page.findIndex((receipt, i) => !follows(page[i - 1] ?? oldest, receipt));
+        if (page.length > 0 && broken !== 0) return broken < 0 ? page : page.slice(0, broken);
+        throw new ApiError("pruned", `the run's receipt before height ${oldest.height} is missing`);
+      });
+      receipts.push(...earlier);
+    }
+    return runOf(receipts.reverse());
   }
 
   /** A recent balance. Pass a receipt's height as `minHeight` to see its effects. */
@@ -168,6 +210,13 @@ export class Client {
     return follower.follow(this.#peers, signal);
   }
 
+  #page(subject: Subject, cursor: string, limit: number): Job<History>["ask"] {
+    const from = cursor === "" ? "" : `&cursor=${encodeURIComponent(cursor)}`;
+    const path = `${pathOf(subject)}/history?limit=${limit}${from}`;
+    return async (peer, signal) =>
+      verifyHistory(await peer.fetch({ path }, signal), subject, this.#committee);
+  }
+
   #receiptOf(id: Hash, proof: Uint8Array): Certified<Receipt> {
     const receipt = verifyReceipt(proof, this.#committee);
     demand(receipt.id === id, "the receipt is another deployment's");
@@ -176,15 +225,22 @@ export class Client {
 
   async #read<T>(ask: Job<T>["ask"]): Promise<T> {
     const deniers = new Set<Peer>();
+    const sweep = new Sweep(this.#peers.length);
+    let denial: ApiError | undefined;
     const job: Job<T | ApiError> = {
       ask,
       onProblem: (problem, peer) => {
-        if (!problem.isValidatorsFault && problem.code !== "busy") deniers.add(peer);
-        return deniers.size >= Math.min(DENIALS_MAX, this.#witnessesMin)
-          ? { result: problem }
-          : "retry";
+        const isNews = sweep.hear(problem, peer);
+        if (!problem.isValidatorsFault && !problem.needsArchive && problem.code !== "busy") {
+          deniers.add(peer);
+          denial = problem;
+        }
+        if (sweep.isOver || deniers.size >= Math.min(DENIALS_MAX, this.#witnessesMin)) {
+          return { result: job.onTimeout(problem) };
+        }
+        return isNews ? "widen" : "retry";
       },
-      onTimeout: (problem) => problem,
+      onTimeout: (problem) => denial ?? sweep.pruned ?? problem,
     };
     const result = await carry(job, this.#peers, this.#options);
     if (result instanceof ApiError) throw result;

@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { demand, Encoder, type Hash } from "./codec.js";
+import { checkHash, demand, Encoder, type Hash } from "./codec.js";
 import type { Committee } from "./committee.js";
 import type { Name } from "./deployment.js";
 import { Itinerary, pauseMs } from "./failover.js";
@@ -7,12 +7,13 @@ import { Json } from "./json.js";
 import type { Peer } from "./peer.js";
 import { type Certified, verifyReceipt } from "./proofs.js";
 import type { Receipt } from "./receipt.js";
+import { Sweep } from "./sweep.js";
 import { toAddress } from "./text.js";
 
 const MESSAGE_CHARS_MAX = 16 * 1024 * 1024;
 
-/** A purse's address in either form, or a published name. */
-export type Subject = Hash | Name;
+/** A purse's address in either form, a published name, or a deployment's own receipts. */
+export type Subject = Hash | Name | { readonly deployment: Hash };
 
 export interface News {
   readonly receipt: Certified<Receipt>;
@@ -21,6 +22,7 @@ export interface News {
 }
 
 export function pathOf(subject: Subject): string {
+  if (isDeployment(subject)) return `/v1/deployments/${checkHash(subject.deployment)}`;
   return typeof subject === "string"
     ? `/v1/purses/${toAddress(subject)}`
     : `/v1/names/${toAddress(subject.publisher)}/${encodeURIComponent(subject.label)}`;
@@ -41,7 +43,11 @@ function isPast(cursor: string, earlier: string): boolean {
   return height > earlierHeight || (height === earlierHeight && index > earlierIndex);
 }
 
-function topicOf(subject: Subject): Hash {
+function isDeployment(subject: Subject): subject is { readonly deployment: Hash } {
+  return typeof subject !== "string" && "deployment" in subject;
+}
+
+function topicOf(subject: Hash | Name): Hash {
   return typeof subject === "string"
     ? toAddress(subject)
     : new Encoder().hash(toAddress(subject.publisher)).text(subject.label).digest();
@@ -49,6 +55,7 @@ function topicOf(subject: Subject): Hash {
 
 /** The validators' rule for what is in a subject's history. */
 export function isAbout(subject: Subject, receipt: Receipt): boolean {
+  if (isDeployment(subject)) return receipt.id === subject.deployment;
   const refusal = receipt.status === "refused" ? receipt.refusal : undefined;
   return [
     ...[...receipt.debits, ...receipt.credits].map(({ purse }) => purse),
@@ -76,17 +83,21 @@ export class Follower {
     this.#cursor = after;
   }
 
-  /** Ends on the signal. Throws `pruned` once over a third have lost what follows the cursor. */
+  /** Ends on the signal. Throws `pruned` once all that answer, and over a third, lack what follows the cursor. */
   async *follow(peers: readonly Peer[], signal: AbortSignal): AsyncGenerator<News> {
     const itinerary = new Itinerary(peers);
-    const sayPruned = new Set<Peer>();
+    let sweep = new Sweep(peers.length);
     for (let peer = itinerary.next(); peer !== undefined; peer = itinerary.next()) {
+      const from = this.#cursor;
       try {
         yield* this.#read(peer, signal);
       } catch (thrown) {
         if (signal.aborted) return;
         const problem = peer.judge(thrown);
-        if (problem.code === "pruned" && 3 * sayPruned.add(peer).size > peers.length) throw problem;
+        if (this.#cursor !== from) sweep = new Sweep(peers.length);
+        // An archive may be the last of hundreds, so the search for one does not slow down.
+        if (sweep.hear(problem, peer)) this.#setbacks = 0;
+        if (sweep.isOver) throw sweep.pruned ?? problem;
       }
       itinerary.release(peer);
       await sleep(pauseMs(this.#setbacks++));

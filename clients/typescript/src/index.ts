@@ -14,6 +14,7 @@ export { type Domain, type Network, parseNetwork, type Validator } from "./netwo
 export { ApiError, type ErrorCode } from "./problem.js";
 export { type Call, Program, type Sort } from "./program.js";
 export { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
+export { hasEarlier, type Run } from "./run.js";
 export { Purse } from "./purse.js";
 export {
   type Amount,

@@ -42,6 +42,11 @@ export class ApiError extends Error {
     return new ApiError(code, `${api}: ${thrown instanceof Error ? thrown.message : "failed"}`);
   }
 
+  /** Whether a validator that keeps more history could answer. */
+  get needsArchive(): boolean {
+    return this.code === "pruned" || this.reason === "maybe-pruned";
+  }
+
   /** Whether this says something about the validator, and nothing about the question. */
   get isValidatorsFault(): boolean {
     return ["unreachable", "not-ready", "internal", "false-answer"].includes(this.code);

@@ -1,5 +1,9 @@
+import type { Data } from "./data.js";
+import { parseValue, unescape } from "./value.js";
 import { type Decoder, demand, type Hash } from "./codec.js";
 import { decodeImport, decodeName, type Import, type Name } from "./deployment.js";
+
+const NO_ONE = "00".repeat(32);
 
 export interface Amount {
   readonly purse: Hash;
@@ -28,7 +32,10 @@ export interface Fault {
 /** A value announced to whoever follows `topic`. Any program can announce anything to any topic. */
 export interface Event {
   readonly topic: Hash;
+  /** Its certified text, for people. */
   readonly value: string;
+  /** The value that was emitted. Absent under rules 3, whose text may stand for several. */
+  readonly data?: Data;
   /**
    * The deployment that wrote the code of the `emit`, and its first signer's address. It is absent
    * in cuts that ran under the rules of 0.1.0.
@@ -48,16 +55,23 @@ interface Facts {
   readonly surcharge: Readonly<Record<"deposit" | "fee", bigint>>;
   /** What became of the tokens that it reserved. */
   readonly charge: Readonly<Record<"spent" | "held" | "returned" | "paid", bigint>>;
+  /** The movements and events are those of its own cut. `Client.run` has those of a whole run. */
   readonly debits: readonly Amount[];
   readonly credits: readonly Amount[];
   readonly burnt: bigint;
+  /** As Rholang prints it, for people. */
   readonly output: readonly string[];
   readonly errorOutput: readonly string[];
+  /** The value of each line, or `undefined` if it held a name or a process, or ran under rules 3. */
+  readonly outputData: readonly (Data | undefined)[];
+  readonly errorOutputData: readonly (Data | undefined)[];
   /** Read them with {@link eventsFrom}, since an event is worth no more than its emitter's word. */
   readonly events: readonly Event[];
   readonly faults: readonly Fault[];
-  /** The published names that it imported or published. */
+  /** The published names that it imported or published, and those of each program that emitted. */
   readonly names: readonly Name[];
+  /** Of the receipt before it in a run over several cuts. */
+  readonly previousHeight?: number;
 }
 
 /** The one receipt that answers a deployment. */
@@ -102,16 +116,41 @@ export function decodeReceipt(from: Decoder): Receipt {
     debits: from.list(decodeAmount),
     credits: from.list(decodeAmount),
     burnt: from.tokens(),
-    output: from.list(() => from.text()),
-    errorOutput: from.list(() => from.text()),
-    events: from.list(() => decodeEvent(from, version)),
-    faults: from.list(decodeFault),
-    names: from.list(decodeName),
+    ...decodeEffects(from, version),
   };
   demand(from.bool() === (status === "refused"), "only a refused receipt has a refusal");
   return status === "refused"
     ? { ...facts, status, refusal: decodeRefusal(from) }
     : { ...facts, status };
+}
+
+function decodeEffects(from: Decoder, version: number) {
+  const [stdout, stderr] = [from.list(() => from.text()), from.list(() => from.text())];
+  const events = from.list(() => decodeEvent(from, version));
+  const faults = from.list(decodeFault);
+  const names = from.list(decodeName);
+  const after = takeNote(names, /^after ([1-9]\d{0,14})$/);
+  const isTyped = takeNote(names, /^typed$/) !== undefined;
+  const printed = (text: string) => (isTyped ? unescape(text) : text);
+  const dataOf = (text: string) => (isTyped ? parseValue(text) : undefined);
+  return {
+    output: stdout.map(printed),
+    errorOutput: stderr.map(printed),
+    outputData: stdout.map(dataOf),
+    errorOutputData: stderr.map(dataOf),
+    events: isTyped ? events.map((event) => ({ ...event, data: dataOf(event.value) })) : events,
+    faults,
+    names,
+    ...(after && { previousHeight: Number(after[1]) }),
+  };
+}
+
+/** What a receipt says of itself is encoded as its last names, under an address that no key has. */
+function takeNote(names: Name[], form: RegExp): RegExpExecArray | undefined {
+  const last = names.at(-1);
+  const note = last?.publisher === NO_ONE ? form.exec(last.label) : null;
+  if (note !== null) names.pop();
+  return note ?? undefined;
 }
 
 function decodeAmount(from: Decoder): Amount {

@@ -16,10 +16,12 @@ import {
   Deployment,
   formatAddress,
   formatPublicKey,
+  type News,
   type Options,
   Purse,
   SigningKey,
 } from "../src/index.js";
+import { encodeArguments } from "../src/data.js";
 import { Devnet } from "./devnet.js";
 import { at } from "./vectors.js";
 
@@ -38,9 +40,9 @@ const paying = (to: string, amount = 5n) => ({
 type StandIn = (response: ServerResponse) => unknown;
 
 const saying =
-  (status: number, code: string): StandIn =>
+  (status: number, code: string, reason = code): StandIn =>
   (response) =>
-    response.writeHead(status).end(JSON.stringify({ error: { code, message: code } }));
+    response.writeHead(status).end(JSON.stringify({ error: { code, reason, message: code } }));
 const sending =
   (body: Uint8Array | string): StandIn =>
   (response) =>
@@ -170,10 +172,69 @@ test("every kind of argument arrives as it was meant", async () => {
     },
     { tuple: [{ uri: "rho:x" }, false] },
   ];
-  const { output } = await net.deploy(echo, { signers: [alice], arguments: { x } });
+  const { output, outputData } = await net.deploy(echo, { signers: [alice], arguments: { x } });
   assert.deepEqual(output, [
     '[Set(Nil, true, -9, 10, "😀", "\uFFFD", [1], [1, 2]), {"a" : 2, "b" : 3}, (`rho:x`, false)]',
   ]);
+  assert.deepEqual(encodeArguments(outputData as Data[]), encodeArguments([x]));
+});
+
+test("a user's text forges no field of an event, and no kind passes for another", async () => {
+  const source = "param x: Any\nnew out(`rho:io:stdout`) in { emit(x) | out!(x) }";
+  const say = await net.build("say", net.write("say.rho", source));
+  const bytes = (...each: number[]) => Uint8Array.from(each);
+  const x = {
+    tuple: [
+      'L1", 900000, "x\\',
+      10n,
+      bytes(0x10),
+      bytes(),
+      [bytes()],
+      { uri: "a`b" },
+      -(2n ** 63n),
+    ],
+  };
+  const { events, output } = await net.deploy(say, { signers: [alice], arguments: { x } });
+  assert.deepEqual(
+    events.map(({ data }) => data),
+    [x],
+  );
+  assert.deepEqual(output, ['("L1", 900000, "x\\", 10, 10, , [], `a`b`, -9223372036854775808)']);
+});
+
+test("every movement and event of a run over several cuts is found from its receipt", async () => {
+  const source = `param n: Nat
+    new c in { emit("first") | c!(n) | contract c(@i) = { if (i > 0) { c!(i - 1) } else { emit("last") } } }`;
+  const long = await net.build("long", net.write("long.rho", source));
+  const last = await net.deploy(long, { signers: [alice], arguments: { n: 200_000n } });
+  const { receipts, debits, credits, events } = await net.client.run(last);
+  const sum = (amounts: typeof debits) => amounts.reduce((all, { tokens }) => all + tokens, 0n);
+  assert.ok(receipts.length > 1);
+  assert.equal(sum(debits) - sum(credits), last.charge.spent + last.charge.held);
+  assert.deepEqual(
+    events.map(({ data }) => data),
+    ["first", "last"],
+  );
+
+  const saved = await net.run("receipt", last.id, "--json");
+  await net.run("verify", net.write("run.json", saved));
+  await assert.rejects(
+    net.run("verify", net.write("run.json", saved.replace('["first"', '["forged"'))),
+  );
+});
+
+test("an old receipt is found at the one archive, and one that none has will not run", async (t) => {
+  const { id } = await net.deploy(transfer, paying(newPayee()));
+  const forgetful = Array<StandIn>(4).fill(saying(404, "unknown", "maybe-pruned"));
+  const { client } = await clientWith(t, forgetful.slice(1));
+  assert.equal((await client.receipt(id)).id, id);
+  await assert.rejects((await clientWith(t, forgetful)).client.receipt(id), {
+    reason: "maybe-pruned",
+  });
+
+  const pruned = await clientWith(t, [...Array<StandIn>(3).fill(saying(410, "pruned")), hangingUp]);
+  const fate = await pruned.client.submit(transfer.call(net.network, paying(newPayee())));
+  assert.equal(fate.kind === "unknown" && fate.problem.code, "pruned");
 });
 
 test("a call that does not fit its program is refused before it is signed", () => {
@@ -259,7 +320,12 @@ test("a stream resumes on another validator with no gap, repeat or stranger", as
   const quiet = net.client.events(payee, second.height, stop.signal).next();
   stop.abort();
   assert.equal((await quiet).done, true);
-  const pruned = await clientWith(t, [saying(410, "pruned"), saying(410, "pruned")]);
+  const gone = saying(410, "pruned");
+  const archived = await clientWith(t, [gone, gone, gone]);
+  const found = archived.client.events(payee, 1);
+  assert.equal(((await found.next()).value as News).receipt.id, first.id);
+  await found.return(undefined);
+  const pruned = await clientWith(t, [gone, gone, hangingUp, hangingUp]);
   await assert.rejects(pruned.client.events(payee, 1).next(), { code: "pruned" });
 });
 

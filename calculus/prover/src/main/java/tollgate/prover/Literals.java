@@ -3,6 +3,7 @@ package tollgate.prover;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.lower.Lowering;
 import tollgate.syntax.Parser;
@@ -23,10 +24,11 @@ public final class Literals {
                 source.parameters().isEmpty()
                     && source.purses().isEmpty()
                     && source.imports().isEmpty();
-            if (isBare && Lowering.closed(source.body()) instanceof Expr.Const(Data data)) {
+            Expr lowered = isBare ? Lowering.closed(source.body()) : null;
+            if (lowered instanceof Expr.Const(Data data)) {
               return data;
             }
-            throw new MalformedException("expected literal data within the limits on a value");
+            throw new MalformedException(whyNotData(lowered == null ? 0 : weightOf(lowered)));
           } catch (SyntaxException e) {
             throw new MalformedException("at " + e.position() + ": " + e.getMessage());
           } catch (Objection e) {
@@ -34,5 +36,25 @@ public final class Literals {
             throw new MalformedException(e.getMessage() + hint);
           }
         });
+  }
+
+  private static String whyNotData(long weightBytes) {
+    if (weightBytes > Limits.VALUE_BYTES_MAX) {
+      return ("it weighs %d bytes, and one value may weigh %d: %d for each item, and its text or bytes."
+              + " Split it among deployments")
+          .formatted(weightBytes, Limits.VALUE_BYTES_MAX, Limits.NODE_BYTES);
+    }
+    return "expected literal data, of at most %d bytes and nested at most %d deep"
+        .formatted(Limits.VALUE_BYTES_MAX, Limits.VALUE_DEPTH_MAX);
+  }
+
+  /** What a collection that was too heavy to become a constant would weigh. */
+  private static long weightOf(Expr expr) {
+    return switch (expr) {
+      case Expr.Const(Data data) -> data.weightBytes();
+      case Expr.Apply apply ->
+          Limits.NODE_BYTES + apply.operands().stream().mapToLong(Literals::weightOf).sum();
+      default -> 0;
+    };
   }
 }

@@ -14,6 +14,7 @@ import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
@@ -27,6 +28,7 @@ public final class Client implements AutoCloseable {
   private final ThreadPoolExecutor checker;
   private final List<ValidatorApi> validators = new ArrayList<>();
   private final Dispatch dispatch;
+  private final OldReceipts old = new OldReceipts(this);
 
   private Client(NetworkFile network, Options options) {
     this.network = network;
@@ -85,9 +87,26 @@ public final class Client implements AutoCloseable {
     return result;
   }
 
-  /** See {@link ValidatorApi#receipt}. */
+  /** See {@link ValidatorApi#receipt}. An old one is found if any validator archives it. */
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
-    return read(List.of(), waitMs, validator -> validator.receipt(id, waitMs));
+    return waitMs == 0
+        ? old.receipt(id)
+        : old.receipt(id, read(List.of(), waitMs, validator -> validator.receipt(id, waitMs)));
+  }
+
+  /**
+   * A receipt with all the earlier ones of its run, which have the rest of its movements and
+   * events. Each is verified, and so is that none is left out. A run of one cut takes no request.
+   */
+  public CompletableFuture<CertifiedRun> run(CertifiedReceipt last) {
+    return old.run(last);
+  }
+
+  /**
+   * See {@link ValidatorApi#history}. There is {@code more} for as long as any validator has it.
+   */
+  public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
+    return old.history(subject, cursor, limit);
   }
 
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */

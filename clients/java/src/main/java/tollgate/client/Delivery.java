@@ -22,7 +22,7 @@ import tollgate.schema.Problem;
  * heard. Attempts that it has moved on from stay open, and may still bring the receipt.
  */
 final class Delivery implements Dispatch.Job {
-  private static final Set<String> REBUFFS = Set.of("short-of-funds", "too-early", "pruned");
+  private static final Set<String> REBUFFS = Set.of("short-of-funds", "too-early");
   private static final int QUICK_RETRIES = 3;
   private static final long PAUSE_MS_MIN = 50;
   private static final long PAUSE_MS_MAX = 1_000;
@@ -37,10 +37,12 @@ final class Delivery implements Dispatch.Job {
   private final CompletableFuture<Result> result;
   private final long deadlineNanos;
   private final BitSet sayExpired = new BitSet(0);
+  private final BitSet sayPruned = new BitSet(0);
   private final BitSet sayInvalid = new BitSet(0);
   private @Nullable Peer current;
   private @Nullable ScheduledFuture<?> timer;
   private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
+  private @Nullable Problem pruned;
   private int lastValidator;
   private long hedgeMs;
   private int attempts;
@@ -75,7 +77,11 @@ final class Delivery implements Dispatch.Job {
 
   @Override
   public void giveUp() {
-    finish(new Fate.Unknown(lastProblem));
+    finish(
+        new Fate.Unknown(
+            pruned != null && sayPruned.cardinality() >= dispatch.witnessesMin()
+                ? pruned
+                : lastProblem));
   }
 
   void onAdmitted(Peer peer) {
@@ -92,6 +98,9 @@ final class Delivery implements Dispatch.Job {
     }
     if (!isLate && !result.isDone()) {
       dispatch.onPromptReceipt();
+    }
+    if (itinerary.wantsArchive()) {
+      peer.markAsArchive();
     }
     lastValidator = peer.index();
     finish(new Fate.Final(proof));
@@ -118,6 +127,7 @@ final class Delivery implements Dispatch.Job {
     switch (problem.code()) {
       case INVALID -> onCalledInvalid(peer, problem);
       case EXPIRED -> onCalledExpired(peer);
+      case PRUNED -> onCalledPruned(peer, problem);
       default -> onTurnedAway(peer, problem);
     }
   }
@@ -164,6 +174,24 @@ final class Delivery implements Dispatch.Job {
     } else if (isNewWitness) {
       tryNext();
       if (attempts < 2 * dispatch.witnessesMin()) {
+        tryNext();
+      }
+    } else {
+      retryIfCurrent(peer);
+    }
+  }
+
+  /** Its window has closed, and only an archive can tell its fate. Each witness brings two more. */
+  private void onCalledPruned(Peer peer, Problem problem) {
+    boolean isNewWitness = !sayPruned.get(peer.index());
+    sayPruned.set(peer.index());
+    pruned = problem;
+    itinerary.preferArchives();
+    if (sayPruned.cardinality() == dispatch.usableCount()) {
+      giveUp();
+    } else if (isNewWitness) {
+      tryNext();
+      if (attempts < dispatch.usableCount()) {
         tryNext();
       }
     } else {

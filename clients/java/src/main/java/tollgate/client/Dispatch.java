@@ -56,6 +56,11 @@ final class Dispatch {
     return new Itinerary(peers, preference, options.only());
   }
 
+  /** How many validators the options let it use. */
+  int usableCount() {
+    return options.only().isEmpty() ? peers.size() : Set.copyOf(options.only()).size();
+  }
+
   /** The fewest validators among whom one is surely honest. */
   int witnessesMin() {
     return (peers.size() - 1) / 3 + 1;

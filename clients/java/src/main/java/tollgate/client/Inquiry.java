@@ -9,7 +9,8 @@ import tollgate.schema.Problem;
 
 /**
  * Carries one read to its answer. It asks the next validator whenever one fails or is slow, each at
- * most once, and takes the first answer.
+ * most once, and takes the first answer. Each that has pruned the answer brings two more, so an
+ * archive is found in a few round trips.
  */
 final class Inquiry<T> implements Dispatch.Job {
   /** "Not here" proves nothing however many say it, so a few are as good as all. */
@@ -60,8 +61,7 @@ final class Inquiry<T> implements Dispatch.Job {
         .whenCompleteAsync(
             (value, thrown) -> {
               if (thrown == null) {
-                dispatch.onClosed(this);
-                result.complete(value);
+                onAnswer(peer, value);
               } else {
                 onProblem(peer, ApiException.problemOf(thrown));
               }
@@ -77,12 +77,27 @@ final class Inquiry<T> implements Dispatch.Job {
     dispatch.threads().loop().schedule(hedge, patienceMs, TimeUnit.MILLISECONDS);
   }
 
+  private void onAnswer(Peer peer, T value) {
+    if (itinerary.wantsArchive()) {
+      peer.markAsArchive();
+    }
+    dispatch.onClosed(this);
+    result.complete(value);
+  }
+
   private void onProblem(Peer peer, Problem problem) {
     failed++;
-    boolean isDenial = !peer.judgeBy(problem);
+    // To wait in vain at every validator in turn would take far too long.
+    boolean needsArchive =
+        waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
+    boolean isDenial = !peer.judgeBy(problem) && !needsArchive;
     denials += isDenial ? 1 : 0;
-    if (isDenial || bestProblem.code() == ErrorCode.UNREACHABLE) {
+    if (isDenial || (needsArchive && denials == 0) || bestProblem.code() == ErrorCode.UNREACHABLE) {
       bestProblem = problem;
+    }
+    if (needsArchive) {
+      itinerary.preferArchives();
+      askNext(dispatch.options().silenceMs());
     }
     boolean isDenied = denials >= Math.min(DENIALS_MAX, dispatch.witnessesMin());
     if (!isDenied) {

@@ -17,6 +17,7 @@ final class Itinerary {
   /** Those that are barred count as in use for good. */
   private final BitSet inUse = new BitSet();
 
+  private boolean wantsArchive;
   private Set<String> doubtedRegions = Set.of();
 
   Itinerary(List<Peer> peers, List<Integer> preference, List<Integer> only) {
@@ -55,8 +56,18 @@ final class Itinerary {
     doubtedRegions.add(peer.region());
   }
 
+  /** From now on, those that are known to keep old history come first. */
+  void preferArchives() {
+    wantsArchive = true;
+  }
+
+  boolean wantsArchive() {
+    return wantsArchive;
+  }
+
   private int rank(Peer peer) {
-    return (tried.get(peer.index()) ? 4 : 0)
+    return (tried.get(peer.index()) ? 8 : 0)
+        + (wantsArchive && !peer.isArchive() ? 4 : 0)
         + (peer.isTrusted() ? 0 : 2)
         + (doubtedRegions.contains(peer.region()) ? 1 : 0);
   }

@@ -36,6 +36,7 @@ final class Peer {
   private boolean isSendScheduled;
   private long nextSendNanos;
   private boolean suspected;
+  private boolean isArchive;
   private long nextProbeNanos;
   private long heardNanos;
 
@@ -72,6 +73,15 @@ final class Peer {
   /** A validator that is answering other requests is slow, and not dead. */
   boolean wasHeardWithin(long ms) {
     return System.nanoTime() - heardNanos < TimeUnit.MILLISECONDS.toNanos(ms);
+  }
+
+  /** Whether it has answered for a time that another had pruned. */
+  boolean isArchive() {
+    return isArchive;
+  }
+
+  void markAsArchive() {
+    isArchive = true;
   }
 
   void suspect() {

@@ -8,11 +8,18 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
 
 /**
- * A purse or a published name: something that has a history.
+ * A purse, a published name or a deployment: something that has a history.
  *
- * @param topic what its events are addressed to
+ * @param topic what its events are addressed to, or a deployment's id
  */
 public record Subject(String path, Hash topic) {
+  private static final String DEPLOYMENTS = "/v1/deployments/";
+
+  /** Its own receipts: those of its run, and its follow-ups. */
+  public static Subject deployment(Hash id) {
+    return new Subject(DEPLOYMENTS + id, id);
+  }
+
   public static Subject purse(Hash address) {
     return new Subject("/v1/purses/" + address, address);
   }
@@ -24,6 +31,8 @@ public record Subject(String path, Hash topic) {
 
   /** A true receipt about something else would still be a lie in this subject's history. */
   boolean isIn(Receipt receipt) {
-    return Topics.of(receipt).contains(topic);
+    return path.startsWith(DEPLOYMENTS)
+        ? receipt.id().equals(topic)
+        : Topics.of(receipt).contains(topic);
   }
 }

@@ -34,6 +34,7 @@ import tollgate.protocol.Supply;
 import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 
@@ -47,6 +48,7 @@ final class MockNetwork implements AutoCloseable {
     final HttpServer server;
     volatile Script onSubmit = gives(deployment -> receipt(deployment.id(), quorum()));
     volatile byte[] onRead = new byte[0];
+    volatile int readStatus = 200;
 
     Mock() throws IOException {
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -54,6 +56,11 @@ final class MockNetwork implements AutoCloseable {
       server.createContext("/v1/batches", this::submit);
       server.createContext("/", this::read);
       server.start();
+    }
+
+    void refuseReads(Problem problem) {
+      readStatus = problem.code().httpStatus();
+      onRead = Json.toBytes(problem.toJson());
     }
 
     private void submit(HttpExchange exchange) throws IOException {
@@ -76,7 +83,7 @@ final class MockNetwork implements AutoCloseable {
     }
 
     private void read(HttpExchange exchange) throws IOException {
-      exchange.sendResponseHeaders(200, 0);
+      exchange.sendResponseHeaders(readStatus, 0);
       exchange.getResponseBody().write(onRead);
       exchange.close();
     }
@@ -131,10 +138,15 @@ final class MockNetwork implements AutoCloseable {
   }
 
   CertifiedReceipt receipt(Hash id, Receipt.Status status, int voters) {
-    Receipt receipt =
-        new Receipt(id, status, 1, 1, id, 5, 3, Charge.NONE, Movements.NONE, Effects.NONE, null);
+    return certify(
+        new Receipt(id, status, 1, 1, id, 5, 3, Charge.NONE, Movements.NONE, Effects.NONE, null),
+        voters);
+  }
+
+  CertifiedReceipt certify(Receipt receipt, int voters) {
     ReceiptTree tree = ReceiptTree.of(Hash.ZERO, List.of(receipt));
-    return new CertifiedReceipt(receipt, tree.path(0), certify(1, 1, id, tree.root(), voters));
+    return new CertifiedReceipt(
+        receipt, tree.path(0), certify(receipt.height(), 1, receipt.id(), tree.root(), voters));
   }
 
   CertifiedCheckpoint certify(long height, long timeMs, Hash state, Hash receipts, int voters) {

@@ -4,18 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.protocol.Amount;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Charge;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Notes;
+import tollgate.protocol.Receipt;
 import tollgate.protocol.StateTree;
+import tollgate.protocol.WholeRun;
 import tollgate.schema.Balances;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
+import tollgate.schema.Problem;
 
 @Timeout(60)
 class ReadTest {
@@ -69,6 +80,57 @@ class ReadTest {
         new History(List.of(stranger), "1", false, 0).encode(new Encoder()).toArray();
     assertThat(problemOf(client.validator(0).history(Subject.purse(PURSE), "", 10)))
         .isEqualTo(ErrorCode.FALSE_ANSWER);
+  }
+
+  @Test
+  void anOldReceiptIsFoundAtTheOneArchiveWithOrWithoutWaiting() {
+    try (MockNetwork many = new MockNetwork(13)) {
+      CertifiedReceipt proof = many.receipt(PURSE, many.quorum());
+      for (int i = 1; i < 12; i++) {
+        many.get(i).refuseReads(new Problem(ErrorCode.UNKNOWN, Problem.MAYBE_PRUNED, "not here"));
+      }
+      many.get(0).onRead =
+          many.receipt(PURSE, Receipt.Status.FOLLOW_UP, many.quorum())
+              .encode(new Encoder())
+              .toArray();
+      many.get(12).onRead = proof.encode(new Encoder()).toArray();
+      for (int waitMs = 0; waitMs < 6; waitMs++) {
+        try (Client fresh = Client.open(many.file)) {
+          assertThat(fresh.receipt(PURSE, waitMs).join().receipt()).isEqualTo(proof.receipt());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRunIsWholeOrNotGivenAtAll() {
+    List<CertifiedReceipt> parts = IntStream.rangeClosed(1, 3).mapToObj(this::part).toList();
+    IntStream.range(0, 4).forEach(liar -> network.get(liar).onRead = page(parts.get(0)));
+    assertThat(problemOf(client.run(parts.getLast()))).isEqualTo(ErrorCode.PRUNED);
+
+    network.get(3).onRead = page(parts.get(1), parts.get(0));
+    WholeRun run = client.run(parts.getLast()).join().whole();
+    assertThat(run.credits()).containsExactly(new Amount(PURSE, 21));
+    assertThat(run.debits()).containsExactly(new Amount(PURSE, 30));
+  }
+
+  /** One of a run of three cuts. The second takes no step, so only its height shows it missing. */
+  private CertifiedReceipt part(int height) {
+    List<Amount> debits = height == 1 ? List.of(new Amount(PURSE, 30)) : List.of();
+    Movements moved = new Movements(debits, List.of(new Amount(PURSE, 7)), height == 1 ? 9 : 0);
+    Effects effects =
+        new Effects(
+            List.of(), List.of(), List.of(), List.of(), List.of(), new Notes(false, height - 1L));
+    Receipt.Status status = height < 3 ? Receipt.Status.RUNNING : Receipt.Status.EXECUTED;
+    return network.certify(
+        new Receipt(PURSE, status, height, 1, PURSE, 9, 9, Charge.NONE, moved, effects, null),
+        network.quorum());
+  }
+
+  private static byte[] page(CertifiedReceipt... receipts) {
+    List<History.Item> items =
+        Stream.of(receipts).map(each -> new History.Item("1.0", each)).toList();
+    return new History(items, "1.0", false, 0).encode(new Encoder()).toArray();
   }
 
   @Test

@@ -8,36 +8,34 @@ import tollgate.codec.Hash;
 
 /**
  * Every receipt of one run so far, oldest first. Each has only its own cut's movements and events,
- * and together they have all. That none is left out is checked here, and their proofs are not.
+ * and together they have all. That none is left out is checked here.
  */
-public record WholeRun(List<CertifiedReceipt> parts) {
+public record WholeRun(List<Receipt> parts) {
   public WholeRun {
     parts = List.copyOf(parts);
     Require.that(isWhole(parts), "a receipt of the run is missing");
   }
 
   /** Whether these are a run's first receipt and each that followed it, up to the last of them. */
-  public static boolean isWhole(List<CertifiedReceipt> parts) {
+  public static boolean isWhole(List<Receipt> parts) {
     return !parts.isEmpty()
-        && !parts.getFirst().receipt().hasEarlier()
-        && IntStream.range(1, parts.size())
-            .allMatch(i -> parts.get(i).receipt().follows(parts.get(i - 1).receipt()));
+        && !parts.getFirst().hasEarlier()
+        && IntStream.range(1, parts.size()).allMatch(i -> parts.get(i).follows(parts.get(i - 1)));
   }
 
-  public CertifiedReceipt last() {
+  public Receipt last() {
     return parts.getLast();
   }
 
   public List<Amount> debits() {
-    return parts.getFirst().receipt().movements().debits();
+    return parts.getFirst().movements().debits();
   }
 
   /** Each purse once, in the order in which they were first credited. */
   public List<Amount> credits() {
     Map<Hash, Long> sums = new LinkedHashMap<>();
-    for (CertifiedReceipt part : parts) {
-      part.receipt()
-          .movements()
+    for (Receipt part : parts) {
+      part.movements()
           .credits()
           .forEach(each -> sums.merge(each.purse(), each.tokens(), Math::addExact));
     }
@@ -46,6 +44,6 @@ public record WholeRun(List<CertifiedReceipt> parts) {
 
   /** Each part's. No event, line or fault is in two. */
   public List<Effects> effects() {
-    return parts.stream().map(part -> part.receipt().effects()).toList();
+    return parts.stream().map(Receipt::effects).toList();
   }
 }

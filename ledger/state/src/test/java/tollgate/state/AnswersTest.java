@@ -17,7 +17,6 @@ import tollgate.machine.Budget;
 import tollgate.machine.value.Printer;
 import tollgate.machine.value.Value;
 import tollgate.protocol.Amount;
-import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
@@ -95,14 +94,14 @@ class AnswersTest {
     exchange.cut(
         exchange.deploy(1, MergeCasesTest.SPEND_TEN, payee, new Data.Int(50), new Data.Int(40)));
     exchange.settle();
-    List<CertifiedReceipt> parts = exchange.receipts.stream().map(AnswersTest::unproved).toList();
+    List<Receipt> parts = exchange.receipts;
 
     WholeRun run = new WholeRun(parts);
     assertThat(parts).hasSizeGreaterThan(2);
     assertThat(tokensIn(run.debits()) - tokensIn(run.credits()))
-        .isEqualTo(run.last().receipt().charge().spent());
+        .isEqualTo(run.last().charge().spent());
     for (int gone = 0; gone < parts.size() - 1; gone++) {
-      List<CertifiedReceipt> others = new ArrayList<>(parts);
+      List<Receipt> others = new ArrayList<>(parts);
       others.remove(gone);
       assertThat(WholeRun.isWhole(others)).isFalse();
     }
@@ -111,11 +110,6 @@ class AnswersTest {
   private Effects effectsOf(Cut.Entry entry) {
     exchange.cut(entry);
     return Decoder.whole(exchange.answer(entry).toBytes(), Receipt::decode).effects();
-  }
-
-  @SuppressWarnings("NullAway") // A whole run looks at no proof.
-  private static CertifiedReceipt unproved(Receipt receipt) {
-    return new CertifiedReceipt(receipt, null, null);
   }
 
   private static long tokensIn(List<Amount> amounts) {

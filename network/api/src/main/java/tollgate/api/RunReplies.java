@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.WholeRun;
 import tollgate.schema.History;
 import tollgate.schema.Shapes;
 import tollgate.validator.answer.Answer;
@@ -50,7 +50,7 @@ final class RunReplies {
               () ->
                   with(
                       followUps,
-                      WholeRun.isWhole(parts) ? Shapes.of(new WholeRun(parts)) : Shapes.of(last)));
+                      CertifiedRun.of(parts).map(Shapes::of).orElseGet(() -> Shapes.of(last))));
         };
     Subject run = Subject.deployment(receipt.id());
     Cursor below = new Cursor(receipt.height(), 0);

@@ -12,6 +12,7 @@ import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
@@ -74,9 +75,17 @@ public final class Shapes {
 
   /** A run's last receipt, and if it has earlier ones, those and what they all add up to. */
   public static Map<String, @Nullable Object> of(WholeRun run) {
-    Map<String, @Nullable Object> json = of(run.last());
-    List<CertifiedReceipt> earlier = run.parts().subList(0, run.parts().size() - 1);
-    if (!earlier.isEmpty()) {
+    return withRun(run, run.parts().stream().map(Shapes::of).toList());
+  }
+
+  public static Map<String, @Nullable Object> of(CertifiedRun run) {
+    return withRun(run.whole(), run.parts().stream().map(Shapes::of).toList());
+  }
+
+  private static Map<String, @Nullable Object> withRun(
+      WholeRun run, List<Map<String, @Nullable Object>> parts) {
+    Map<String, @Nullable Object> json = parts.getLast();
+    if (parts.size() > 1) {
       List<Effects> effects = run.effects();
       Map<String, @Nullable Object> whole =
           Json.object(
@@ -85,7 +94,7 @@ public final class Shapes {
               "output", effects.stream().flatMap(each -> each.output().stream()).toList(),
               "errorOutput", effects.stream().flatMap(each -> each.errorOutput().stream()).toList(),
               "events", effects.stream().flatMap(each -> each.events().stream()).toList());
-      withData(whole, effects).put("earlier", earlier.stream().map(Shapes::of).toList());
+      withData(whole, effects).put("earlier", parts.subList(0, parts.size() - 1));
       json.put("wholeRun", whole);
     }
     return json;

@@ -3,13 +3,17 @@ package tollgate.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Surcharge;
+import tollgate.protocol.WholeRun;
 import tollgate.schema.Json;
 
 /** A receipt for people to read. */
@@ -17,9 +21,24 @@ public final class ReceiptText {
   private ReceiptText() {}
 
   public static String of(Receipt receipt) {
+    return of(receipt, receipt.movements(), List.of(receipt));
+  }
+
+  /** The last receipt, with the movements and effects of them all. */
+  public static String of(WholeRun run) {
+    return of(
+        run.last(),
+        new Movements(run.debits(), run.credits(), run.last().reductions()),
+        run.parts());
+  }
+
+  private static String of(Receipt receipt, Movements movements, List<Receipt> parts) {
     List<String> lines = new ArrayList<>();
     lines.add(Json.word(receipt.status()) + " at height " + receipt.height());
     lines.add(row("id", receipt.id()));
+    if (parts.size() > 1) {
+      lines.add(row("cuts", parts.size() + ", from height " + parts.getFirst().height()));
+    }
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
       lines.add(row("why", refusal.message() + " (" + refusal.code() + ")"));
@@ -43,13 +62,15 @@ public final class ReceiptText {
                   + count(surcharge.fee())
                   + " fee for new purses"));
     }
-    receipt.movements().debits().forEach(each -> lines.add(row("debit", describe(each))));
-    receipt.movements().credits().forEach(each -> lines.add(row("credit", describe(each))));
-    Effects effects = receipt.effects();
-    effects.output().forEach(each -> lines.add(row("output", each)));
-    effects.errorOutput().forEach(each -> lines.add(row("stderr", each)));
-    effects.events().stream().map(ReceiptText::rows).distinct().forEach(lines::add);
-    effects.faults().forEach(each -> lines.add(describe(each)));
+    movements.debits().forEach(each -> lines.add(row("debit", describe(each))));
+    movements.credits().forEach(each -> lines.add(row("credit", describe(each))));
+    for (Receipt part : parts) {
+      Effects effects = part.effects();
+      effects.output().forEach(each -> lines.add(row("output", each)));
+      effects.errorOutput().forEach(each -> lines.add(row("stderr", each)));
+      lines.addAll(events(effects, _ -> true));
+      effects.faults().forEach(each -> lines.add(describe(each)));
+    }
     return String.join("\n", lines);
   }
 
@@ -62,8 +83,14 @@ public final class ReceiptText {
     return String.format(Locale.ROOT, "%,d", number);
   }
 
+  /** Under rules 3 an event came once for each of its topics, and those copies are shown once. */
+  public static List<String> events(Effects effects, Predicate<Effects.Event> isWanted) {
+    Stream<String> rows = effects.events().stream().filter(isWanted).map(ReceiptText::rows);
+    return (effects.notes().isTyped() ? rows : rows.distinct()).toList();
+  }
+
   /** The emitter has a line of its own, so that no value can pass for it. */
-  public static String rows(Effects.Event event) {
+  private static String rows(Effects.Event event) {
     Effects.Emitter emitter = event.emitter();
     return row("event", event.value())
         + "\n"

@@ -54,10 +54,7 @@ final class About {
     if (refusal != null) {
       lines.add(ReceiptText.row("why", refusal.message()));
     }
-    receipt.effects().events().stream()
-        .filter(event -> label != null || event.topic().equals(address))
-        .map(ReceiptText::rows)
-        .distinct()
+    ReceiptText.events(receipt.effects(), event -> label != null || event.topic().equals(address))
         .forEach(lines::add);
     receipt.effects().output().forEach(line -> lines.add(ReceiptText.row("output", line)));
     return lines.toString();

@@ -15,7 +15,6 @@ import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Notation;
-import tollgate.machine.Need;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;

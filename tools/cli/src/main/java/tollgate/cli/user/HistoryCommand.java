@@ -39,7 +39,10 @@ final class HistoryCommand implements Action {
       if (all.more()) {
         lines.add("For older ones, add: --cursor " + all.cursor());
       } else if (all.retainedFromHeight() > 1) {
-        lines.add("The validator keeps nothing below height " + all.retainedFromHeight() + ".");
+        lines.add(
+            "No validator that answered has a receipt of it below height "
+                + all.retainedFromHeight()
+                + ".");
       }
       console.result(all.toJson(), lines.toString());
     }
@@ -52,7 +55,7 @@ final class HistoryCommand implements Action {
     while (page.more() && items.size() < limit) {
       String from = page.cursor();
       int wanted = Math.min(limit - items.size(), History.ITEMS_MAX);
-      page = session.read(validator -> validator.history(subject, from, wanted));
+      page = Session.await(session.client().history(subject, from, wanted), session.timeoutMs());
       items.addAll(page.items());
     }
     return new History(items, page.cursor(), page.more(), page.retainedFromHeight());

@@ -31,6 +31,7 @@ final class ReceiptCommand implements Action {
       long waitMs = waits ? Math.min(session.timeoutMs(), WAIT_MS_MAX) : 0;
       return Sending.report(
           Session.await(session.client().receipt(wanted, waitMs), waitMs + session.timeoutMs()),
+          session,
           console);
     }
   }

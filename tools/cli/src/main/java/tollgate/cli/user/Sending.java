@@ -34,17 +34,25 @@ final class Sending {
           .explained("Give it with --key. Or write a file with --out, for: tollgate sign");
     }
     console.progress("sending " + deployment.id());
-    return report(target.session().submit(deployment), console);
+    return report(target.session().submit(deployment), target.session(), console);
   }
 
-  static int report(CertifiedReceipt proof, Console console) {
-    console.result(Shapes.of(proof), describe(proof));
+  static int report(CertifiedReceipt proof, Session session, Console console) {
+    session
+        .runOf(proof, console)
+        .ifPresentOrElse(
+            run -> console.result(Shapes.of(run), ReceiptText.of(run.whole()) + certified(proof)),
+            () -> console.result(Shapes.of(proof), describe(proof)));
     return exitCode(proof.receipt());
   }
 
   static String describe(CertifiedReceipt proof) {
+    return ReceiptText.of(proof.receipt()) + certified(proof);
+  }
+
+  private static String certified(CertifiedReceipt proof) {
     String votes = "by " + proof.certified().votes().count() + " validators, and verified here";
-    return ReceiptText.of(proof.receipt()) + "\n" + ReceiptText.row("certified", votes);
+    return "\n" + ReceiptText.row("certified", votes);
   }
 
   private static int exitCode(Receipt receipt) {

@@ -1,10 +1,12 @@
 package tollgate.cli.user;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
@@ -12,6 +14,7 @@ import tollgate.client.Fate;
 import tollgate.client.Options;
 import tollgate.client.ValidatorApi;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
@@ -66,6 +69,14 @@ final class Session implements AutoCloseable {
           failure =
               Failure.of(
                   "expired", "its window has closed. It never ran, so it is safe to make another");
+      case Fate.Unknown(Problem last) when last.code() == ErrorCode.PRUNED ->
+          failure =
+              Failure.of(
+                      "pruned",
+                      "its window has closed, so it will not run now. It may have run, but no validator that answered keeps that time's receipts")
+                  .explained(
+                      "Before you make another, ask an archive: tollgate receipt "
+                          + deployment.id());
       case Fate.Unknown(Problem last) ->
           failure =
               Failure.of("no-receipt", "no receipt came, and it may yet run: " + advise(last))
@@ -73,6 +84,16 @@ final class Session implements AutoCloseable {
                   .explained("Before you send it anew, run: tollgate receipt " + deployment.id());
     }
     throw failure.with("id", deployment.id());
+  }
+
+  /** Empty, with a warning, if the receipt is not its run's first and the others cannot be had. */
+  Optional<CertifiedRun> runOf(CertifiedReceipt proof, Console console) {
+    try {
+      return Optional.of(await(client.run(proof), timeoutMs));
+    } catch (Failure failure) {
+      console.progress("this is only the last cut of its run: " + failure.getMessage());
+      return Optional.empty();
+    }
   }
 
   static Failure failureOf(Problem problem) {

@@ -2,8 +2,11 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ import tollgate.crypto.Committee;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
@@ -28,6 +32,10 @@ import tollgate.schema.Shapes;
     name = "verify",
     description = "Checks a saved receipt, balance or checkpoint against a network file. Offline.")
 final class VerifyCommand implements Action {
+  /** A file that release 0.3.0 saved has none of these. */
+  private static final Set<String> ADDED_FIELDS =
+      Set.of("outputData", "errorOutputData", "eventData", "earlierReceipts", "rules");
+
   @Parameters(paramLabel = "FILE", description = "What --json or the API printed.")
   Path file;
 
@@ -46,18 +54,42 @@ final class VerifyCommand implements Action {
     // Whoever opens the file reads its fields, and not its proof.
     JsonValue proved = JsonValue.parse(Json.toText(claim.json()));
     for (String name : claim.json().keySet()) {
-      if (!saved.find(name).map(JsonValue::plain).equals(proved.find(name).map(JsonValue::plain))) {
-        throw Failure.of("altered", "\"" + name + "\" is not what the proof says");
+      requireSame(name, saved, proved, !ADDED_FIELDS.contains(name));
+      if (saved.find(Json.EXACT).isPresent()) {
+        requireSame(name, saved.get(Json.EXACT), proved.find(Json.EXACT).orElse(proved), false);
       }
     }
     claim.json().put("verified", true);
     Set<String> others = new LinkedHashSet<>(saved.fields().keySet());
     others.removeAll(claim.json().keySet());
+    others.remove(Json.EXACT);
     if (!others.isEmpty()) {
       console.progress("the proof does not cover these fields: " + String.join(", ", others));
     }
     console.result(claim.json(), "verified: " + claim.text());
     return OK;
+  }
+
+  private static void requireSame(
+      String name, JsonValue saved, JsonValue proved, boolean isNeeded) {
+    Optional<Object> shown = saved.find(name).map(JsonValue::plain);
+    if ((isNeeded || shown.isPresent()) && !shown.equals(proved.find(name).map(JsonValue::plain))) {
+      throw Failure.of("altered", "\"" + name + "\" is not what the proof says");
+    }
+  }
+
+  private static Claim claimOfRun(JsonValue wholeRun, CertifiedReceipt last, Committee committee) {
+    List<CertifiedReceipt> parts =
+        new ArrayList<>(
+            wholeRun
+                .get("earlier")
+                .list(each -> Decoder.whole(each.get("proof").base64(), CertifiedReceipt::decode)));
+    parts.add(last);
+    CertifiedRun run =
+        CertifiedRun.of(parts)
+            .orElseThrow(() -> Failure.of("altered", "\"wholeRun\" lacks a receipt of the run"));
+    boolean holds = parts.stream().allMatch(part -> part.isValid(committee));
+    return new Claim(holds, Shapes.of(run), ReceiptText.of(run.whole()));
   }
 
   private Claim claimOf(JsonValue saved, Committee committee) {
@@ -81,6 +113,9 @@ final class VerifyCommand implements Action {
   private static Claim claimOf(JsonValue saved, byte[] bytes, Committee committee) {
     if (saved.find("status").isPresent()) {
       CertifiedReceipt proof = Decoder.whole(bytes, CertifiedReceipt::decode);
+      if (saved.find("wholeRun").isPresent()) {
+        return claimOfRun(saved.get("wholeRun"), proof, committee);
+      }
       return new Claim(proof.isValid(committee), Shapes.of(proof), ReceiptText.of(proof.receipt()));
     }
     if (saved.find("balance").isPresent()) {

@@ -1,0 +1,136 @@
+package tollgate.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tollgate.codec.Hash;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
+import tollgate.protocol.Receipt;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
+import tollgate.schema.Problem;
+
+/** The reads that go on to an archive for what most validators have pruned. */
+final class OldReceipts {
+  /** A receipt that is on its way comes sooner, so one that has not may be an old one. */
+  private static final long WAIT_ALONE_MS = 2_000;
+
+  private final Client client;
+
+  OldReceipts(Client client) {
+    this.client = client;
+  }
+
+  /** A follow-up is the answer only if no validator has the receipt that it follows. */
+  CompletableFuture<CertifiedReceipt> receipt(Hash id) {
+    CompletableFuture<CertifiedReceipt> followUp = new CompletableFuture<>();
+    Function<CertifiedReceipt, CertifiedReceipt> unlessFollowUp =
+        proof -> {
+          if (proof.receipt().status() == Receipt.Status.FOLLOW_UP) {
+            followUp.complete(proof);
+            throw pruned("only a follow-up of it is kept");
+          }
+          return proof;
+        };
+    return client
+        .read(validator -> validator.receipt(id, 0).thenApply(unlessFollowUp))
+        .exceptionallyCompose(
+            thrown -> followUp.isDone() ? followUp : CompletableFuture.failedFuture(thrown));
+  }
+
+  /** What a wait brings, unless a search that starts a little later finds the final one first. */
+  CompletableFuture<CertifiedReceipt> receipt(Hash id, CompletableFuture<CertifiedReceipt> waited) {
+    CompletableFuture<CertifiedReceipt> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> isSearchDue =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, WAIT_ALONE_MS, TimeUnit.MILLISECONDS);
+    Consumer<CertifiedReceipt> ifFinal =
+        proof -> {
+          if (proof.receipt().status().isFinal()) {
+            result.complete(proof);
+          }
+        };
+    CompletableFuture<Void> waitOver =
+        waited.thenAccept(ifFinal).whenComplete((_, _) -> isSearchDue.complete(true));
+    CompletableFuture<Void> searchOver =
+        isSearchDue.thenCompose(_ -> (result.isDone() ? result : receipt(id)).thenAccept(ifFinal));
+    return result.applyToEither(
+        CompletableFuture.allOf(waitOver, searchOver)
+            .handle((_, _) -> result.isDone() ? result : waited)
+            .thenCompose(Function.identity()),
+        Function.identity());
+  }
+
+  /** Where one validator's history ends, an archive's goes on. */
+  CompletableFuture<History> history(Subject subject, String cursor, int limit) {
+    return client
+        .read(validator -> validator.history(subject, cursor, limit))
+        .thenCompose(
+            page ->
+                page.more() || page.retainedFromHeight() <= 1
+                    ? CompletableFuture.completedFuture(page)
+                    : olderThan(page, subject));
+  }
+
+  CompletableFuture<CertifiedRun> run(CertifiedReceipt last) {
+    if (!last.receipt().hasEarlier()) {
+      return CompletableFuture.completedFuture(new CertifiedRun(List.of(last)));
+    }
+    return gather(new ArrayList<>(List.of(last)));
+  }
+
+  private CompletableFuture<History> olderThan(History page, Subject subject) {
+    return client
+        .read(validator -> validator.history(subject, page.cursor(), 1))
+        .handle(
+            (older, _) ->
+                older == null || (older.items().isEmpty() && !older.more())
+                    ? page
+                    : new History(page.items(), page.cursor(), true, older.retainedFromHeight()));
+  }
+
+  private CompletableFuture<CertifiedRun> gather(List<CertifiedReceipt> newestFirst) {
+    Receipt oldest = newestFirst.getLast().receipt();
+    if (!oldest.hasEarlier()) {
+      return CompletableFuture.completedFuture(
+          new CertifiedRun(List.copyOf(newestFirst.reversed())));
+    }
+    Subject run = Subject.deployment(oldest.id());
+    String below = oldest.height() + ".0";
+    return client
+        .read(
+            validator ->
+                validator
+                    .history(run, below, History.ITEMS_MAX)
+                    .thenApply(page -> before(oldest, page)))
+        .thenCompose(
+            earlier -> {
+              newestFirst.addAll(earlier);
+              return gather(newestFirst);
+            });
+  }
+
+  /** Those of a page that lead, with none left out, to a receipt. There must be one. */
+  private static List<CertifiedReceipt> before(Receipt receipt, History page) {
+    List<CertifiedReceipt> earlier = new ArrayList<>();
+    for (History.Item item : page.items()) {
+      if (!(earlier.isEmpty() ? receipt : earlier.getLast().receipt())
+          .follows(item.receipt().receipt())) {
+        break;
+      }
+      earlier.add(item.receipt());
+    }
+    if (earlier.isEmpty()) {
+      throw pruned("no validator gave the run's receipt before height " + receipt.height());
+    }
+    return earlier;
+  }
+
+  private static ApiException pruned(String message) {
+    return new ApiException(new Problem(ErrorCode.PRUNED, message));
+  }
+}
