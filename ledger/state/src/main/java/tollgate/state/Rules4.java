@@ -12,7 +12,11 @@ import tollgate.state.store.Store;
 /** The current rules. */
 public record Rules4(Budget budget, Tariff tariff) implements Rules {
   /** At the price of a development network. */
-  public static final Rules4 STANDARD = new Rules4(Budget.DEFAULT, Tariff.DEVELOPMENT);
+  public static final Rules4 STANDARD = at(Tariff.DEVELOPMENT);
+
+  public static Rules4 at(Tariff tariff) {
+    return new Rules4(Budget.DEFAULT, tariff);
+  }
 
   @Override
   public int version() {

@@ -20,12 +20,14 @@ import tollgate.crypto.Committee;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
+import tollgate.kernel.Tariff;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ReferenceRegions;
 import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
+import tollgate.node.genesis.Founding;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.host.UnpackedLibraries;
@@ -54,9 +56,13 @@ final class Node {
   private Node(NodeFiles files, Consumer<Throwable> halt) throws IOException {
     NodeConfig config = files.config();
     NetworkFile network = files.network();
-    Rulebook rulebook = files.rulebook();
-    data = files.openData();
     Genesis genesis = FirstBalances.read(config.network(), network.funding());
+    Tariff tariff =
+        network
+            .tariff()
+            .orElseGet(() -> Founding.usualTariff(genesis, Tariff.CAPACITY_BYTES_DEFAULT));
+    Rulebook rulebook = files.rulebook(tariff);
+    data = files.openData();
     Committee committee = network.newCommittee();
     loop = new ThreadLoop(halt);
 

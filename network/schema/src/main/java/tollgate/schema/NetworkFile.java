@@ -18,10 +18,12 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
+import tollgate.kernel.Tariff;
 
 /**
  * The public description of a network. It holds no secret, and is all that a client trusts.
  *
+ * @param tariff absent in the file of a network that was founded before rules 4
  * @param validators in committee order
  * @param remoteRegions regions far from the rest, whose validators never lead
  */
@@ -29,6 +31,7 @@ public record NetworkFile(
     Hash networkId,
     long epoch,
     Funding funding,
+    Optional<Tariff> tariff,
     FirstRules firstRules,
     List<Seat> validators,
     Set<String> remoteRegions) {
@@ -90,9 +93,16 @@ public record NetworkFile(
     checkRemote(remoteRegions, validators.stream().map(seat -> seat.member().region()).toList());
   }
 
-  /** A network that is founded with this release. */
+  /** A network that is founded with this release, at the development price. */
   public NetworkFile(Hash networkId, long epoch, Funding funding, List<Seat> validators) {
-    this(networkId, epoch, funding, FirstRules.CURRENT, validators, Set.of());
+    this(
+        networkId,
+        epoch,
+        funding,
+        Optional.of(Tariff.DEVELOPMENT),
+        FirstRules.CURRENT,
+        validators,
+        Set.of());
   }
 
   /** Reads a network file, or the one in a folder. */
@@ -107,6 +117,7 @@ public record NetworkFile(
         json.get("networkId").hash(),
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
+        json.find("storage").map(NetworkFile::readTariff),
         FirstRules.fromJson(json),
         json.get("validators").list(Seat::fromJson),
         Set.copyOf(
@@ -125,7 +136,9 @@ public record NetworkFile(
             "epoch",
             epoch,
             "funding",
-            funding);
+            funding,
+            "storage",
+            tariff);
     json.putAll(firstRules.toJson());
     json.putAll(
         Json.object(
@@ -142,11 +155,16 @@ public record NetworkFile(
   }
 
   public NetworkFile withValidators(List<Seat> seats) {
-    return new NetworkFile(networkId, epoch, funding, firstRules, seats, remoteRegions);
+    return new NetworkFile(networkId, epoch, funding, tariff, firstRules, seats, remoteRegions);
   }
 
   public NetworkFile withRemoteRegions(Set<String> regions) {
-    return new NetworkFile(networkId, epoch, funding, firstRules, validators, regions);
+    return new NetworkFile(networkId, epoch, funding, tariff, firstRules, validators, regions);
+  }
+
+  public NetworkFile withTariff(Tariff other) {
+    return new NetworkFile(
+        networkId, epoch, funding, Optional.of(other), firstRules, validators, remoteRegions);
   }
 
   public Domain domain() {
@@ -166,6 +184,7 @@ public record NetworkFile(
       out.bytes(member.voteKey().array()).text(member.region());
     }
     remoteRegions.forEach(region -> out.text("remote").text(region));
+    tariff.ifPresent(it -> out.text("storage").nat(it.tokensPerUnit()).nat(it.capacityBytes()));
     return firstRules.encode(out).digest();
   }
 
@@ -187,6 +206,14 @@ public record NetworkFile(
     }
     if (3 * regions.stream().filter(remote::contains).count() >= regions.size()) {
       throw new MalformedException("remote regions must hold under a third of the validators");
+    }
+  }
+
+  private static Tariff readTariff(JsonValue json) {
+    try {
+      return new Tariff(json.get("tokensPerUnit").nat(), json.get("capacityBytes").nat());
+    } catch (IllegalArgumentException outOfRange) {
+      throw json.complaint("is out of range: " + outOfRange.getMessage());
     }
   }
 

@@ -3,6 +3,7 @@ package tollgate.node.config;
 import java.io.IOException;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
+import tollgate.kernel.Tariff;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
@@ -36,8 +37,8 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
   }
 
   /** Refuses a network whose rules this release does not have. */
-  public Rulebook rulebook() {
-    return Rulebooks.of(network.firstRules(), System.currentTimeMillis());
+  public Rulebook rulebook(Tariff tariff) {
+    return Rulebooks.of(network.firstRules(), tariff, System.currentTimeMillis());
   }
 
   public VoteMark voteMark() {

@@ -1,6 +1,7 @@
 package tollgate.node.config;
 
 import java.time.Instant;
+import tollgate.kernel.Tariff;
 import tollgate.node.host.SetupException;
 import tollgate.rules3.Rules3;
 import tollgate.schema.FirstRules;
@@ -11,9 +12,10 @@ import tollgate.state.Rules4;
 final class Rulebooks {
   private Rulebooks() {}
 
-  static Rulebook of(FirstRules first, long nowMs) {
+  static Rulebook of(FirstRules first, Tariff tariff, long nowMs) {
+    Rulebook current = Rulebook.of(Rules4.at(tariff));
     if (first.version() > 3) {
-      return Rulebook.of(Rulebook.CURRENT.get(first.version()));
+      return Rulebook.of(current.get(first.version()));
     }
     long fromMs = first.reachedRules3Ms().orElse(Long.MAX_VALUE);
     if (fromMs > nowMs) {
@@ -26,6 +28,6 @@ final class Rulebooks {
                       ? "set rules3FromMs in every network file"
                       : "wait for its rules3FromMs (" + Instant.ofEpochMilli(fromMs) + ")"));
     }
-    return Rulebook.of(Rules3.from(fromMs), Rules4.STANDARD);
+    return Rulebook.of(Rules3.from(fromMs), current.first());
   }
 }

@@ -10,7 +10,9 @@ import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
+import tollgate.kernel.Tariff;
 import tollgate.node.config.Addresses;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
@@ -25,7 +27,7 @@ public final class Founding {
    * the same members holds in this one.
    */
   public static NetworkFile found(
-      Path folder, List<Seat> seats, Set<String> remoteRegions, Genesis genesis)
+      Path folder, List<Seat> seats, Set<String> remoteRegions, Genesis genesis, Tariff tariff)
       throws IOException {
     Committee.checkKeys(seats.stream().map(Seat::member).toList());
     checkDistinct(seats);
@@ -33,7 +35,20 @@ public final class Founding {
     new SecureRandom().nextBytes(id);
     Files.createDirectories(folder);
     return new NetworkFile(Hash.read(id, 0), 0, FirstBalances.write(folder, genesis), seats)
+        .withTariff(tariff)
         .withRemoteRegions(remoteRegions);
+  }
+
+  /**
+   * The price that a network gets if its founders name none, and if it was founded before there was
+   * one. Where anyone can derive the keys to the tokens, no price could guard the disks.
+   */
+  public static Tariff usualTariff(Genesis genesis, long capacityBytes) {
+    if (genesis.development() != null) {
+      return new Tariff(Tariff.DEVELOPMENT.tokensPerUnit(), capacityBytes);
+    }
+    long supply = genesis.balances().stream().mapToLong(Amount::tokens).sum();
+    return Tariff.lockingHalfOf(supply, capacityBytes);
   }
 
   private static void checkDistinct(List<Seat> seats) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tollgate.crypto.Member;
+import tollgate.kernel.Tariff;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
@@ -66,11 +67,15 @@ public final class Devnet {
 
   /** Opens the network in a folder, whatever its shape, or else creates one there. */
   public static Devnet openOrCreate(Path folder, Shape shape) throws IOException {
+    return openOrCreate(folder, shape, Tariff.DEVELOPMENT);
+  }
+
+  public static Devnet openOrCreate(Path folder, Shape shape, Tariff tariff) throws IOException {
     Genesis genesis = Genesis.forDevelopment(shape.purses());
     Files.createDirectories(folder);
     try (FileChannel _ = lock(folder)) {
       if (!exists(folder)) {
-        create(folder, shape, genesis);
+        create(folder, shape, genesis, tariff);
       }
     }
     return open(folder);
@@ -179,7 +184,8 @@ public final class Devnet {
   }
 
   /** The network file is written last, so a folder that has one is complete. */
-  private static void create(Path folder, Shape shape, Genesis genesis) throws IOException {
+  private static void create(Path folder, Shape shape, Genesis genesis, Tariff tariff)
+      throws IOException {
     if (Files.exists(folder.resolve(ValidatorProcess.nameOf(0)))) {
       throw new SetupException(
           "damaged-devnet",
@@ -203,7 +209,7 @@ public final class Devnet {
             .map(seat -> seat.member().region())
             .filter(ReferenceRegions.REMOTE::equals)
             .collect(Collectors.toSet());
-    NetworkFile network = Founding.found(folder, seats, remote, genesis);
+    NetworkFile network = Founding.found(folder, seats, remote, genesis, tariff);
     for (NodeConfig config : configs) {
       NodeFiles.read(config, network).format();
     }

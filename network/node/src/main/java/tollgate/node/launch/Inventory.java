@@ -12,6 +12,7 @@ import java.util.Set;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Member;
+import tollgate.kernel.Tariff;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.FirstBalances;
@@ -57,7 +58,8 @@ public record Inventory(List<Machine> machines) {
    * Writes the network file, and a {@link HostFolder} for each machine under {@code hosts/}. A
    * machine's validators take two ports each, for peers and for the API, from the base port up.
    */
-  public NetworkFile write(Path folder, int basePort, Set<String> remoteRegions, Genesis genesis)
+  public NetworkFile write(
+      Path folder, int basePort, Set<String> remoteRegions, Genesis genesis, Tariff tariff)
       throws IOException {
     int ports = 2 * machines.stream().mapToInt(Machine::validators).max().orElseThrow();
     if (basePort < 1 || basePort > Addresses.PORT_MAX + 1 - ports) {
@@ -83,7 +85,7 @@ public record Inventory(List<Machine> machines) {
         seats.add(new Seat(member, host + port, URI.create("http://" + host + (port + 1))));
       }
     }
-    NetworkFile network = Founding.found(folder, seats, remoteRegions, genesis);
+    NetworkFile network = Founding.found(folder, seats, remoteRegions, genesis, tariff);
     TextFile.create(folder.resolve(NetworkFile.NAME), network.toText());
     // Hard links cost no room here, and become plain files wherever a folder is copied.
     for (String name : List.of(NetworkFile.NAME, FirstBalances.NAME)) {

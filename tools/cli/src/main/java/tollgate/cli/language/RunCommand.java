@@ -20,6 +20,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
+import tollgate.cli.TariffOptions;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
@@ -60,6 +61,7 @@ final class RunCommand implements Action {
   long startMs;
 
   @Mixin ProofOptions options;
+  @Mixin TariffOptions storage;
 
   /** The purses of the genesis. */
   private final List<Hash> funded = new ArrayList<>(List.of(Cast.address("dev:0")));
@@ -79,7 +81,7 @@ final class RunCommand implements Action {
     }
     // A file's purses are known only once it is proved, which may need the files before it to have
     // run. Tokens come from the genesis alone, so a purse that it lacks means starting again.
-    Sandbox sandbox = new Sandbox(funded, startMs);
+    Sandbox sandbox = new Sandbox(funded, startMs, storage.orDevelopment());
     List<Receipt> receipts = new ArrayList<>();
     while (receipts.size() < sources.size()) {
       Optional<Receipt> receipt =
@@ -87,7 +89,7 @@ final class RunCommand implements Action {
       if (receipt.isPresent()) {
         receipts.add(receipt.get());
       } else {
-        sandbox = new Sandbox(funded, startMs);
+        sandbox = new Sandbox(funded, startMs, storage.orDevelopment());
         receipts.clear();
       }
     }

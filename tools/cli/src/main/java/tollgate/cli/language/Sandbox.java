@@ -13,6 +13,7 @@ import tollgate.crypto.SigningKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
@@ -27,6 +28,8 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.Cut;
 import tollgate.state.Ledger;
+import tollgate.state.Rulebook;
+import tollgate.state.Rules4;
 
 /** A ledger in memory with a clock of its own, so that the same files always give the same hash. */
 final class Sandbox {
@@ -48,8 +51,9 @@ final class Sandbox {
   private final List<Receipt> followUps = new ArrayList<>();
   private long timeMs;
 
-  Sandbox(List<Hash> purses, long startMs) {
-    ledger = Ledger.create(Genesis.of(purses.stream().map(it -> new Amount(it, BALANCE)).toList()));
+  Sandbox(List<Hash> purses, long startMs, Tariff tariff) {
+    Genesis genesis = Genesis.of(purses.stream().map(it -> new Amount(it, BALANCE)).toList());
+    ledger = Ledger.create(genesis, Rulebook.of(Rules4.at(tariff)));
     timeMs = startMs;
   }
 

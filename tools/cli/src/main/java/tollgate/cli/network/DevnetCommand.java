@@ -3,6 +3,7 @@ package tollgate.cli.network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -11,6 +12,8 @@ import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.TariffOptions;
+import tollgate.kernel.Tariff;
 import tollgate.node.launch.Devnet;
 import tollgate.node.launch.Devnet.Shape;
 import tollgate.schema.Json;
@@ -36,14 +39,18 @@ final class DevnetCommand {
       description = "Creates a network if there is none, and starts the validators not running.")
   static final class Up extends InFolder {
     @Mixin ShapeOptions shape;
+    @Mixin TariffOptions storage;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for them.")
     @Nullable Integer timeoutSeconds;
 
     @Override
     public int run(Console console) throws IOException, InterruptedException {
-      Devnet devnet = Devnet.openOrCreate(dir, shape.or(Shape.SMALL));
-      if (!shape.or(devnet.shape()).equals(devnet.shape())) {
+      Tariff tariff = storage.orDevelopment();
+      Devnet devnet = Devnet.openOrCreate(dir, shape.or(Shape.SMALL), tariff);
+      boolean hasOtherTariff =
+          storage.isGiven() && !devnet.network().tariff().equals(Optional.of(tariff));
+      if (hasOtherTariff || !shape.or(devnet.shape()).equals(devnet.shape())) {
         console.progress(dir + " already holds a network of another shape, which is kept");
       }
       devnet.startMissing();

@@ -3,12 +3,17 @@ package tollgate.cli.network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.TariffOptions;
+import tollgate.kernel.Tariff;
 import tollgate.node.genesis.BalanceSheet;
+import tollgate.node.genesis.Founding;
 import tollgate.protocol.Amount;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
@@ -40,6 +45,12 @@ final class FundingOptions {
       description = "For tests: also fund N purses whose keys anyone can derive.")
   @Nullable Integer purses;
 
+  @Mixin TariffOptions storage;
+
+  Tariff tariff(Genesis genesis) {
+    return storage.or(capacityBytes -> Founding.usualTariff(genesis, capacityBytes));
+  }
+
   Genesis genesis() throws IOException {
     if (balances == null && purses == null) {
       throw Failure.usage("a network needs tokens: give --balances, or --purses for a test");
@@ -66,6 +77,8 @@ final class FundingOptions {
             + (development == null ? 0 : development.supply());
     Path file = folder.resolve(NetworkFile.NAME);
     int validators = network.validators().size();
+    Tariff tariff = network.tariff().orElseThrow();
+    double share = (double) tariff.tokensPerUnit() * Tariff.units(tariff.capacityBytes()) / supply;
     console.result(
         Json.object(
             "network", file,
@@ -73,8 +86,22 @@ final class FundingOptions {
             "fingerprint", network.fingerprint(),
             "validators", validators,
             "purses", purses,
-            "supply", supply),
-        "Wrote %s: %d validators, and %d tokens in %d purses.\nFingerprint %s"
-            .formatted(file, validators, supply, purses, network.fingerprint()));
+            "supply", supply,
+            "storage", tariff),
+        String.format(
+            Locale.ROOT,
+            """
+            Wrote %s: %d validators, and %d tokens in %d purses.
+            The deposit is %d for each %d bytes. Filling its %d MiB would lock up %.3g%% of the supply.
+            Fingerprint %s""",
+            file,
+            validators,
+            supply,
+            purses,
+            tariff.tokensPerUnit(),
+            Tariff.UNIT_BYTES,
+            tariff.capacityBytes() >> 20,
+            100 * share,
+            network.fingerprint()));
   }
 }

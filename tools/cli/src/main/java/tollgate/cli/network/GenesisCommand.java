@@ -41,7 +41,8 @@ final class GenesisCommand implements Action {
       seats.add(Card.read(card));
     }
     Genesis genesis = funding.genesis();
-    NetworkFile network = Founding.found(out, seats, remote.regions, genesis);
+    NetworkFile network =
+        Founding.found(out, seats, remote.regions, genesis, funding.tariff(genesis));
     TextFile.create(file, network.toText());
     FundingOptions.report(console, out, network, genesis);
     return OK;

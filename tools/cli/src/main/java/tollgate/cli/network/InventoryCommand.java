@@ -44,7 +44,10 @@ final class InventoryCommand implements Action {
     Genesis genesis = funding.genesis();
     Inventory inventory = Inventory.read(file, perHost);
     FundingOptions.report(
-        console, out, inventory.write(out, basePort, remote.regions, genesis), genesis);
+        console,
+        out,
+        inventory.write(out, basePort, remote.regions, genesis, funding.tariff(genesis)),
+        genesis);
     return OK;
   }
 }
