@@ -138,8 +138,9 @@ class UserCommandsTest {
   void aNewAddressIsPaidHoweverItIsWritten() throws IOException {
     desk.run("key new fresh.key");
     String address = addressOf("fresh.key");
-    String source = "let @s <- draw(payer, 8) in { deposit(s, \"%s\".toAddress()) }";
-    Files.writeString(desk.folder().resolve("gift.rho"), source.formatted(address));
+    String source =
+        "let @s <- draw(payer, 8) in { deposit(s, \"%s\".toAddress()) }".formatted(address);
+    Files.writeString(desk.folder().resolve("gift.rho"), source);
     String rows = "[(%1$s,1),(\"%1$s\",2),(\"%1$s\".toAddress(),4)]".formatted(address);
     for (String command :
         List.of(
@@ -156,8 +157,9 @@ class UserCommandsTest {
   @Test
   void aNewAddressInHexadecimalIsPaidOnceThatIsAskedFor() throws IOException {
     Hash hex = Hash.ofText("a new address");
-    String source = "let @s <- draw(payer, 8) in { deposit(s, \"%s\".hexToBytes()) }";
-    Files.writeString(desk.folder().resolve("hex.rho"), source.formatted(hex));
+    String source =
+        "let @s <- draw(payer, 8) in { deposit(s, \"%s\".hexToBytes()) }".formatted(hex);
+    Files.writeString(desk.folder().resolve("hex.rho"), source);
     assertThat(desk.run("deploy hex.rho --json").errorCode()).isEqualTo("new-address");
     String command = "transfer 5 --from dev:72 --validator 0 --to " + hex;
     assertThat(desk.run(command).err()).contains("--accept-hex");
