@@ -25,6 +25,7 @@ public final class Store {
   private final Cache cache;
   private final Tree tree;
   private final Cleaner cleaner;
+  private final Paths paths = new Paths();
   private long purseTotal;
   private long height;
   private long committedChangedBytes;
@@ -79,7 +80,9 @@ public final class Store {
 
   public long[] balances(List<Hash> addresses) {
     long[] balances = new long[addresses.size()];
-    Arrays.setAll(balances, i -> balance(addresses.get(i)));
+    Hash[] keys = purseKeys(addresses);
+    paths.forEach(
+        tree, PURSES, keys, i -> balances[i] = balanceIn(tree.pageOf(PURSES, keys[i]), keys[i]));
     return balances;
   }
 
@@ -88,11 +91,10 @@ public final class Store {
     moveAt(StateTree.purseKey(address), debit, credit);
   }
 
-  /** {@link #move} for each address. */
+  /** {@link #move} for each address, faster. */
   public void moveAll(List<Hash> addresses, long[] debits, long[] credits) {
-    for (int i = 0; i < debits.length; i++) {
-      move(addresses.get(i), debits[i], credits[i]);
-    }
+    Hash[] keys = purseKeys(addresses);
+    paths.forEach(tree, PURSES, keys, i -> moveAt(keys[i], debits[i], credits[i]));
   }
 
   /** Credits any number of purses, in bounded memory and a few passes over the disk. */
@@ -143,11 +145,11 @@ public final class Store {
     write(Write.of(new Part(kind, key, 0), null));
   }
 
-  /** {@link #put} or {@link #remove} for each key. */
+  /** {@link #put} or {@link #remove} for each key, faster. */
   public void writeAll(RecordWrites all) {
-    for (Write write : all.writes) {
-      write(write);
-    }
+    Hash[] keys = new Hash[all.writes.length];
+    Arrays.setAll(keys, i -> all.writes[i].treeKey());
+    paths.forEach(tree, RECORDS, keys, i -> write(all.writes[i]));
   }
 
   /** Dates the changes that follow, so that a peer can be sent only what it lacks. */
@@ -177,6 +179,12 @@ public final class Store {
 
   Branch root() {
     return tree.root();
+  }
+
+  private static Hash[] purseKeys(List<Hash> addresses) {
+    Hash[] keys = new Hash[addresses.size()];
+    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
+    return keys;
   }
 
   private void moveAt(Hash key, long debit, long credit) {
