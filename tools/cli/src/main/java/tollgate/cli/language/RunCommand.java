@@ -28,6 +28,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
+import tollgate.protocol.WholeRun;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
 import tollgate.prover.Proof;
@@ -82,23 +83,22 @@ final class RunCommand implements Action {
     // A file's purses are known only once it is proved, which may need the files before it to have
     // run. Tokens come from the genesis alone, so a purse that it lacks means starting again.
     Sandbox sandbox = new Sandbox(funded, startMs, storage.orDevelopment());
-    List<Receipt> receipts = new ArrayList<>();
-    while (receipts.size() < sources.size()) {
-      Optional<Receipt> receipt =
-          deploy(sources.get(receipts.size()), receipts.size() + 1, sandbox);
-      if (receipt.isPresent()) {
-        receipts.add(receipt.get());
+    List<WholeRun> runs = new ArrayList<>();
+    while (runs.size() < sources.size()) {
+      Optional<WholeRun> run = deploy(sources.get(runs.size()), runs.size() + 1, sandbox);
+      if (run.isPresent()) {
+        runs.add(run.get());
       } else {
         sandbox = new Sandbox(funded, startMs, storage.orDevelopment());
-        receipts.clear();
+        runs.clear();
       }
     }
     requireUsed("--arg ", arguments);
     requireUsed("--purse ", owners);
     sandbox.fireTimers();
-    report(console, receipts, sandbox);
+    report(console, runs, sandbox);
     boolean isClean =
-        receipts.stream().allMatch(it -> it.status() == Receipt.Status.EXECUTED)
+        runs.stream().allMatch(it -> it.last().status() == Receipt.Status.EXECUTED)
             && sandbox.followUps().stream().allMatch(it -> it.effects().faults().isEmpty());
     return isClean ? OK : BAD_RESULT;
   }
@@ -124,7 +124,7 @@ final class RunCommand implements Action {
   }
 
   /** Returns nothing if the run must start again. */
-  private Optional<Receipt> deploy(SourceFile source, int number, Sandbox sandbox)
+  private Optional<WholeRun> deploy(SourceFile source, int number, Sandbox sandbox)
       throws IOException {
     Proof proof = prove(source, sandbox).orElse(null);
     if (proof == null) {
@@ -194,12 +194,12 @@ final class RunCommand implements Action {
     }
   }
 
-  private void report(Console console, List<Receipt> receipts, Sandbox sandbox) {
+  private void report(Console console, List<WholeRun> runs, Sandbox sandbox) {
     Map<Hash, Path> fileOf = new LinkedHashMap<>();
     List<String> lines = new ArrayList<>();
-    for (int i = 0; i < receipts.size(); i++) {
-      fileOf.put(receipts.get(i).id(), files.get(i));
-      lines.add(files.get(i) + ": " + ReceiptText.of(receipts.get(i)));
+    for (int i = 0; i < runs.size(); i++) {
+      fileOf.put(runs.get(i).last().id(), files.get(i));
+      lines.add(files.get(i) + ": " + ReceiptText.of(runs.get(i)));
     }
     sandbox.followUps().forEach(it -> lines.add(fileOf.get(it.id()) + ": " + ReceiptText.of(it)));
     Supply supply = sandbox.checkpoint().supply();
@@ -213,7 +213,7 @@ final class RunCommand implements Action {
                 count(supply.spent())));
     console.result(
         Json.object(
-            "receipts", receipts.stream().map(Shapes::of).toList(),
+            "receipts", runs.stream().map(Shapes::of).toList(),
             "followUps", sandbox.followUps().stream().map(Shapes::of).toList(),
             "stateHash", sandbox.checkpoint().stateRoot(),
             "supply", supply),

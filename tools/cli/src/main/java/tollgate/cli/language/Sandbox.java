@@ -25,6 +25,7 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.WholeRun;
 import tollgate.protocol.Window;
 import tollgate.state.Cut;
 import tollgate.state.Ledger;
@@ -49,6 +50,7 @@ final class Sandbox {
   private final Ledger ledger;
   private final List<Published> published = new ArrayList<>();
   private final List<Receipt> followUps = new ArrayList<>();
+  private final List<Receipt> run = new ArrayList<>();
   private long timeMs;
 
   Sandbox(List<Hash> purses, long startMs, Tariff tariff) {
@@ -63,13 +65,14 @@ final class Sandbox {
   }
 
   /** Runs a deployment to its final receipt. */
-  Receipt deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
+  WholeRun deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey signer : signers) {
       deployment = deployment.signedBy(signer);
     }
     Authorized authorized = Authorized.check(deployment, DOMAIN).orThrow();
     Admitted.check(authorized, program).orThrow();
+    run.clear();
     Optional<Receipt> receipt =
         cut(List.of(new Cut.Lane(0, List.of(new Cut.Entry(authorized, program)))));
     while (receipt.isEmpty()) {
@@ -84,7 +87,7 @@ final class Sandbox {
           .ifPresent(
               it -> published.add(new Published(new Import(name, it.deployment()), it.type())));
     }
-    return receipt.get();
+    return new WholeRun(run);
   }
 
   /** Moves the clock on to each timer and deadline in turn. */
@@ -108,6 +111,7 @@ final class Sandbox {
     timeMs += CUT_MS;
     List<Receipt> receipts = ledger.apply(cut).receipts();
     receipts.stream().filter(it -> it.status() == Receipt.Status.FOLLOW_UP).forEach(followUps::add);
+    receipts.stream().filter(it -> it.status() != Receipt.Status.FOLLOW_UP).forEach(run::add);
     return receipts.stream().filter(it -> it.status().isFinal()).findFirst();
   }
 

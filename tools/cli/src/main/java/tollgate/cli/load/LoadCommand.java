@@ -24,6 +24,8 @@ import tollgate.load.plan.Plan;
 import tollgate.load.record.Run;
 import tollgate.load.record.Share;
 import tollgate.load.report.Report;
+import tollgate.load.streams.Followers;
+import tollgate.load.streams.StreamReport;
 import tollgate.load.workload.Workload;
 import tollgate.schema.NetworkFile;
 
@@ -54,6 +56,8 @@ final class LoadCommand implements Action {
 
   @Mixin FloodOptions floodOptions;
 
+  @Mixin StreamOptions streamOptions;
+
   private record Request(Plan plan, Share share, Optional<FloodPlan> flood) {}
 
   @Override
@@ -61,16 +65,24 @@ final class LoadCommand implements Action {
     NetworkFile network = networkOption.read();
     Request request = request(network);
     Optional<FloodReport> flooded;
+    Optional<StreamReport> followed;
     try (Client client =
-        Client.open(network, Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS))) {
+            Client.open(network, Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS));
+        Followers followers = streamOptions.open(network, request.plan().population())) {
       flooded = send(request, client, console);
+      followed = Optional.ofNullable(followers).map(Followers::report);
     } catch (ExecutionException e) {
       throw new CompletionException(e.getCause());
     }
     Report report = Report.of(Run.read(List.of(history)));
     Map<String, @Nullable Object> json = ReportView.json(report);
     json.put("hostile", flooded);
-    console.result(json, ReportView.text(report) + flooded.map(ReportView::text).orElse(""));
+    json.put("streams", followed);
+    console.result(
+        json,
+        ReportView.text(report)
+            + flooded.map(ReportView::text).orElse("")
+            + followed.map(StreamOptions::text).orElse(""));
     return OK;
   }
 

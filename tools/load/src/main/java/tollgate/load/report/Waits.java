@@ -30,7 +30,7 @@ public record Waits(
   }
 
   /** The smallest value that at least {@code percent} in a hundred do not exceed; 0 of none. */
-  static double percentile(double[] sorted, int percent) {
+  public static double percentile(double[] sorted, int percent) {
     return sorted.length == 0
         ? 0
         : sorted[(int) Math.ceilDiv((long) sorted.length * percent, 100) - 1];
