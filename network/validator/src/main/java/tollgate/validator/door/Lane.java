@@ -72,7 +72,7 @@ public final class Lane {
     this.backlog = new Backlog(loop, lanes);
     this.mempool = new Mempool(loop, metrics, backlog);
     this.conduct = new LaneConduct(loop, lanes, metrics);
-    this.reputation = new Reputation(loop, conduct);
+    this.reputation = new Reputation(loop);
     this.throttle = new Throttle(host, lanes, reputation, metrics, this::offer);
   }
 

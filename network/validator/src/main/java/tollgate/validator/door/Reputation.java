@@ -27,7 +27,6 @@ final class Reputation {
   private record Shipped(int lane, Entry entry) {}
 
   private final Loop loop;
-  private final LaneConduct conduct;
   private final Manners manners = new Manners();
   private final Credits<Long> sources = new Credits<>();
 
@@ -40,9 +39,8 @@ final class Reputation {
   private final Programs programs = new Programs();
   private final Calm calm;
 
-  Reputation(Loop loop, LaneConduct conduct) {
+  Reputation(Loop loop) {
     this.loop = loop;
-    this.conduct = conduct;
     this.calm = new Calm(now());
   }
 
@@ -127,10 +125,6 @@ final class Reputation {
       for (Entry entry : block.entries()) {
         shipped.putIfAbsent(entry.id(), new Shipped(block.lane(), entry));
         shares.count(entry.authorized().payer());
-        long cost = Cost.ofEntry(entry);
-        if (cost > Cost.LIGHT_MAX) {
-          conduct.charge(block.lane(), cost);
-        }
       }
     }
     shares.onCutEnd(cut.checkpoint().timeMs());
@@ -150,7 +144,6 @@ final class Reputation {
       Hash id = dropped.entry().id();
       if (isWaste(dropped)) {
         // Anyone can copy a stranger's deployment, so copies do not count against its payer.
-        conduct.charge(dropped.lane(), Cost.TYPICAL);
         sourceOf.apply(id).ifPresent(source -> sources.charge(source, 4 * blame, now()));
       }
       if (dropped.reason() == Dropped.Reason.CROWDED_OUT) {
@@ -168,15 +161,12 @@ final class Reputation {
     Hash payer = shipped.entry().authorized().payer();
     long excess = Cost.ofSteps(Cost.stepsOf(receipt)) - Cost.LIGHT_MAX;
     if (receipt.refusal() != null) {
-      conduct.charge(shipped.lane(), blame);
       payers.chargeRefusal(payer, blame, nowMicros);
       source.ifPresent(known -> sources.chargeRefusal(known, blame, nowMicros));
     } else if (excess > 0) {
-      conduct.charge(shipped.lane(), Math.min(excess, Cost.MIDDLING_MAX));
       payers.charge(payer, excess, nowMicros);
       source.ifPresent(known -> sources.charge(known, excess, nowMicros));
     } else {
-      conduct.reward(shipped.lane(), nowMicros);
       payers.reward(payer, nowMicros);
       source.ifPresent(known -> sources.reward(known, nowMicros));
     }

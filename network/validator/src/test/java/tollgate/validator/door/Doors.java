@@ -32,9 +32,8 @@ final class Doors {
     FakeLoop loop = new FakeLoop(world);
     Host host = new Host(loop, null, null, world.random());
     Metrics metrics = new Metrics();
-    LaneConduct conduct = new LaneConduct(loop, size, metrics);
     for (int i = 0; i < size; i++) {
-      Reputation reputation = new Reputation(loop, conduct);
+      Reputation reputation = new Reputation(loop);
       seats.add(new Seat(reputation, new Throttle(host, size, reputation, metrics, () -> {})));
     }
   }

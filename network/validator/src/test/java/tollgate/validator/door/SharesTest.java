@@ -2,13 +2,8 @@ package tollgate.validator.door;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
-import tollgate.host.fake.FakeLoop;
-import tollgate.host.fake.World;
-import tollgate.validator.execution.CheckedBlock;
-import tollgate.validator.metrics.Metrics;
 
 /** The door's limits, each at its edge. */
 class SharesTest {
@@ -117,21 +112,6 @@ class SharesTest {
       shares.onCutEnd(period * PayerShares.PERIOD_MS);
     }
     assertThat(shares.fractionFor(BUSY)).isEqualTo(1);
-  }
-
-  @Test
-  void aLaneIsHeldBackForOneInvalidEntryOrForTooMuchWasteAndThenLetGo() {
-    World world = new World(1);
-    LaneConduct conduct = new LaneConduct(new FakeLoop(world), 4, new Metrics());
-    conduct.onChecked(new CheckedBlock(0, List.of(), 0));
-    conduct.onChecked(new CheckedBlock(1, List.of(), 1));
-    conduct.charge(2, LaneConduct.WASTE_BURST);
-    conduct.charge(3, LaneConduct.WASTE_BURST + 1);
-
-    world.runFor(LaneConduct.HOLD_MICROS - 1);
-    assertThat(conduct.heldBack()).containsExactly(1, 3);
-    world.runFor(1);
-    assertThat(conduct.heldBack()).isEmpty();
   }
 
   private static double fractionAfter(int own, int others) {
