@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance;
 
@@ -10,9 +11,21 @@ import tollgate.kernel.check.Instance;
  *
  * @param imports one for each import in the program's header, from {@link Machine#published}
  * @param signers their addresses. The first is the deployer, under whom it publishes
+ * @param company the joint purse that the signers speak for, if any
  */
 public record Accepted(
-    Hash id, Instance instance, List<Publication> imports, List<Hash> signers, Deposit deposit) {
+    Hash id,
+    Instance instance,
+    List<Publication> imports,
+    List<Hash> signers,
+    @Nullable Hash company,
+    Deposit deposit) {
+  /** One that speaks for its first signer alone. */
+  public Accepted(
+      Hash id, Instance instance, List<Publication> imports, List<Hash> signers, Deposit deposit) {
+    this(id, instance, imports, signers, null, deposit);
+  }
+
   public Accepted {
     if (signers.isEmpty()) {
       throw new IllegalArgumentException("a deployment needs a signer");

@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
 import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
+import tollgate.machine.state.Account;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
@@ -30,6 +34,7 @@ final class Activation implements Patterns.Slots {
   static final int MADE_BYTES_MAX = 512 * 1024;
 
   private static final int SPARE_SLOTS = 8;
+  private static final int LOOKED_UP_MAX = 16;
 
   /** What a {@code try} goes back to. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -38,22 +43,25 @@ final class Activation implements Patterns.Slots {
   private final Cut cut;
   private final Run run;
   private final Author author;
-  private final Hash caller;
+  private final Task.Work work;
   private final Stack hand;
   private final List<Effect> effects = new ArrayList<>();
   private @Nullable SequencedMap<Port.Id, Port> openPorts;
   private Value[] frame;
+  private final List<Hash> lookedUp = new ArrayList<>(0);
+  private @Nullable Hash caller;
+  private Proc term = Proc.NIL;
   private long steps;
   private long promised;
   private long namesMade;
   private long madeBytes;
   private int at = Position.NONE;
 
-  private Activation(Cut cut, Run run, Author author, Hash caller, Rope captures, Stack hand) {
+  private Activation(Cut cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
     this.cut = cut;
     this.run = run;
     this.author = author;
-    this.caller = caller;
+    this.work = work;
     this.hand = hand;
     this.frame = new Value[captures.size() + SPARE_SLOTS];
     for (int slot = 0; slot < captures.size(); slot++) {
@@ -66,17 +74,15 @@ final class Activation implements Patterns.Slots {
   static Activation of(Task.Work work, Run run, Cut cut) {
     if (work instanceof Task.Start start) {
       Author author = start.author();
-      return new Activation(cut, run, author, author.deployer(), start.frame(), start.hand());
+      return new Activation(cut, run, author, work, start.frame(), start.hand());
     }
     Task.Firing firing = (Task.Firing) work;
     Author author = firing.continuation().author();
-    List<Message> messages = firing.messages();
     Stack hand = firing.continuation().fuel();
     for (Message message : firing.taken()) {
       hand = hand.join(message.fuel());
     }
-    Hash caller = messages.isEmpty() ? author.deployer() : messages.getFirst().sender().deployer();
-    return new Activation(cut, run, author, caller, firing.continuation().values(), hand);
+    return new Activation(cut, run, author, work, firing.continuation().values(), hand);
   }
 
   Cut cut() {
@@ -91,8 +97,58 @@ final class Activation implements Patterns.Slots {
     return author;
   }
 
+  /** Outside any receive it is the deployer, unless someone else is running a quote. */
   Hash caller() {
+    if (caller == null) {
+      if (work instanceof Task.Start start
+          && start.site() instanceof Expr.Quote
+          && !run.deployment().equals(author.id())) {
+        throw new Fault(Fault.Reason.NO_RIGHT, "a quote that another runs has no caller");
+      }
+      caller =
+          work instanceof Task.Firing firing ? Callers.of(firing, cut.meter()) : author.deployer();
+    }
     return caller;
+  }
+
+  /** Whether it asked who was calling, and that was not its own deployer. */
+  boolean wasCalledByStranger() {
+    return caller != null && !caller.equals(author.deployer());
+  }
+
+  /** Notes the term that is being run. */
+  void enter(Proc proc) {
+    term = proc;
+  }
+
+  /** Whether it would have retired its program, whichever way it had gone on. */
+  boolean isBoundToRetire() {
+    return author.code().flow().isBoundToRetire(term);
+  }
+
+  /** Notes a key that was looked up in a map. */
+  void lookUp(Value key) {
+    if (Operands.isAddress(key) && lookedUp.size() < LOOKED_UP_MAX) {
+      lookedUp.add(Operands.address(key));
+    }
+  }
+
+  /** Those whom it has to do with: its variables' addresses, and the purses behind its run. */
+  Pool.Parties parties() {
+    cut.meter().charge(frame.length);
+    List<Hash> inFrame = new ArrayList<>();
+    for (Value value : frame) {
+      if (value != null && Operands.isAddress(value)) {
+        inFrame.add(Operands.address(value));
+      }
+    }
+    Account account = run.account();
+    List<Hash> purses = account == null ? List.of() : account.purses();
+    // One that is both is the caller, who takes out a share of their own more often than another's.
+    List<Hash> named = new ArrayList<>(purses.stream().filter(inFrame::contains).toList());
+    named.addAll(inFrame);
+    named.addAll(purses);
+    return new Pool.Parties(lookedUp, named);
   }
 
   /** The hand as it was at the start. */

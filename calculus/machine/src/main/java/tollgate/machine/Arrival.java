@@ -80,6 +80,9 @@ final class Arrival {
   private long searchTicks;
   private boolean isTaken;
 
+  /** Whether a receive would have taken the message from a sender who meant it. */
+  private boolean wasNotMeant;
+
   Arrival(Cut cut, Leftovers leftovers, Term term, Cursor cursor, Run run) {
     this.cut = cut;
     this.state = cut.state();
@@ -172,11 +175,25 @@ final class Arrival {
     if (outcome != Outcome.PASSED || isTaken || isParked()) {
       return outcome;
     }
+    if (wasNotMeant) {
+      return turnAway(Fault.Reason.NO_RIGHT, Callers.NOT_MEANT);
+    }
+    if (isOrphan(message)) {
+      return turnAway(Fault.Reason.NO_CONTRACT, "the program that made this name has retired");
+    }
     if (isCall) {
       return turnAway(Fault.Reason.NO_CONTRACT, "no contract on this published name matches");
     }
     state.add(message);
     return Outcome.PASSED;
+  }
+
+  /** Whether a message is for a name of another program, whose retirement is over. */
+  private boolean isOrphan(Message message) {
+    return message.port().anchor() instanceof Name name
+        && name.owner().serial() != message.sender().author()
+        && state.directory().retired(name.owner().id()) instanceof Term.Retired retired
+        && state.agenda().run(retired.byRun()) == null;
   }
 
   /** Takes a message past the continuations on its channel. Most are taken before being parked. */
@@ -322,7 +339,9 @@ final class Arrival {
         return false;
       }
     }
-    return true;
+    boolean isAdmitted = Callers.admits(continuation, bind, message);
+    wasNotMeant |= !isAdmitted;
+    return isAdmitted;
   }
 
   /** Queues the activation of a continuation whose messages have left their channels. */

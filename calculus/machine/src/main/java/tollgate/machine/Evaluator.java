@@ -118,6 +118,10 @@ final class Evaluator {
       case CALLER -> Value.of(activation.caller());
       case REGISTER -> register(x[0]);
       case LOOKUP -> lookUp(x[0]);
+      case GET, GET_OR_ELSE -> {
+        activation.lookUp(x[1]);
+        yield activation.cut().primitives().apply(op, x);
+      }
       default -> activation.cut().primitives().apply(op, x);
     };
   }

@@ -9,6 +9,7 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
 import tollgate.kernel.Steps;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
@@ -91,6 +92,7 @@ final class Interpreter {
   }
 
   private void run(Proc proc) {
+    activation.enter(proc);
     switch (proc) {
       case Proc.Par par -> {
         cut.meter().charge(par.parts().size());
@@ -132,7 +134,12 @@ final class Interpreter {
     activation.step(send.at(), Steps.SEND);
     Port port = Ports.forSend(channel, send.shape(), activation);
     for (int i = 0; i < fields.length; i++) {
-      Sorts.check(send.shape().fields().get(i), fields[i], i);
+      Sort assumed = send.shape().fields().get(i);
+      Sort real = port.shape().fields().get(i);
+      Sorts.check(assumed, fields[i], i);
+      if (assumed == Sort.Basic.ANY && real != assumed) {
+        Sorts.check(real, fields[i], i);
+      }
     }
     long toll = amount(port.shape().toll(), field -> fields[field].size());
     activation.add(new Effect.Send(send, port, Rope.of(fields), toll, timeOf(time)));
@@ -205,10 +212,22 @@ final class Interpreter {
       activation.bind(split.slot(), stack);
       return split.tooFew();
     }
-    Stack.Halves halves = stack.split(amount);
+    Stack.Halves halves = halves(stack, amount, split);
     activation.bind(split.slot(), halves.first());
     activation.bind(split.slot() + 1, halves.rest());
     return split.enough();
+  }
+
+  private Stack.Halves halves(Stack stack, long amount, Proc.Split split) {
+    if (stack.runCount() <= 1) {
+      return stack.split(amount);
+    }
+    if (!author.code().flow().givesRest(split)) {
+      return Pool.take(stack, amount, activation.parties(), cut.meter());
+    }
+    Stack.Halves given =
+        Pool.take(stack, stack.tokens() - amount, activation.parties(), cut.meter());
+    return new Stack.Halves(given.rest(), given.first());
   }
 
   private Proc fund(Proc.Fund fund) {

@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.List;
+import java.util.Objects;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Recent;
@@ -34,7 +35,14 @@ final class Launcher {
     Code code = codeOf(instance.program());
     Deposit deposit = deployment.deposit();
     Author author =
-        new Author(serial, id, code, deployment.signers(), instance.labels(), deposit.growth());
+        new Author(
+            serial,
+            id,
+            code,
+            deployment.signers(),
+            deployment.company(),
+            instance.labels(),
+            deposit.growth());
     run.addNames(instance.labels().size());
     cut.state().add(run);
     cut.books().turnTo(run);
@@ -77,9 +85,10 @@ final class Launcher {
     for (Header.Open open : header.opens()) {
       frame[slot++] = author.code().constant(open.name());
     }
+    Hash owner = Objects.requireNonNullElse(author.company(), author.deployer());
     for (int i = 0; i < header.draws().size(); i++) {
       Hash purse = purses.get(header.draws().get(i).purse());
-      frame[slot++] = Stack.of(author.id(), purse, instance.drawAmount(i));
+      frame[slot++] = Stack.of(author.id(), purse, owner, instance.drawAmount(i));
     }
     return Rope.of(frame);
   }

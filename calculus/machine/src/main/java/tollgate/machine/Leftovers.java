@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
@@ -29,11 +30,13 @@ final class Leftovers {
   private final Cut cut;
   private final State state;
   private final Directory directory;
+  private final Exits exits;
 
   Leftovers(Cut cut) {
     this.cut = cut;
     this.state = cut.state();
     this.directory = state.directory();
+    this.exits = new Exits(state);
   }
 
   /** Notes that a run has seen a term's values. If another open run made it, its names escaped. */
@@ -79,6 +82,30 @@ final class Leftovers {
         && (retired.byRun() == run.serial() || state.agenda().run(retired.byRun()) == null)) {
       run.retiring().add(author.serial());
     }
+  }
+
+  /**
+   * Sees that a fault does not keep a program from retiring, since all that it holds would stay. A
+   * fault that may be the code's way to refuse a stranger, or a caller's mistake, ends nothing.
+   */
+  void noteFault(Activation activation, Task.Work work) {
+    Author author = activation.author();
+    if (activation.wasCalledByStranger() || (work instanceof Task.Start start && start.isRoot())) {
+      return;
+    }
+    exits.noteFault(author, activation.run().deployment());
+    if (work instanceof Task.Firing(Continuation continuation, _)) {
+      exits.noteLost(continuation);
+      boolean isOwnRun = activation.run().deployment().equals(author.id());
+      if (activation.isBoundToRetire() && (isOwnRun || !continuation.site().mayBeRetried())) {
+        retire(author, activation.run());
+      }
+    }
+  }
+
+  /** The programs that faults have left with no way to retire since this was last asked. */
+  List<Exits.Faulted> takeStranded() {
+    return exits.takeStranded();
   }
 
   void forgetOldRetirements() {
@@ -128,7 +155,7 @@ final class Leftovers {
       if (next == null) {
         run.setStage(Run.Stage.SWEPT);
       } else if (reach.isGarbage(next)) {
-        drop(next);
+        dropUnreachable(next);
       }
     }
   }
@@ -142,6 +169,13 @@ final class Leftovers {
       }
       state.remove(oldest);
     }
+  }
+
+  void dropUnreachable(Term term) {
+    if (term instanceof Continuation continuation) {
+      exits.noteLost(continuation);
+    }
+    drop(term);
   }
 
   private void drop(Term term) {

@@ -64,7 +64,8 @@ public final class Machine {
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
     Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
-    return commit(cut, new Scheduler(cut, budget).run(accepted, launcher));
+    Scheduler scheduler = new Scheduler(cut, budget);
+    return commit(cut, scheduler.run(accepted, launcher), scheduler.collector());
   }
 
   /**
@@ -133,9 +134,9 @@ public final class Machine {
         : Optional.empty();
   }
 
-  /** The tasks in the carry queue. */
+  /** The tasks in the carry queue. Names that the collector has yet to look into count as one. */
   public int carried() {
-    return state.agenda().tasks();
+    return state.agenda().tasks() + (state.references().oldestSuspect() == null ? 0 : 1);
   }
 
   /** How many deployments the next cut may accept. */
@@ -193,17 +194,33 @@ public final class Machine {
     return Census.of(state);
   }
 
-  private Outcome commit(Cut cut, Pacing pacing) {
+  /** Commits again. A record that this cut wrote and then dropped was never stored. */
+  private void commitInto(Map<Hash, byte @Nullable []> records, Counters counters) {
+    for (var change : state.commit(counters).entrySet()) {
+      if (change.getValue() == null && records.get(change.getKey()) != null) {
+        records.remove(change.getKey());
+      } else {
+        records.put(change.getKey(), change.getValue());
+      }
+    }
+  }
+
+  private Outcome commit(Cut cut, Pacing pacing, Collector collector) {
     Books books = cut.books();
     cut.deposits().carry();
     long ticks = cut.slice().ticks();
     Map<Hash, byte @Nullable []> records = state.commit(state.counters());
+    // The collector knows names from the records written, so the two take turns.
+    while (collector.collect()) {
+      cut.deposits().carry();
+      commitInto(records, state.counters());
+    }
     cut.placeholders().settle(this::held);
     List<Progress> progress = books.progress();
     Counters counters = books.close(heldByPurse, cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     heldByRunning = null;
-    records.putAll(state.commit(counters));
+    commitInto(records, counters);
     List<Outcome.Change> changes = new ArrayList<>(records.size());
     records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings(), ticks);

@@ -1,7 +1,10 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
+import java.util.List;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Port;
 import tollgate.machine.value.Bundle;
@@ -25,10 +28,27 @@ final class Ports {
       throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be sent on");
     }
     Port port = find(Bundle.open(channel), assumed, activation);
-    if (!port.shape().allowsSend(assumed)) {
-      throw new Fault(Fault.Reason.WRONG_TYPE, "this name takes other fields or a higher toll");
+    Shape real = port.shape();
+    if (!assumed.toll().covers(real.toll())) {
+      String detail =
+          "this name takes a higher toll than the " + assumed.toll().constant() + " tokens offered";
+      throw new Fault(Fault.Reason.WRONG_TYPE, detail);
+    }
+    if (!real.allowsSend(assumed) && !real.allowsSend(narrowed(assumed, real))) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, "this name takes other fields");
     }
     return port;
+  }
+
+  /** A field that a sender knew nothing of may have any sort but a stack. Its value is tested. */
+  private static Shape narrowed(Shape assumed, Shape real) {
+    List<Sort> fields = new ArrayList<>(assumed.fields());
+    for (int i = 0; i < fields.size(); i++) {
+      if (fields.get(i) == Sort.Basic.ANY && real.fields().get(i) != Sort.Basic.STACK) {
+        fields.set(i, real.fields().get(i));
+      }
+    }
+    return new Shape(fields, assumed.toll());
   }
 
   static Port forReceive(Value channel, Shape assumed, Activation activation) {

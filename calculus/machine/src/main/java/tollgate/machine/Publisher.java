@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.List;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
@@ -65,18 +66,48 @@ final class Publisher {
     Task.Firing firing = (Task.Firing) work;
     Continuation continuation = firing.continuation();
     Stack.among(continuation.values()).forEach(books::sendHome);
-    boolean tollsAreIntact =
-        !continuation.receive().persistent() && activation.steps() <= continuation.fuel().tokens();
-    Stack payer = tollsAreIntact ? continuation.fuel() : activation.hand();
+    List<Message> kept = new ArrayList<>();
+    List<Message> bounced = new ArrayList<>();
+    sortOut(firing, kept, bounced);
+    // A one-shot's reserve covers its steps. A contract has none, so the messages that bounce pay.
+    Stack payer = continuation.fuel();
+    for (Message message : bounced) {
+      payer = payer.join(message.fuel());
+    }
+    boolean wouldRepeat = continuation.receive().persistent() && bounced.isEmpty();
+    if (wouldRepeat || payer.tokens() < activation.steps()) {
+      payer = activation.hand();
+      bounced.addAll(kept);
+      kept.clear();
+    }
     books.sendHome(books.burn(payer, activation.steps()));
-    for (Message message : firing.taken()) {
-      if (tollsAreIntact && message.sender().author() == author.serial()) {
-        rendezvous.arrive(message, activation.run());
-        continue;
-      }
+    for (Message message : bounced) {
       books.bounced(message, fault, author.code().program().hash(), activation.at());
-      books.sendHome(tollsAreIntact ? message.fuel() : Stack.EMPTY);
       Stack.among(message.values()).forEach(books::sendHome);
+    }
+    // At the back, since one that caused the fault would otherwise block all that wait behind it.
+    for (Message message : kept) {
+      rendezvous.arrive(message.arriving(state.takeSerial(), message.run()), activation.run());
+    }
+  }
+
+  /**
+   * A program keeps its own messages, which are its state. In a contract that took no one else's,
+   * those that it does not send again are the call.
+   */
+  private static void sortOut(Task.Firing firing, List<Message> kept, List<Message> bounced) {
+    Continuation continuation = firing.continuation();
+    long author = continuation.author().serial();
+    boolean calledItself =
+        continuation.receive().persistent()
+            && firing.taken().stream().allMatch(message -> message.sender().author() == author);
+    for (int bind = 0; bind < firing.messages().size(); bind++) {
+      Message message = firing.messages().get(bind);
+      if (continuation.takes(bind, message)) {
+        boolean isState =
+            calledItself ? continuation.site().refills(bind) : message.sender().author() == author;
+        (isState ? kept : bounced).add(message);
+      }
     }
   }
 
@@ -99,7 +130,8 @@ final class Publisher {
           state.add(new Term.Published(state.takeSerial(), name.label(), name.name()));
       case Effect.Register entry ->
           state.add(
-              new Term.Registered(state.takeSerial(), run.serial(), entry.uri(), entry.value()));
+              new Term.Registered(
+                  state.takeSerial(), run.serial(), author.serial(), entry.uri(), entry.value()));
       case Effect.Retire _ -> leftovers.retire(author, run);
     }
   }
@@ -116,7 +148,9 @@ final class Publisher {
                 author.serial(),
                 author.deployer(),
                 author.code().program().hash(),
-                send.term().at()),
+                send.term().at(),
+                author.company(),
+                Callers.isMeant(send.term(), send.port(), author, state.directory())),
             send.port(),
             send.fields(),
             toll,

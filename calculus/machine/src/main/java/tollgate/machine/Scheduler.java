@@ -63,6 +63,10 @@ final class Scheduler {
         timers.position());
   }
 
+  Collector collector() {
+    return worker.collector();
+  }
+
   /** Gives one run all that a dry run may take. It stops where an older run would have to move. */
   void runAlone(Run run) {
     worker.leaveOlderRunsAlone();

@@ -54,6 +54,11 @@ final class Worker {
     leftovers.forgetOldRetirements();
   }
 
+  /** A collector for this cut, which knows of the faults in it. */
+  Collector collector() {
+    return new Collector(cut, leftovers);
+  }
+
   /** For a dry run, since a change to a run cannot be undone. */
   void leaveOlderRunsAlone() {
     oldestRunToMove = cut.firstSerial();
@@ -216,6 +221,7 @@ final class Worker {
       publisher.publish(activation);
     } else {
       publisher.unwind(activation, task.work(), fault);
+      leftovers.noteFault(activation, task.work());
     }
     leftovers.noteRan(activation.author(), run);
   }

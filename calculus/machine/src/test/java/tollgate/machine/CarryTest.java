@@ -47,7 +47,7 @@ class CarryTest {
     assertThat(woken.subList(0, woken.size() - 1)).allMatch(p -> p.phase() == Phase.RUNNING);
     assertThat(woken.getLast().phase()).isEqualTo(Phase.DONE);
     assertThat(woken.getLast().charge().spent()).isLessThan(5);
-    assertThat(world.progressOf(sleeper)).hasSize(1);
+    assertThat(world.progressOf(sleeper)).filteredOn(each -> each.reductions() > 0).hasSize(1);
   }
 
   @Test

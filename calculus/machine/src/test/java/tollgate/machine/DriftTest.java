@@ -54,8 +54,9 @@ class DriftTest {
   void theRaceGivesTheCommittedHashesAndUsesEveryTypeOfRecord() throws IOException {
     List<byte[]> written = new ArrayList<>();
     assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
-    // Only a ledger books room, and its own vectors pin those records.
-    assertThat(RecordTypes.missingFrom(written)).containsExactly("TURN", "RESERVATION", "LODGING");
+    // Only rules 3 wrote the first three, and only a heap of garbage leaves suspects.
+    assertThat(RecordTypes.missingFrom(written))
+        .containsExactly("TURN", "RESERVATION", "LODGING", "SUSPECT");
   }
 
   @Test

@@ -16,7 +16,7 @@ import tollgate.kernel.Limits;
  *
  * @param program the hash of the proved program's bytes
  * @param arguments ground data in the kernel's encoding, read only when the program is known
- * @param signers all must sign; the first is the caller, and any that no purse needs only consent
+ * @param signers all must sign; the first is the deployer, and any that no purse needs only consent
  * @param purses the payer of the fuel, then the program's purse parameters
  */
 public record Intent(
@@ -79,6 +79,14 @@ public record Intent(
   /** Throws {@link tollgate.codec.MalformedException} if they are not a list of ground data. */
   public List<Data> readArguments() {
     return Decoder.whole(arguments.array(), in -> in.list(Limits.HEADER_ENTRIES_MAX, Data::read));
+  }
+
+  /**
+   * Whether it speaks for its payer: two or more sign, and all of them own that purse. One owner
+   * alone speaks only for themself, and so does a signer whose fuel others pay.
+   */
+  public boolean isJoint() {
+    return signers.size() > 1 && purses.getFirst().policy().keys().containsAll(signers);
   }
 
   /** Computed at each call; {@link Deployment#id} remembers it. */

@@ -127,6 +127,10 @@ record Books(
       imports.add(published(wanted.name()).orElseThrow());
     }
     return new Accepted(
-        id, call.instance(), imports, call.parties().signers(), candidate.deposit());
+        id,
+        call.instance(),
+        imports,
+        call.parties().signers(),
+        call.intent().isJoint() ? call.parties().payer() : null, candidate.deposit());
   }
 }

@@ -25,7 +25,7 @@ public final class Operands {
     return Hash.read(blob(value), 0);
   }
 
-  static boolean isAddress(Value value) {
+  public static boolean isAddress(Value value) {
     return value.kind() == Kind.BLOB && value.size() == Hash.BYTES;
   }
 

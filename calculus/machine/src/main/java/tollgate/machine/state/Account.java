@@ -66,6 +66,11 @@ public final class Account {
     return purses[0];
   }
 
+  /** The purses that were debited, the payer first. */
+  public List<Hash> purses() {
+    return List.of(purses);
+  }
+
   public Account copy() {
     return new Account(purses, held.clone(), settled.clone());
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
+import tollgate.machine.flow.Site;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -31,6 +32,10 @@ public record Continuation(
   public Continuation as(long newSerial) {
     return new Continuation(
         newSerial, run, cause, author, receive, ports, values, fuel, deadlineMs);
+  }
+
+  public Site site() {
+    return author.code().flow().site(receive);
   }
 
   public boolean hasDeadline() {

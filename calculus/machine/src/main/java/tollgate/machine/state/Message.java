@@ -1,6 +1,7 @@
 package tollgate.machine.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -25,10 +26,13 @@ public record Message(
    * The code that sent a message. It is spelled out, so that a message keeps no program stored.
    *
    * @param author the serial of the deployment that wrote it
+   * @param company the joint purse that that deployment speaks for, if any
+   * @param isMeant whether the code chose the name, so that the message speaks for its sender
    */
-  public record Sender(long author, Hash deployer, Hash program, int at) {}
+  public record Sender(
+      long author, Hash deployer, Hash program, int at, @Nullable Hash company, boolean isMeant) {}
 
-  /** The message of a timer that fires: a new one, of the run that the timer starts. */
+  /** The same as a new message: when its timer fires, or when a fault gives it back. */
   public Message arriving(long newSerial, long newRun) {
     return new Message(newSerial, newRun, cause, sender, port, values, fuel, persistent);
   }

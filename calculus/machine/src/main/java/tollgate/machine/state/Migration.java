@@ -25,6 +25,13 @@ public final class Migration {
       var owed = new Term.Placeholder(state.takeSerial(), Term.Placeholder.Subject.OWED, 0);
       state.load(owed, old.reserved());
     }
+    Map<Hash, byte @Nullable []> changes = new HashMap<>();
+    old.keys().forEach(key -> changes.put(key, null));
+    changes.putAll(state.commit(state.counters()));
+    // Rules 3 dropped nothing that went out of reach after its own run, so every name is suspect.
+    for (References.Key name : state.references().takeChanged()) {
+      state.add(new Term.Suspect(state.takeSerial(), name));
+    }
     // Nothing was paid for what rules 3 kept. Callers pay as they rewrite it.
     long units = old.terms().stream().mapToLong(Term::units).sum();
     Counters was = old.counters();
@@ -36,8 +43,6 @@ public final class Migration {
             was.pairings(),
             new Usage(units, units),
             was.pacing());
-    Map<Hash, byte @Nullable []> changes = new HashMap<>();
-    old.keys().forEach(key -> changes.put(key, null));
     changes.putAll(state.commit(counters));
     return changes;
   }

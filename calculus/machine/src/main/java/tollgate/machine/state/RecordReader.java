@@ -2,6 +2,8 @@ package tollgate.machine.state;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -72,7 +74,7 @@ final class RecordReader {
     List<Hash> signers = in.list(in.remaining(), Decoder::hash);
     List<String> labels = in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX));
     Growth growth = isOfRules3() ? code.profile().growth() : Growth.read(in);
-    return new Author(serial, id, code, signers, labels, growth);
+    return new Author(serial, id, code, signers, optional(), labels, growth);
   }
 
   /** What a term's record begins with. */
@@ -92,7 +94,9 @@ final class RecordReader {
       case RUN -> Run.read(in, isOfRules3());
       case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
       case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
-      case REGISTERED -> new Term.Registered(in.nat(), run(), in.text(in.remaining()), value());
+      case REGISTERED ->
+          new Term.Registered(in.nat(), in.nat(), registrant(), in.text(in.remaining()), value());
+      case SUSPECT -> new Term.Suspect(in.nat(), new References.Key(in.nat(), in.nat()));
       case PLACEHOLDER ->
           new Placeholder(
               in.nat(),
@@ -109,6 +113,20 @@ final class RecordReader {
       skipKeeper();
     }
     return run;
+  }
+
+  /** Rules 3 put its signer after it. */
+  private long registrant() {
+    long author = in.nat();
+    if (isOfRules3()) {
+      in.hash();
+    }
+    return author;
+  }
+
+  /** An address that may be absent, as it always is under rules 3. */
+  private @Nullable Hash optional() {
+    return !isOfRules3() && in.bool() ? in.hash() : null;
   }
 
   private void skipKeeper() {
@@ -169,7 +187,8 @@ final class RecordReader {
         in.nat(),
         in.nat(),
         in.hash(),
-        new Message.Sender(in.nat(), in.hash(), in.hash(), index()),
+        new Message.Sender(
+            in.nat(), in.hash(), in.hash(), index(), optional(), isOfRules3() || in.bool()),
         port(),
         rope(),
         new Stack(rope()),
@@ -225,7 +244,12 @@ final class RecordReader {
       case PROCESS -> next(Quoted.class);
       case OPAQUE -> new Quoted.Opaque(in.hash(), index(), index(), rope());
       case STACK -> new Stack(rope());
-      case TOKENS -> new Stack.Tokens(in.hash(), in.hash(), in.nat());
+      case TOKENS -> {
+        Hash source = in.hash();
+        Hash home = in.hash();
+        yield new Stack.Tokens(
+            source, home, Objects.requireNonNullElse(optional(), home), in.nat());
+      }
     };
   }
 

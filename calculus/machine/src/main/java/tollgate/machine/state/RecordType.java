@@ -30,7 +30,8 @@ enum RecordType {
   // Only rules 3 wrote these two.
   RESERVATION,
   LODGING,
-  PLACEHOLDER;
+  PLACEHOLDER,
+  SUSPECT;
 
   static final int VERSION = 2;
   private static final int HEAD_BYTES_MAX = 12;

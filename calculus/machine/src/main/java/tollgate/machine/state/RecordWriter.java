@@ -2,7 +2,11 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Node;
 import tollgate.machine.value.Author;
@@ -18,9 +22,13 @@ import tollgate.machine.value.Value;
 
 /** Writes the body of one record at a time, for {@link RecordReader} to read. */
 final class RecordWriter {
-  /** A record before the hashes of what it refers to are known. */
+  /**
+   * A record before the hashes of what it refers to are known.
+   *
+   * @param names the unpublished names in its own body, each once
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Draft(RecordType type, byte[] body, List<Shared> references) {}
+  record Draft(RecordType type, byte[] body, List<Shared> references, List<References.Key> names) {}
 
   /** How a rope's node is written. */
   enum RopeForm {
@@ -49,6 +57,7 @@ final class RecordWriter {
 
   private final Encoder out = new Encoder();
   private List<Shared> references = new ArrayList<>();
+  private final Set<References.Key> names = new TreeSet<>();
 
   Draft write(Shared shared) {
     return switch (shared) {
@@ -61,7 +70,8 @@ final class RecordWriter {
         refer(author.code()).nat(author.serial()).hash(author.id());
         out.list(author.signers(), (signer, _) -> out.hash(signer));
         out.list(author.labels(), (label, _) -> out.text(label));
-        yield draft(RecordType.AUTHOR, author.growth().write(out));
+        author.growth().write(out);
+        yield draft(RecordType.AUTHOR, optional(author.company()));
       }
       default -> {
         ChannelType.of(((Port.OpenShape) shared).shape()).write(out);
@@ -97,13 +107,15 @@ final class RecordWriter {
         yield draft(RecordType.RETIRED, out.nat(retired.untilMs()));
       }
       case Term.Registered entry -> {
-        out.nat(entry.serial()).nat(entry.run()).text(entry.uri());
+        out.nat(entry.serial()).nat(entry.run()).nat(entry.registrant()).text(entry.uri());
         yield draft(RecordType.REGISTERED, value(entry.value()));
       }
       case Term.Placeholder it -> {
         out.nat(it.serial()).tag(it.subject().kind()).hash(it.subject().id());
         yield draft(RecordType.PLACEHOLDER, out.nat(it.units()));
       }
+      case Term.Suspect(long serial, References.Key name) ->
+          draft(RecordType.SUSPECT, out.nat(serial).nat(name.run()).nat(name.index()));
       case Term.Exposed exposed -> {
         out.nat(exposed.serial()).nat(exposed.run());
         yield draft(RecordType.EXPOSED, rope(exposed.values()));
@@ -112,7 +124,8 @@ final class RecordWriter {
   }
 
   private Draft draft(RecordType type, Encoder body) {
-    Draft draft = new Draft(type, body.toArray(), references);
+    Draft draft = new Draft(type, body.toArray(), references, List.copyOf(names));
+    names.clear();
     references = new ArrayList<>();
     out.reset();
     return draft;
@@ -121,6 +134,10 @@ final class RecordWriter {
   private Encoder refer(Shared shared) {
     references.add(shared);
     return out;
+  }
+
+  private Encoder optional(@Nullable Hash address) {
+    return address == null ? out.bool(false) : out.bool(true).hash(address);
   }
 
   private Encoder work(Task.Work work) {
@@ -162,6 +179,7 @@ final class RecordWriter {
     Message.Sender sender = message.sender();
     out.nat(message.serial()).nat(message.run()).hash(message.cause());
     out.nat(sender.author()).hash(sender.deployer()).hash(sender.program()).nat(sender.at());
+    optional(sender.company()).bool(sender.isMeant());
     port(message.port());
     node(message.values());
     return rope(message.fuel().runs()).bool(message.persistent());
@@ -195,6 +213,9 @@ final class RecordWriter {
   }
 
   private Encoder name(Name name) {
+    if (!name.published()) {
+      names.add(References.Key.of(name));
+    }
     refer(name.owner()).hash(name.origin()).nat(name.run()).nat(name.index());
     return out.nat(name.owner().code().indexOfType(name.type())).bool(name.published());
   }
@@ -222,7 +243,10 @@ final class RecordWriter {
         yield rope(code.captures());
       }
       case Stack stack -> rope(stack.runs());
-      case Stack.Tokens run -> out.hash(run.source()).hash(run.home()).nat(run.count());
+      case Stack.Tokens run -> {
+        out.hash(run.source()).hash(run.home());
+        yield optional(run.owner().equals(run.home()) ? null : run.owner()).nat(run.count());
+      }
     };
   }
 

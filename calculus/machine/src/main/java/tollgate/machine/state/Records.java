@@ -23,14 +23,16 @@ final class Records {
   private static final Hash[] NO_REFERENCES = {};
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record StoredTerm(Term term, Hash[] references) {}
+  private record StoredTerm(Term term, Hash[] references, List<References.Key> names) {}
 
   private static final class StoredShared {
     final Hash[] references;
+    final List<References.Key> names;
     final @Nullable Hash deployment;
     int holders;
 
-    StoredShared(Hash[] references, @Nullable Hash deployment) {
+    StoredShared(Hash[] references, @Nullable Hash deployment, List<References.Key> names) {
+      this.names = names;
       this.deployment = deployment;
       this.references = references;
     }
@@ -59,6 +61,11 @@ final class Records {
   private final Map<Hash, StoredShared> shared = new HashMap<>();
   private final RecordWriter writer = new RecordWriter();
   private final List<Hash> releasedAuthors = new ArrayList<>();
+  private final References mentions;
+
+  Records(References mentions) {
+    this.mentions = mentions;
+  }
 
   /** No record starts with the tag, so this is never the key of a shared record. */
   static Hash keyOf(long serial) {
@@ -88,12 +95,14 @@ final class Records {
     for (Long serial : removedSerials) {
       StoredTerm old = Objects.requireNonNull(terms.remove(serial), "a term was removed twice");
       released.add(old.references());
+      mentions.remove(old.term(), old.names());
     }
     removedSerials.forEach(serial -> changes.put(keyOf(serial), null));
     for (Term term : added) {
       Pending record = new Pending(null, writer.write(term, storage.depositOf(term)));
       storeReferences(record, changes);
-      terms.put(term.serial(), new StoredTerm(term, record.references));
+      terms.put(term.serial(), new StoredTerm(term, record.references, record.draft.names()));
+      mentions.add(term, record.draft.names());
       changes.put(keyOf(term.serial()), record.bytes());
     }
     // Releasing comes last, so that what only changed hands is not removed and written again.
@@ -107,6 +116,7 @@ final class Records {
           if (stored.deployment != null) {
             releasedAuthors.add(stored.deployment);
           }
+          mentions.remove(null, stored.names);
         }
       }
     }
@@ -144,8 +154,11 @@ final class Records {
     source.rememberRecordHash(hash);
     Hash deployment = source instanceof Author author ? author.id() : null;
     boolean isNew =
-        shared.putIfAbsent(hash, new StoredShared(record.references, deployment)) == null;
+        shared.putIfAbsent(
+                hash, new StoredShared(record.references, deployment, record.draft.names()))
+            == null;
     if (isNew) {
+      mentions.add(null, record.draft.names());
       changes.put(hash, bytes);
     }
     return isNew;

@@ -13,6 +13,9 @@ public final class Space {
   /** What each retirement would drop, by serial. */
   private final SerialMap<NavigableMap<Long, Term>> byOwner = new SerialMap<>();
 
+  /** By author, the receives that may retire it. */
+  private final Groups<Long, Continuation> exits = new Groups<>();
+
   private final Timetable timetable = new Timetable();
 
   /** Left open for now, since a program that takes its state is about to put it back. */
@@ -25,10 +28,15 @@ public final class Space {
     return channel == null || channel.isEmpty() ? null : channel;
   }
 
-  /** The oldest of all that waits on a deployment's names or is timed to arrive there. */
+  /** The oldest of a deployment's receives, and of all that waits or is timed on its names. */
   public @Nullable Term firstOwnedBy(long author) {
     NavigableMap<Long, Term> owned = byOwner.get(author);
     return owned == null ? null : owned.firstEntry().getValue();
+  }
+
+  /** Whether a deployment has a receive waiting that may retire it. */
+  public boolean hasExit(long author) {
+    return !exits.of(author).isEmpty();
   }
 
   public Timetable timetable() {
@@ -49,6 +57,10 @@ public final class Space {
 
   void add(Continuation continuation) {
     own(continuation);
+    own(continuation.author().serial(), continuation);
+    if (continuation.site().mayRetire()) {
+      exits.add(continuation.author().serial(), continuation);
+    }
     for (int bind = 0; bind < continuation.ports().size(); bind++) {
       open(continuation.ports().get(bind)).add(continuation, bind);
     }
@@ -59,6 +71,8 @@ public final class Space {
 
   void remove(Continuation continuation) {
     disown(continuation);
+    disown(continuation.author().serial(), continuation);
+    exits.remove(continuation.author().serial(), continuation);
     for (int bind = 0; bind < continuation.ports().size(); bind++) {
       Channel channel = open(continuation.ports().get(bind));
       channel.remove(continuation, bind);
@@ -82,17 +96,25 @@ public final class Space {
   private void own(Term term) {
     for (Port port : term.ports()) {
       if (port.owner() != Port.NO_OWNER) {
-        byOwner.getOrAdd(port.owner(), TreeMap::new).put(term.serial(), term);
+        own(port.owner(), term);
       }
     }
   }
 
+  private void own(long owner, Term term) {
+    byOwner.getOrAdd(owner, TreeMap::new).put(term.serial(), term);
+  }
+
   private void disown(Term term) {
     for (Port port : term.ports()) {
-      NavigableMap<Long, Term> owned = byOwner.get(port.owner());
-      if (owned != null && owned.remove(term.serial()) != null && owned.isEmpty()) {
-        byOwner.remove(port.owner());
-      }
+      disown(port.owner(), term);
+    }
+  }
+
+  private void disown(long owner, Term term) {
+    NavigableMap<Long, Term> owned = byOwner.get(owner);
+    if (owned != null && owned.remove(term.serial()) != null && owned.isEmpty()) {
+      byOwner.remove(owner);
     }
   }
 

@@ -21,7 +21,8 @@ public final class State {
   private final Space space = new Space();
   private final Agenda agenda = new Agenda();
   private final Directory directory = new Directory();
-  private final Records records = new Records();
+  private final References references = new References();
+  private final Records records = new Records(references);
   private final Storage storage = new Storage();
 
   /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
@@ -53,6 +54,7 @@ public final class State {
     State state = new State(found.counters().nextSerial());
     found.terms().forEach(term -> state.load(term, found.depositOf(term)));
     found.checkAgainst(state.commit(found.counters()));
+    state.references.takeChanged();
     return state;
   }
 
@@ -99,6 +101,15 @@ public final class State {
   /** The deployments that have ceased to be stored since this was last asked. */
   public List<Hash> takeReleasedAuthors() {
     return records.takeReleasedAuthors();
+  }
+
+  public References references() {
+    return references;
+  }
+
+  /** Whether a committed term has been removed since. */
+  public boolean isRemoved(Term term) {
+    return removed.containsKey(term.serial());
   }
 
   /** The counters as last committed. */
@@ -260,6 +271,7 @@ public final class State {
       case Term.Registered registered -> directory.add(registered);
       case Term.Placeholder it -> directory.add(it);
       case Term.Exposed _ -> {}
+      case Term.Suspect suspect -> references.add(suspect);
     }
     Run maker = makerOf(term);
     if (maker != null) {
@@ -280,6 +292,7 @@ public final class State {
       case Term.Registered registered -> directory.remove(registered);
       case Term.Placeholder it -> directory.remove(it);
       case Term.Exposed _ -> {}
+      case Term.Suspect suspect -> references.remove(suspect);
     }
     Run maker = makerOf(term);
     if (maker != null) {

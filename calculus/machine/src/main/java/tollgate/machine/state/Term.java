@@ -20,6 +20,7 @@ public sealed interface Term
         Term.Retired,
         Term.Registered,
         Term.Exposed,
+        Term.Suspect,
         Term.Placeholder {
   /** The run of a term that belongs to none. */
   long NO_RUN = 0;
@@ -115,8 +116,13 @@ public sealed interface Term
     }
   }
 
-  /** A value in the registry. */
-  record Registered(long serial, long run, String uri, Value value) implements Term {
+  /**
+   * A value in the registry.
+   *
+   * @param registrant the serial of the deployment whose code put it there
+   */
+  record Registered(long serial, long run, long registrant, String uri, Value value)
+      implements Term {
     @Override
     public Rope values() {
       return Rope.of(value);
@@ -151,6 +157,14 @@ public sealed interface Term
       public int compareTo(Subject other) {
         return kind != other.kind ? kind.compareTo(other.kind) : id.compareTo(other.id);
       }
+    }
+  }
+
+  /** A name that may be out of reach, which a cut had no time to look into. */
+  record Suspect(long serial, References.Key name) implements Term {
+    @Override
+    public long units() {
+      return 0;
     }
   }
 }

@@ -11,6 +11,7 @@ public final class Author extends Shared {
   private final Hash id;
   private final Code code;
   private final List<Hash> signers;
+  private final @Nullable Hash company;
   private final List<String> labels;
   private final Growth growth;
   private @Nullable List<Hash> topics;
@@ -20,22 +21,30 @@ public final class Author extends Shared {
    *
    * @param serial the serial of its first run
    * @param signers their addresses; the first is the deployer
+   * @param company the joint purse that it speaks for, if any
    * @param labels what it publishes
    * @param growth that of its code with its arguments and imports
    */
   public Author(
-      long serial, Hash id, Code code, List<Hash> signers, List<String> labels, Growth growth) {
+      long serial,
+      Hash id,
+      Code code,
+      List<Hash> signers,
+      @Nullable Hash company,
+      List<String> labels,
+      Growth growth) {
     this.growth = growth;
     this.serial = serial;
     this.id = id;
     this.code = code;
     this.signers = signers;
+    this.company = company;
     this.labels = labels;
   }
 
   /** One of rules 3, which knew no growth. */
   public Author(long serial, Hash id, Code code, List<Hash> signers, List<String> labels) {
-    this(serial, id, code, signers, labels, Growth.NONE);
+    this(serial, id, code, signers, null, labels, Growth.NONE);
   }
 
   public Growth growth() {
@@ -56,6 +65,10 @@ public final class Author extends Shared {
 
   public Hash deployer() {
     return signers.getFirst();
+  }
+
+  public @Nullable Hash company() {
+    return company;
   }
 
   public List<Hash> signers() {

@@ -13,6 +13,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.flow.Flow;
 
 /** A program, with what the machine works out about it once and keeps. */
 public final class Code extends Shared {
@@ -23,6 +24,8 @@ public final class Code extends Shared {
   private final List<ChannelType> types = new ArrayList<>();
   private final IdentityHashMap<ChannelType, Integer> typeIndexes = new IdentityHashMap<>();
   private @Nullable Profile profile;
+
+  private @Nullable Flow flow;
 
   public Code(VerifiedProgram program) {
     this.program = program;
@@ -46,6 +49,13 @@ public final class Code extends Shared {
       profile = Profiler.of(program.program());
     }
     return profile;
+  }
+
+  public Flow flow() {
+    if (flow == null) {
+      flow = Flow.of(program.program());
+    }
+    return flow;
   }
 
   /** The process that one of the program's {@link VerifiedProgram#sites} runs. */

@@ -15,13 +15,19 @@ public final class Stack implements Value {
    *
    * @param source the deployment that they were debited for, or {@link #REHOMED}
    * @param home the purse that they go to if they are dropped
+   * @param owner whom they were paid in for, as {@code caller()} would name that party
    */
-  public record Tokens(Hash source, Hash home, long count) implements Value {
+  public record Tokens(Hash source, Hash home, Hash owner, long count) implements Value {
     /** The source of tokens that were given a new home, and so count as paid. */
     public static final Hash REHOMED = Hash.ZERO;
 
+    /** Tokens that their home owns. */
+    public Tokens(Hash source, Hash home, long count) {
+      this(source, home, home, count);
+    }
+
     private Tokens withCount(long other) {
-      return new Tokens(source, home, other);
+      return new Tokens(source, home, owner, other);
     }
 
     @Override
@@ -64,7 +70,11 @@ public final class Stack implements Value {
   }
 
   public static Stack of(Hash source, Hash home, long count) {
-    return count == 0 ? EMPTY : new Stack(new Tokens(source, home, count));
+    return of(source, home, home, count);
+  }
+
+  public static Stack of(Hash source, Hash home, Hash owner, long count) {
+    return count == 0 ? EMPTY : new Stack(new Tokens(source, home, owner, count));
   }
 
   /** The stacks among some values. */
@@ -99,7 +109,9 @@ public final class Stack implements Value {
     }
     Tokens last = run(runCount() - 1);
     Tokens next = after.run(0);
-    if (!last.source.equals(next.source) || !last.home.equals(next.home)) {
+    if (!last.source.equals(next.source)
+        || !last.home.equals(next.home)
+        || !last.owner.equals(next.owner)) {
       return new Stack(runs().concat(after.runs()));
     }
     Rope merged = after.runs().splice(0, 1, next.withCount(last.count + next.count));

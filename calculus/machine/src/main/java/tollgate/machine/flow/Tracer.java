@@ -1,0 +1,286 @@
+package tollgate.machine.flow;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Body;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+
+/** Walks one body with a frame of {@link Variable}s. The kernel's limit bounds the recursion. */
+final class Tracer {
+  private final Flow flow;
+  private final Site site;
+  private final List<Variable> frame;
+
+  /** The terms walked so far, but for those that are known to be bound to retire. */
+  private final List<Proc> walked = new ArrayList<>();
+
+  private Tracer(Flow flow, @Nullable Site outer, List<Variable> captures) {
+    this.flow = flow;
+    this.site = new Site(outer, captures);
+    this.frame = new ArrayList<>(captures);
+  }
+
+  /** A published name counts like an import: the program chose it, and anyone may send on it. */
+  static void trace(Program program, Flow flow) {
+    List<Variable> header = new ArrayList<>();
+    while (header.size() < program.header().slots()) {
+      header.add(new Variable(null));
+    }
+    new Tracer(flow, null, header).walk(program.body());
+  }
+
+  /** Walks a term, and returns whether every path through it retires. */
+  private boolean walk(Proc proc) {
+    int first = walked.size();
+    walked.add(proc);
+    boolean retires =
+        switch (proc) {
+          case Proc.Par par -> walkAll(par.parts()) > 0;
+          case Proc.If branch -> {
+            value(branch.condition());
+            yield walkAll(List.of(branch.then(), branch.otherwise())) == 2;
+          }
+          case Proc.Try attempt -> walkAll(List.of(attempt.attempt(), attempt.otherwise())) == 2;
+          case Proc.Match match -> match(match);
+          case Proc.Split split -> split(split);
+          case Proc.New fresh -> {
+            for (int i = 0; i < fresh.types().size(); i++) {
+              set(fresh.slot() + i, Variable.newName());
+            }
+            yield walk(fresh.body());
+          }
+          case Proc.Retire _ -> {
+            site.mayRetire = true;
+            yield true;
+          }
+          default -> {
+            effect(proc);
+            yield false;
+          }
+        };
+    if (retires) {
+      List<Proc> inside = walked.subList(first, walked.size());
+      flow.boundToRetire.addAll(inside);
+      inside.clear();
+    }
+    return retires;
+  }
+
+  /** Returns how many of them retire. */
+  private int walkAll(List<Proc> procs) {
+    int retiring = 0;
+    for (Proc proc : procs) {
+      retiring += walk(proc) ? 1 : 0;
+    }
+    return retiring;
+  }
+
+  private boolean match(Proc.Match match) {
+    Variable target = evaluate(match.target());
+    boolean allRetire = true;
+    boolean isExhaustive = false;
+    for (Proc.Case option : match.cases()) {
+      Pattern pattern = option.pattern();
+      isExhaustive |= pattern instanceof Pattern.Bind || pattern instanceof Pattern.Wildcard;
+      bind(pattern, target);
+      allRetire &= walk(option.body());
+    }
+    return allRetire && isExhaustive;
+  }
+
+  private boolean split(Proc.Split split) {
+    Variable whole = evaluate(split.stack());
+    value(split.amount());
+    Variable part = pieceOf(whole);
+    Variable rest = pieceOf(whole);
+    set(split.slot(), part);
+    set(split.slot() + 1, rest);
+    boolean retires = walk(split.enough());
+    if (part.isKept() && !rest.isKept()) {
+      flow.givingRest.add(split);
+    }
+    set(split.slot(), whole);
+    return walk(split.tooFew()) && retires;
+  }
+
+  private void effect(Proc proc) {
+    switch (proc) {
+      case Proc.Send send -> send(send);
+      case Proc.Receive receive -> receive(receive);
+      case Proc.Eval eval -> value(eval.code());
+      case Proc.Fund fund -> {
+        finish(enter(fund.body()), fund.body().proc());
+        walk(fund.otherwise());
+      }
+      case Proc.Deposit deposit -> {
+        evaluate(deposit.stack()).isDeposited = true;
+        value(deposit.address());
+      }
+      case Proc.Emit emit -> {
+        value(emit.audience());
+        value(emit.value());
+      }
+      default -> throw new IllegalArgumentException("not an effect: " + proc);
+    }
+  }
+
+  private void send(Proc.Send send) {
+    Variable channel = evaluate(send.channel());
+    flow.channels.put(send, channel);
+    for (int bind = 0; bind < site.channels.size(); bind++) {
+      if (site.channels.get(bind).equals(channel)) {
+        site.refilled.set(bind);
+      }
+    }
+    int arity = send.arguments().size();
+    for (int i = 0; i < arity; i++) {
+      value(send.arguments().get(i)).flowsInto(channel.field(arity, i));
+    }
+    if (send.timeMs() != null) {
+      value(send.timeMs());
+    }
+  }
+
+  private void receive(Proc.Receive receive) {
+    Tracer inner = enter(receive.body());
+    flow.sites.put(receive, inner.site);
+    inner.site.isContract = receive.persistent();
+    for (Proc.Bind bind : receive.binds()) {
+      Variable channel = evaluate(bind.channel());
+      inner.site.channels.add(channel);
+      int arity = bind.patterns().size();
+      inner.site.hasFields |= arity > 0;
+      for (int i = 0; i < arity; i++) {
+        inner.bind(bind.patterns().get(i), pieceOf(channel.field(arity, i)));
+      }
+    }
+    finish(inner, receive.body().proc());
+    Proc.Deadline deadline = receive.deadline();
+    if (deadline != null) {
+      value(deadline.timeMs());
+      inner.site.mayRetire |= finish(enter(receive.body()), deadline.otherwise());
+    }
+  }
+
+  private Tracer enter(Body body) {
+    return new Tracer(flow, site, body.captures().stream().map(frame::get).toList());
+  }
+
+  /** Walks a body inside this one, and returns whether it may retire. */
+  private boolean finish(Tracer inner, Proc body) {
+    inner.walk(body);
+    site.mayRetire |= inner.site.mayRetire;
+    return inner.site.mayRetire;
+  }
+
+  private void bind(Pattern pattern, Variable target) {
+    switch (pattern) {
+      case Pattern.Bind binder -> set(binder.slot(), target);
+      case Pattern.Same same -> compare(target, frame.get(same.slot()));
+      case Pattern.Literal literal ->
+          compare(target, new Variable(new Expr.Const(literal.value())));
+      case Pattern.And both -> {
+        bind(both.left(), target);
+        bind(both.right(), target);
+      }
+      case Pattern.Compound compound -> {
+        target.passOn();
+        for (Pattern item : compound.items()) {
+          bind(item, pieceOf(target));
+        }
+        if (compound.rest() != null) {
+          bind(compound.rest(), pieceOf(target));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static Variable pieceOf(Variable whole) {
+    Variable piece = new Variable(null);
+    whole.flowsInto(piece);
+    return piece;
+  }
+
+  /** An expression whose value goes into a message or another value. */
+  private Variable value(Expr expr) {
+    Variable variable = evaluate(expr);
+    variable.passOn();
+    return variable;
+  }
+
+  private Variable evaluate(Expr expr) {
+    if (expr instanceof Expr.Var variable) {
+      return frame.get(variable.slot());
+    }
+    Variable result = new Variable(expr);
+    switch (expr) {
+      case Expr.Apply apply -> apply(apply, result);
+      case Expr.Matches matches -> evaluate(matches.target()).flowsInto(result);
+      case Expr.Quote quote -> {
+        Tracer inner = enter(quote.body());
+        for (Variable captured : inner.site.captures) {
+          // A pattern can take the captures of a quoted send out again.
+          captured.passOn();
+          captured.flowsInto(result);
+        }
+        flow.quotesRetirement |= finish(inner, quote.body().proc());
+      }
+      default -> {}
+    }
+    return result;
+  }
+
+  private void apply(Expr.Apply apply, Variable result) {
+    List<Variable> operands = new ArrayList<>(apply.operands().size());
+    for (Expr operand : apply.operands()) {
+      operands.add(apply.op() == Op.STACK_COUNT ? evaluate(operand) : value(operand));
+      operands.getLast().flowsInto(result);
+    }
+    switch (apply.op()) {
+      case CALLER -> {
+        site.asksCaller = true;
+        result.callerOf = site;
+        result.mayComeFrom(Origin.HANDED);
+      }
+      case LOOKUP ->
+          result.mayComeFrom(
+              operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))
+                  ? new Origin.LookedUp(uri)
+                  : Origin.HANDED);
+      case EQUAL, NOT_EQUAL -> {
+        compare(operands.getFirst(), operands.getLast());
+        compare(operands.getLast(), operands.getFirst());
+      }
+      default -> {}
+    }
+  }
+
+  /** If the first is some body's caller, notes the other as one that it expects. */
+  private static void compare(Variable first, Variable other) {
+    Site asking = first.callerOf;
+    if (asking == null) {
+      return;
+    }
+    int capture = asking.captures.indexOf(other);
+    if (capture >= 0) {
+      asking.expectedCallers.add(new Expr.Var(capture));
+    } else if (other.definition instanceof Expr.Const
+        || (other.definition instanceof Expr.Apply apply && apply.op() == Op.DEPLOYER)) {
+      asking.expectedCallers.add(other.definition);
+    }
+  }
+
+  private void set(int slot, Variable variable) {
+    while (frame.size() <= slot) {
+      frame.add(variable);
+    }
+    frame.set(slot, variable);
+  }
+}

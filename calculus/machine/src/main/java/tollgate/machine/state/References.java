@@ -1,0 +1,107 @@
+package tollgate.machine.state;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tollgate.machine.value.Name;
+
+/**
+ * The index of the committed records that mention each unpublished name. It is filled from the
+ * names that are met as a record is written, so it costs no walk of its own.
+ */
+public final class References {
+  /** What tells fresh names apart. */
+  public record Key(long run, long index) implements Comparable<Key> {
+    public static Key of(Name name) {
+      return new Key(name.run(), name.index());
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return run != other.run ? Long.compare(run, other.run) : Long.compare(index, other.index);
+    }
+  }
+
+  private static final class Uses {
+    final TreeMap<Long, Term> terms = new TreeMap<>();
+    int sharedRecords;
+  }
+
+  private final Map<Key, Uses> uses = new HashMap<>();
+  private final TreeMap<Long, Term.Suspect> suspectsByAge = new TreeMap<>();
+  private final Map<Key, Term.Suspect> suspects = new HashMap<>();
+  private SortedSet<Key> changed = new TreeSet<>();
+
+  References() {}
+
+  /** The terms that hold a name or wait on it, oldest first. */
+  public Collection<Term> termsWith(Key name) {
+    Uses found = uses.get(name);
+    return found == null ? List.of() : found.terms.values();
+  }
+
+  /** Whether a quote or a large collection holds a name. Who holds those is not indexed. */
+  public boolean isInSharedRecord(Key name) {
+    Uses found = uses.get(name);
+    return found != null && found.sharedRecords > 0;
+  }
+
+  /** The names whose records have changed since this was last asked, and that terms still have. */
+  public List<Key> takeChanged() {
+    List<Key> names = changed.stream().filter(name -> !termsWith(name).isEmpty()).toList();
+    changed = new TreeSet<>();
+    return names;
+  }
+
+  public Term.@Nullable Suspect oldestSuspect() {
+    return suspectsByAge.isEmpty() ? null : suspectsByAge.firstEntry().getValue();
+  }
+
+  public boolean isSuspect(Key name) {
+    return suspects.containsKey(name);
+  }
+
+  void add(Term.Suspect suspect) {
+    suspectsByAge.put(suspect.serial(), suspect);
+    suspects.put(suspect.name(), suspect);
+  }
+
+  void remove(Term.Suspect suspect) {
+    suspectsByAge.remove(suspect.serial());
+    suspects.remove(suspect.name());
+  }
+
+  /** Notes a new record: a term's, or with none a shared one. */
+  void add(@Nullable Term term, Collection<Key> names) {
+    for (Key name : names) {
+      Uses found = uses.computeIfAbsent(name, _ -> new Uses());
+      if (term == null) {
+        found.sharedRecords++;
+      } else {
+        found.terms.put(term.serial(), term);
+        changed.add(name);
+      }
+    }
+  }
+
+  void remove(@Nullable Term term, Collection<Key> names) {
+    for (Key name : names) {
+      Uses found = Objects.requireNonNull(uses.get(name), "a record was removed twice");
+      if (term == null) {
+        found.sharedRecords--;
+      } else {
+        found.terms.remove(term.serial());
+      }
+      if (found.sharedRecords == 0 && found.terms.isEmpty()) {
+        uses.remove(name);
+      }
+      changed.add(name);
+    }
+  }
+}
