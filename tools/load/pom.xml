@@ -40,6 +40,9 @@
 
   <build>
     <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
       <!-- The workload runs the very files that people read. -->
       <resource>
         <directory>../../examples</directory>

@@ -24,6 +24,7 @@ public enum Example {
   LANE,
   POST_LOAD,
   CLAIM_LOAD,
+  CONFIRM_LOAD,
   CANCEL_LOAD,
   ESCROW,
   CONFIRM,
@@ -32,12 +33,22 @@ public enum Example {
   TRANSFER,
   OPEN_PURSE,
   SPONSOR,
-  QUOTE;
+  QUOTE,
+
+  // The workload's load board, which is not in that folder, and the lane's callers proved for it.
+  BOARD,
+  BOARD_POST_LOAD,
+  BOARD_CLAIM_LOAD,
+  BOARD_CANCEL_LOAD;
 
   private static final Map<Example, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
 
+  public boolean isOfBoard() {
+    return name().startsWith(BOARD.name());
+  }
+
   public String fileName() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-') + ".rho";
+    return name().replace("BOARD_", "").toLowerCase(Locale.ROOT).replace('_', '-') + ".rho";
   }
 
   public String source() {
@@ -49,7 +60,8 @@ public enum Example {
   }
 
   private VerifiedProgram prove() {
-    Options options = Options.DEFAULT.withImports(Imports.fromSources(Example::read));
+    Imports imports = Imports.fromSources(file -> isOfBoard() ? BOARD.source() : read(file));
+    Options options = Options.DEFAULT.withImports(imports);
     return Prover.prove(source(), options).orThrow().program();
   }
 

@@ -45,10 +45,10 @@ public final class Workload implements Iterable<Order> {
           Example.AUCTION,
           Example.BID,
           Example.CLOSE,
-          Example.LANE,
-          Example.POST_LOAD,
-          Example.CLAIM_LOAD,
-          Example.CANCEL_LOAD);
+          Example.BOARD,
+          Example.BOARD_POST_LOAD,
+          Example.BOARD_CLAIM_LOAD,
+          Example.BOARD_CANCEL_LOAD);
 
   private final Plan plan;
   private final Population population;
@@ -134,16 +134,16 @@ public final class Workload implements Iterable<Order> {
       case Action.Close it ->
           call(Example.CLOSE, "close/", order, it).arguments(name(it.opening()));
       case Action.OpenLane it ->
-          run(Example.LANE, order)
+          run(Example.BOARD, order)
               .arguments(own, startMs + it.closesAtMs(), LANE_ROOM_BYTES, DEPOSIT_MAX);
       case Action.Post it ->
-          call(Example.POST_LOAD, "post/", order, it)
+          call(Example.BOARD_POST_LOAD, "post/", order, it)
               .arguments(name(it.opening()), own, it.price());
       case Action.Claim it ->
-          call(Example.CLAIM_LOAD, "claim/", order, it)
+          call(Example.BOARD_CLAIM_LOAD, "claim/", order, it)
               .arguments(name(it.opening()), address(it.carrier()));
       case Action.Cancel it ->
-          call(Example.CANCEL_LOAD, "cancel/", order, it)
+          call(Example.BOARD_CANCEL_LOAD, "cancel/", order, it)
               .arguments(name(it.opening()), name(it.load()));
     };
   }

@@ -11,7 +11,7 @@ class ExampleTest {
   @Test
   void everyFileIsPackaged() {
     File folder = new File(System.getProperty("tollgate.root"), "examples");
-    assertThat(Stream.of(Example.values()).map(Example::fileName))
+    assertThat(Stream.of(Example.values()).filter(it -> !it.isOfBoard()).map(Example::fileName))
         .containsExactlyInAnyOrder(folder.list((_, name) -> name.endsWith(".rho")));
   }
 }

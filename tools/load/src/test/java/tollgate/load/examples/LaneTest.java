@@ -27,6 +27,7 @@ class LaneTest {
     exchange.after(1, post("steel", 700), post("grain", 300));
     assertThat(exchange.outputOf(claim(ANN))).containsExactly("(\"claimed\", \"steel\", 700)");
     assertThat(exchange.outputOf(claim(BOB))).containsExactly("(\"claimed\", \"grain\", 300)");
+    exchange.after(1, confirm(SHIPPER, "steel", ANN), confirm(SHIPPER, "grain", BOB));
     assertThat(IntStream.of(SHIPPER, ANN, BOB).mapToObj(exchange::gain))
         .containsExactly(-1_000L, 700L, 300L);
   }
@@ -36,6 +37,8 @@ class LaneTest {
     exchange.run(post("steel", 700));
     exchange.after(1, claim(ANN), claim(BOB));
     assertThat(output(exchange.after(2_000))).containsExactly("(\"no load\", \"A1\")");
+    exchange.after(1, confirm(SHIPPER, "steel", BOB), confirm(SHIPPER, "steel", ANN));
+    exchange.run(confirm(SHIPPER, "steel", ANN));
     assertThat(List.of(exchange.gain(ANN), exchange.gain(BOB))).containsExactly(700L, 0L);
   }
 
@@ -60,6 +63,7 @@ class LaneTest {
   void aClaimedLoadCannotBeCancelled() {
     exchange.run(post("steel", 700));
     exchange.after(1, claim(ANN), cancel(SHIPPER, "steel"));
+    exchange.run(confirm(SHIPPER, "steel", ANN));
     assertThat(List.of(exchange.gain(ANN), exchange.gain(SHIPPER))).containsExactly(700L, -700L);
   }
 
@@ -69,6 +73,31 @@ class LaneTest {
     assertThat(output(exchange.after(10_000))).containsExactly("(\"closed\", \"A1\")");
     assertThat(exchange.gain(SHIPPER)).isZero();
     exchange.assertNothingLeftOf(lane);
+  }
+
+  @Test
+  void aClaimIsNotPaidUntilItsShipperConfirmsTheDelivery() {
+    exchange.run(post("steel", 700));
+    exchange.after(1, claim(ANN), confirm(ANN, "steel", ANN));
+    assertThat(exchange.gain(ANN)).isZero();
+    exchange.after(10_000);
+    assertThat(List.of(exchange.gain(ANN), exchange.gain(SHIPPER))).containsOnly(0L);
+    exchange.assertNothingLeftOf(lane);
+  }
+
+  @Test
+  void neitherALongLoadNorAFreeOneGetsOnTheBoard() {
+    exchange.run(post("x".repeat(201), 5));
+    exchange.run(post("free", 0));
+    assertThat(exchange.gain(SHIPPER)).isZero();
+    exchange.run(post("steel", 700));
+    assertThat(exchange.outputOf(claim(ANN))).containsExactly("(\"claimed\", \"steel\", 700)");
+  }
+
+  private Invocation confirm(int user, String load, int carrier) {
+    return by(user, Example.CONFIRM_LOAD)
+        .arguments("A1", load, wallet(carrier).address())
+        .importing(nameOf(lane, "confirm-load/A1"));
   }
 
   private Invocation post(String load, long price) {

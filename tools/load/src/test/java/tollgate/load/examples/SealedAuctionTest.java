@@ -33,7 +33,7 @@ class SealedAuctionTest {
                   0));
 
   @Test
-  void theHighestOpenedBidPaysAndAllOtherEscrowGoesHome() {
+  void theHighestOpenedBidPaysAndOneThatIsNotOpenedForfeitsATenth() {
     commit(ANN, digest(ANN, 300), 1_000);
     commit(BOB, digest(BOB, 400), 500);
     commit(CAT, digest(CAT, 900), 900);
@@ -43,7 +43,7 @@ class SealedAuctionTest {
 
     assertThat(output(exchange.after(5_000))).containsExactly("(\"sold\", \"7\", 400)");
     assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain))
-        .containsExactly(400L, 0L, -400L, 0L);
+        .containsExactly(490L, 0L, -400L, -90L);
     exchange.assertNothingLeftOf(auction);
   }
 
@@ -59,27 +59,34 @@ class SealedAuctionTest {
   @Test
   void aBidCannotBeChangedCopiedOrLeftUncovered() {
     commit(ANN, digest(ANN, 300), 1_000);
-    assertThat(commit(BOB, digest(ANN, 300), 5)).containsExactly("(\"not a new digest\", \"7\")");
+    commit(BOB, digest(ANN, 300), 50);
     commit(CAT, digest(CAT, 900), 899);
     exchange.after(5_000);
-    assertThat(reveal(ANN, 301)).containsExactly("(\"no such bid\", \"7\")");
-    assertThat(reveal(BOB, 300)).containsExactly("(\"no such bid\", \"7\")");
+    reveal(ANN, 301);
+    assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
+    reveal(BOB, 300);
+    assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
     assertThat(reveal(CAT, 900)).containsExactly("(\"not covered\", \"7\")");
 
     assertThat(output(exchange.after(5_000))).containsExactly("(\"unsold\", \"7\")");
-    assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain)).containsOnly(0L);
+    assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain))
+        .containsExactly(194L, -100L, -5L, -89L);
     exchange.assertNothingLeftOf(auction);
   }
 
   @Test
-  void itTakesAThousandBidsAtMost() {
-    for (int amount = 1; amount <= 1_000; amount++) {
-      assertThat(commit(ANN, digest(ANN, amount), amount)).containsExactly("(\"sealed\", \"7\")");
+  void neitherACrowdNorACopyOfItsDigestKeepsABidOut() {
+    for (int i = 0; i < 1_001; i++) {
+      commit(BOB, digest(ANN, 300), 1);
     }
-    assertThat(commit(BOB, digest(BOB, 5), 5)).containsExactly("(\"full\", \"7\")");
-    assertThat(exchange.gain(BOB)).isZero();
+    assertThat(commit(ANN, digest(ANN, 300), 300)).containsExactly("(\"sealed\", \"7\")");
     exchange.after(5_000);
-    assertThat(reveal(ANN, 1_000)).containsExactly("(\"revealed\", \"7\", 1000)");
+    assertThat(reveal(ANN, 300)).containsExactly("(\"revealed\", \"7\", 300)");
+    for (int cut = 0; cut < 10; cut++) {
+      exchange.after(5_000);
+    }
+    assertThat(IntStream.of(SELLER, ANN, BOB).mapToObj(exchange::gain))
+        .containsExactly(300L, -300L, 0L);
   }
 
   private static Hash digest(int user, long amount) {

@@ -34,7 +34,7 @@ class SponsorTest {
     assertThat(forLong - forShort).isLessThan(10);
 
     exchange.after(10_000);
-    assertThat(exchange.gain(SPONSOR)).isBetween(-2_000L, -42L);
+    assertThat(exchange.gain(SPONSOR)).isBetween(-180L, -42L);
     exchange.assertNothingLeftOf(service);
   }
 
@@ -43,7 +43,15 @@ class SponsorTest {
     assertThat(quote(legs(1_000))).containsExactly("\"the route is too long\"");
     assertThat(quote(List.of(1, "two"))).containsExactly("\"a leg is not a number\"");
     assertThat(quote(legs(1))).containsExactly("(\"miles\", 1)");
-    assertThat(quote(legs(1))).containsExactly("\"the budget is spent\"");
+  }
+
+  @Test
+  void aQuoteTakesFromTheBudgetOnlyWhatItsRouteNeeds() {
+    // An empty route needs 6 of the 3,000.
+    for (int i = 0; i < 500; i++) {
+      assertThat(quote(legs(0))).containsExactly("(\"miles\", 0)");
+    }
+    assertThat(quote(legs(0))).containsExactly("\"the budget is spent\"");
   }
 
   private static List<Integer> legs(int count) {

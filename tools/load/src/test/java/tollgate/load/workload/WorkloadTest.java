@@ -36,14 +36,14 @@ class WorkloadTest {
     assertThat(receipts.stream().filter(it -> it.surcharge().deposit() > 0).map(Receipt::program))
         .contains(
             Example.AUCTION.program().hash(),
-            Example.LANE.program().hash(),
+            Example.BOARD.program().hash(),
             Example.PAYOUT.program().hash());
   }
 
   private void crowd() {
     for (int user = 0; user < CROWDED_BYTES / SQUAT_BYTES; user++) {
       Invocation idleLane =
-          new Invocation(Example.LANE.program(), DevelopmentPurses.key(user))
+          new Invocation(Example.BOARD.program(), DevelopmentPurses.key(user))
               .arguments("idle", Long.MAX_VALUE, SQUAT_BYTES, Long.MAX_VALUE);
       desk.cut(1, List.of(idleLane.sign(Desk.DOMAIN, Workload.window(desk.nowMs()), 0)));
     }
