@@ -131,6 +131,7 @@ record Books(
         call.instance(),
         imports,
         call.parties().signers(),
-        call.intent().isJoint() ? call.parties().payer() : null, candidate.deposit());
+        call.intent().isJoint() ? call.parties().payer() : null,
+        candidate.deposit());
   }
 }
