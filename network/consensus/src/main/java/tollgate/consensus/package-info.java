@@ -36,8 +36,9 @@
  *
  * <ol>
  *   <li>A vote is synced before it leaves, after the cut, blocks and certificates that justify it.
- *   <li>A disk that is empty or damaged, or that lacks a vote which a certificate holds, is
- *       <i>lost</i>.
+ *   <li>A disk that is empty or damaged is <i>lost</i>. So is one that lacks a vote of ours which a
+ *       certificate holds, or a peer has kept, or that falls short of a mark kept off the disk. A
+ *       vote counts only with our signature, so no liar can make a sound disk lost.
  *   <li>On every start, ask all peers for their certificates, with a fresh nonce.
  *   <li>Once a quorum of ready peers has answered, and our current view is c, the <i>fence</i> is c
  *       + 2k + 1. Any certificate that existed was voted for by one of those peers, so it is at
@@ -48,8 +49,30 @@
  *       first views, once all up to it is synced and run.
  *   <li>If nothing has been finalized for 2 s, we hold every final cut that we know of, we are not
  *       lost, and a quorum less one have answered that they are not lost: vote from the current
- *       view on, bound by the log. This is how a network restarts after a power cut everywhere.
+ *       view on, bound by the log. This is how a network restarts after a power cut everywhere. It
+ *       is also where old disks can fork history, so it waits 10 s more unless everyone has
+ *       answered, or more are ready than a quorum can leave out.
  * </ol>
+ *
+ * <h2>Time ({@link tollgate.consensus.Clocks})</h2>
+ *
+ * Vote for a cut only if its time is its parent's plus 1 ms, or is later and within 500 ms of our
+ * own clock. No peer's word counts. So a notarized cut's time either creeps, or has been reached by
+ * the clocks of a quorum; and since a cut that creeps is always valid, no clock can stop cuts. A
+ * leader proposes what a quorum of clocks is reported to have reached. Liars can report a clock and
+ * then not vote, so from a skip until the next finalization it waits for the slowest.
+ *
+ * <h2>Past the limit ({@link tollgate.consensus.Vigil})</h2>
+ *
+ * A final chain holds every finalized cut. So a finalization that our chain passes by, or whose
+ * ancestors pass our tip by, proves that more have failed than may. We then stop and hand the
+ * evidence to the application. It takes a quorum's signatures, so liars within the limit cannot.
+ *
+ * <h2>What a liar can make us keep or send</h2>
+ *
+ * Each has room in its own lane, 64 open ballots of a kind, and a share of our replies. A leader's
+ * cuts are kept only near the current view, and dropped with its term if they cannot be notarized.
+ * What we pass on is rebuilt from what the cut names, so it fits in a frame.
  *
  * <h2>Speed only</h2>
  *

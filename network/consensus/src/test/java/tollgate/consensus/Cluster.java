@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -47,11 +48,12 @@ final class Cluster {
   final List<Member> members;
   final List<Long> waitsMicros = new ArrayList<>();
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
+  @Nullable BiPredicate<Integer, Message> isDropped;
   long extraDelayMicros;
   long bytesSent;
   boolean seemAllLinked;
 
-  private final Committee committee;
+  final Committee committee;
   private final Tuning tuning;
   private final Map<Long, Anchor> history = new HashMap<>();
   private final Map<Slot, Hash> votesSeen = new HashMap<>();
@@ -106,8 +108,12 @@ final class Cluster {
     assertThat(live()).allMatch(member -> member.consensus.isReady());
   }
 
+  Cut newest() {
+    return history.get(height()).cut();
+  }
+
   BitSet newestPresent() {
-    return history.get(height()).cut().content().present();
+    return newest().content().present();
   }
 
   /** Forgets the waits of all that has been submitted, and the cores' work so far. */
@@ -152,6 +158,7 @@ final class Cluster {
     }
     costs.charge(Costs.SEND_MICROS + Costs.BYTE_MICROS * frame.length);
     return isCut.test(from, to)
+            || (isDropped != null && isDropped.test(from, Message.fromFrame(frame)))
         ? FakeLinks.Weather.LOST
         : get(from).core.taskMicros()
             + extraDelayMicros

@@ -36,6 +36,7 @@ import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.Member;
 import tollgate.sim.world.Weather;
+import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
 import tollgate.validator.metrics.Count;
 
@@ -112,9 +113,16 @@ public final class Simulation {
 
   private void awaitAllReady() {
     for (Member member : cluster.honest()) {
-      cluster.await("validator " + member.index() + " was ready", member::isReady);
+      cluster.await("validator " + member.index() + " was ready", () -> isReady(member));
     }
     tell("every honest validator has been ready");
+  }
+
+  private static boolean isReady(Member member) {
+    BrokenPromise.unless(
+        member.validator().phase() != Phase.FORKED,
+        "history forked: validator " + member.index() + " has stopped");
+    return member.isReady();
   }
 
   /** Answers of "expired" are no progress. A censor's term may cost a new deployment or two. */

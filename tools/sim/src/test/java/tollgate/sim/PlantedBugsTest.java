@@ -12,6 +12,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.sim.faults.Fault;
+import tollgate.sim.faults.Lie;
 
 /**
  * Shows that the simulator finds bugs. Each test changes one line of a copy of the source, compiles
@@ -38,6 +39,8 @@ class PlantedBugsTest {
         CONSENSUS + "Voter.java",
         "voteLog.whenSynced(() -> ownVotes.send(vote));",
         "ownVotes.send(vote);");
+    // Peers would show it the vote that it forgot, and it would then stop short of a second.
+    plant(CONSENSUS + "Sightings.java", "Optional.ofNullable(newest[member])", "Optional.empty()");
     assertThat(hunt(Fault.POWER_CUT_EVERYWHERE, "two cuts|both skipped|forked")).isPresent();
   }
 
@@ -48,6 +51,18 @@ class PlantedBugsTest {
         "2 * size() / 3 + 1",
         "2 * size() / 3");
     assertThat(hunt(Fault.PARTITION, "forked|halted")).isPresent();
+  }
+
+  @Test
+  void aRequestThatIsNotCheckedAtItsEdge() throws Exception {
+    plant(CONSENSUS + "Archive.java", "places.isEmpty() || height <", "height <");
+    assertThat(hunt(Lie.EDGE_VALUES, "halted")).isPresent();
+  }
+
+  @Test
+  void aVoterThatTakesAnyTime() throws Exception {
+    plant(CONSENSUS + "Clocks.java", "timeMs - EARLY_MS <= ownMs()", "true");
+    assertThat(hunt(Lie.FUTURE_TIME, "ahead of the clocks")).isPresent();
   }
 
   @Test
@@ -72,7 +87,7 @@ class PlantedBugsTest {
   }
 
   @SuppressWarnings("unchecked") // Hunt itself is another class in the other loader.
-  private Optional<String> hunt(Fault fault, String sought) throws ReflectiveOperationException {
+  private Optional<String> hunt(Enum<?> fault, String sought) throws ReflectiveOperationException {
     Object hunt = new Patching().loadClass(Hunt.class.getName()).getConstructor().newInstance();
     return ((BiFunction<String, String, Optional<String>>) hunt).apply(fault.name(), sought);
   }

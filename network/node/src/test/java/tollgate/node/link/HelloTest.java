@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.node.link.Station.key;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.host.fake.Mangler;
 
 class HelloTest {
   private static final byte[] CERTIFICATE = {1, 2, 3};
@@ -54,6 +59,19 @@ class HelloTest {
     Roster edited = new Roster(ROSTER.committee(), Hash.ofText("edited"), List.of());
     assertThatThrownBy(() -> HELLO.authenticate(edited, CERTIFICATE))
         .hasMessageContaining("other validators or balances");
+  }
+
+  @Test
+  void aMangledHelloIsRefusedAsMalformed() {
+    Mangler mangler = new Mangler(new SplittableRandom(1));
+    Stream.generate(() -> mangler.mangle(HELLO.toBytes()))
+        .limit(2_000)
+        .filter(bytes -> !Arrays.equals(bytes, HELLO.toBytes()))
+        .forEach(
+            bytes ->
+                assertThatThrownBy(
+                        () -> Decoder.whole(bytes, Hello::decode).authenticate(ROSTER, CERTIFICATE))
+                    .isInstanceOf(MalformedException.class));
   }
 
   @Test

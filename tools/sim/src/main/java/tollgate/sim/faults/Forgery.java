@@ -35,9 +35,10 @@ final class Forgery {
     return Block.sign(member, ours.id().sequence(), payload, Cluster.DOMAIN, signer);
   }
 
-  /** A valid cut for the same view, which builds on the rival of its parent if there is one. */
-  Message.Proposal rival(Message.Proposal honest, boolean isEmpty) {
-    Cut cut = rivals.computeIfAbsent(honest.cut().link(), _ -> rivalOf(honest.cut(), isEmpty));
+  /** A later cut for the same view, which builds on the rival of its parent if there is one. */
+  Message.Proposal rival(Message.Proposal honest, boolean isEmpty, long laterMs) {
+    Cut cut =
+        rivals.computeIfAbsent(honest.cut().link(), _ -> rivalOf(honest.cut(), isEmpty, laterMs));
     return new Message.Proposal(
         cut,
         signer.sign(Message.Proposal.statement(cut, Cluster.DOMAIN)),
@@ -46,7 +47,7 @@ final class Forgery {
         honest.shouldForward());
   }
 
-  private Cut rivalOf(Cut cut, boolean isEmpty) {
+  private Cut rivalOf(Cut cut, boolean isEmpty, long laterMs) {
     Cut.Content real = cut.content();
     Cut parent = rivals.get(real.parent());
     // An empty cut must repeat its parent's digest of the lanes, which we know only for our own.
@@ -56,7 +57,7 @@ final class Forgery {
             real.view(),
             parent == null ? real.parent() : parent.link(),
             real.height(),
-            real.timeMs() + 1,
+            real.timeMs() + laterMs,
             emptyOn == null ? real.blocks() : List.of(),
             emptyOn == null ? real.sequences() : emptyOn.content().sequences(),
             real.present()));

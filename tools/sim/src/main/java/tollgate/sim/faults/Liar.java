@@ -20,6 +20,7 @@ import tollgate.validator.execution.Payload;
 
 /** Tells one {@link Lie}, by rewriting what the real code sends. */
 public final class Liar implements Member.Mouth {
+  private static final long HOUR_MS = 3_600_000;
   private static final int REPLAYED_MAX = 256;
   private static final long SKEW_MICROS_MAX = 300 * Cluster.SECOND;
 
@@ -29,6 +30,8 @@ public final class Liar implements Member.Mouth {
   private final RandomGenerator random;
   private final Terms terms;
   private final Forgery forgery;
+  private final EdgeMessages edgeMessages;
+  private final EdgeRequests edgeRequests;
   private final List<byte[]> said = new ArrayList<>();
 
   private Liar(Cluster cluster, int self, Lie lie) {
@@ -38,6 +41,8 @@ public final class Liar implements Member.Mouth {
     this.random = cluster.world().random();
     this.terms = new Terms(cluster.committee(), cluster.settings().tuning());
     this.forgery = new Forgery(self);
+    this.edgeMessages = new EdgeMessages(cluster, self, terms);
+    this.edgeRequests = new EdgeRequests(cluster, self);
   }
 
   /** Turns a member, and returns the machines that now answer to its name. */
@@ -59,6 +64,7 @@ public final class Liar implements Member.Mouth {
     return switch (lie) {
       case SILENCE -> List.of();
       case TWINS -> isDeceived(peer) ? List.of() : List.of(honest);
+      case EDGE_VALUES -> withAnEdge(honest);
       case REPLAY -> withAnOldOne(honest);
       case GARBLE -> List.of(random.nextInt(50) == 0 ? flipped(honest) : honest);
       case BAD_SNAPSHOTS -> List.of(isConsensus ? honest : badOldData(honest));
@@ -123,14 +129,15 @@ public final class Liar implements Member.Mouth {
     }
     Message.Proposal told =
         switch (lie) {
-          case CENSOR -> forgery.rival(honest, true);
-          case EQUIVOCATE -> isDeceived(peer) ? forgery.rival(honest, false) : honest;
+          case CENSOR -> forgery.rival(honest, true, 1);
+          case FUTURE_TIME -> forgery.rival(honest, false, HOUR_MS);
+          case EQUIVOCATE -> isDeceived(peer) ? forgery.rival(honest, false, 1) : honest;
           case WITHHOLD_BLOCKS ->
               new Message.Proposal(
                   honest.cut(), honest.signature(), honest.certificates(), List.of(), false);
           default -> honest;
         };
-    if (lie == Lie.EQUIVOCATE || lie == Lie.CENSOR) {
+    if (lie == Lie.EQUIVOCATE || lie == Lie.CENSOR || lie == Lie.FUTURE_TIME) {
       conspire(peer, told.cut().view(), told.cut().hash());
     }
     return List.of(told);
@@ -184,6 +191,18 @@ public final class Liar implements Member.Mouth {
     return random.nextInt(4) == 0
         ? new tollgate.validator.peers.Message.Offers(List.of(1L << 40), 1L << 41, false).toFrame()
         : flipped(honest);
+  }
+
+  /** The edge goes first, so that a false cut can take the true one's place. */
+  private List<byte[]> withAnEdge(byte[] honest) {
+    if (honest[0] < Message.TAG_END) {
+      edgeMessages.observe(Message.fromFrame(honest));
+    }
+    return switch (random.nextInt(16)) {
+      case 0 -> List.of(edgeRequests.next(), honest);
+      case 1, 2, 3, 4 -> List.of(edgeMessages.next().toFrame(), honest);
+      default -> List.of(honest);
+    };
   }
 
   private List<byte[]> withAnOldOne(byte[] honest) {

@@ -25,7 +25,7 @@ public enum Lie {
   CENSOR,
   /** Sends old frames again, to other peers. */
   REPLAY,
-  /** Its clock is minutes off, and so are the times of its cuts. */
+  /** Its clock is minutes off. */
   SKEW_TIME,
   /** Claims to be ready, to know no certificates, and to have pruned everything. */
   FALSE_ANSWERS,
@@ -34,5 +34,9 @@ public enum Lie {
   /** Flips a bit in some frames. */
   GARBLE,
   /** Votes, so that the network goes on, but never answers a validator that is coming back. */
-  WITHHOLD_ANSWERS
+  WITHHOLD_ANSWERS,
+  /** Adds well-formed, truly signed messages of every kind, whose fields hold edge values. */
+  EDGE_VALUES,
+  /** Leads cuts that are an hour ahead, whatever its peers' clocks say. All liars vote for them. */
+  FUTURE_TIME
 }

@@ -122,6 +122,13 @@ public final class Cluster {
     };
   }
 
+  /**
+   * For a story that goes past the fault limit: two results at one height no longer end the run.
+   */
+  public void expectFork() {
+    referee.expectFork();
+  }
+
   Genesis genesis() {
     return genesis;
   }

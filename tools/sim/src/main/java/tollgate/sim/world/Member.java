@@ -186,7 +186,8 @@ public final class Member {
     Host host = new Host(loop, network(), disk, cluster.world().random().split());
     Validator validator =
         new Validator(host, cluster.committee(), FakeSignatures.signer(index), genesis, settings);
-    validator.subscribe(cut -> cluster.referee().onCertified(index, cut.record().checkpoint()));
+    validator.subscribe(
+        cut -> cluster.referee().onCertified(index, cut.record().checkpoint(), cluster.nowMs()));
     cluster.links().attach(index, loop, validator);
     loop.after(0, validator::start);
     isTampered = !genesis.equals(cluster.genesis());

@@ -15,6 +15,9 @@ import tollgate.protocol.Checkpoint;
  * vote is caught as it leaves, long before enough of them could make a fork.
  */
 final class Referee {
+  /** Honest clocks are up to 3 s fast, and a cut may be a little ahead of them. */
+  private static final long AHEAD_MS_MAX = 4_000;
+
   private record Slot(Ballot.Kind kind, long view) {}
 
   private static final class Voter {
@@ -26,11 +29,16 @@ final class Referee {
   private final List<Voter> voters = new ArrayList<>();
   private final Map<Long, Hash> checkpoints = new HashMap<>();
   private byte[] lastFrame = {};
+  private boolean isForkExpected;
 
   Referee(int size) {
     for (int member = 0; member < size; member++) {
       voters.add(new Voter());
     }
+  }
+
+  void expectFork() {
+    isForkExpected = true;
   }
 
   void onWiped(int member) {
@@ -43,7 +51,10 @@ final class Referee {
     voters.set(member, new Voter());
   }
 
-  void onCertified(int member, Checkpoint checkpoint) {
+  void onCertified(int member, Checkpoint checkpoint, long nowMs) {
+    BrokenPromise.unless(
+        checkpoint.timeMs() <= nowMs + AHEAD_MS_MAX,
+        "time ran ahead of the clocks at height " + checkpoint.height());
     onResult(member, checkpoint.ballot());
   }
 
@@ -91,7 +102,7 @@ final class Referee {
 
   private void onResult(int member, Ballot checkpoint) {
     Hash first = checkpoints.putIfAbsent(checkpoint.number(), checkpoint.digest());
-    if (first != null && !first.equals(checkpoint.digest())) {
+    if (first != null && !first.equals(checkpoint.digest()) && !isForkExpected) {
       throw new BrokenPromise(
           "history forked: validator " + member + " differs at height " + checkpoint.number());
     }

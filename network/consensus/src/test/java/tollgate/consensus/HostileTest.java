@@ -1,0 +1,153 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.consensus.Cluster.SECOND;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Domain;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Signer;
+import tollgate.crypto.Votes;
+
+/** Validator 0 leads and lies, at sizes that the simulator's liars do not reach. */
+final class HostileTest {
+  private final Cluster cluster = new Cluster(1, 16, Tuning.STANDARD);
+  private final Signer liar = FakeSignatures.signer(0);
+  private final Domain domain = cluster.committee.domain();
+  private final Cluster.Member victim = cluster.get(4);
+
+  @Test
+  void aRequestAtTheLastHeightHaltsNoEmptyArchive() {
+    tell(new Message.WantBlocks(List.of(new Message.Wanted(Long.MAX_VALUE, List.of()))));
+    cluster.awaitReady();
+  }
+
+  @Test
+  void aForwardedProposalCarriesOnlyItsOwnBlocks() {
+    List<Block> blocks =
+        IntStream.rangeClosed(1, 18)
+            .mapToObj(i -> Block.sign(0, i, new byte[250_000], domain, liar))
+            .toList();
+    cluster.get(0).loop.kill();
+    for (int view = 1; view <= 3; view++) {
+      List<Block> part = blocks.subList(6 * view - 6, 6 * view);
+      tell(proposal(view, part.stream().map(Block::id).toList(), List.of()));
+      cluster.world.runFor(30_000);
+      tell(new Message.Blocks(Message.Hop.LAST, part));
+    }
+    long before = cluster.bytesSent;
+    tell(proposal(4, List.of(blocks.getFirst().id()), blocks).toForward());
+    assertThat(cluster.bytesSent - before).isBetween(3 * 250_000L, 3 * 251_000L);
+  }
+
+  @Test
+  void aSkippedLeaderCannotFillMemoryWithCutsOrVotes() {
+    cluster.awaitReady();
+    cluster.get(0).loop.kill();
+    cluster.world.runUntil(() -> victim.consensus.status().leader() != 0, 5 * SECOND);
+    long before = heapBytes();
+    for (int view = 1; view < 1024; view++) {
+      Hash hash = Hash.ofText("" + view);
+      tell(
+          proposal(
+              view,
+              Collections.nCopies(Cut.BLOCKS_MAX, new Block.Id(0, view, 0, hash)),
+              List.of()));
+      for (int i = 0; i < 100; i++) {
+        Ballot ballot = new Ballot(Ballot.Kind.FINALIZE, view, Hash.ofText("" + i));
+        tell(new Message.Vote(Votes.single(ballot, 0, liar.vote(ballot.statement(domain)))));
+      }
+    }
+    assertThat(heapBytes() - before).isLessThan(20 << 20);
+    cluster.load(10, 1);
+    cluster.assertAllServed();
+  }
+
+  @Test
+  void smallRequestsEarnOnlyAShareOfLargeReplies() {
+    Block block = Block.sign(0, 1, new byte[250_000], domain, liar);
+    tell(new Message.Blocks(Message.Hop.LAST, List.of(block)));
+    long before = cluster.bytesSent;
+    for (int i = 0; i < 1_000; i++) {
+      tell(new Message.WantBlocks(List.of(new Message.Wanted(1, List.of(block.id())))));
+    }
+    assertThat(cluster.bytesSent - before).isBetween(1L << 20, 33L << 20);
+  }
+
+  @Test
+  void aFalseSightingFrightensNoOne() {
+    Ballot ballot = new Ballot(Ballot.Kind.NOTARIZE, 99, Hash.ZERO);
+    Bytes forged = liar.vote(ballot.statement(domain));
+    tell(new Message.Sighting(Votes.single(ballot, victim.index, forged)));
+    assertThat(victim.consensus.status().standing()).isEqualTo(Standing.INTACT);
+  }
+
+  @Test
+  void aTwinIsBelievedFromMorePeersThanCanLie() {
+    cluster.awaitReady();
+    for (int peer = 5; peer <= 10; peer++) {
+      assertThat(victim.consensus.status().warnings().twins()).isEmpty();
+      cluster.get(peer).consensus.onTwin(victim.index);
+      cluster.world.runFor(SECOND / 2);
+      assertThat(cluster.get(peer).consensus.status().warnings().twins()).containsExactly(4);
+    }
+    assertThat(victim.consensus.status().warnings().twins()).containsExactly(4);
+    cluster.world.runFor(61 * SECOND);
+    assertThat(victim.consensus.status().warnings().twins()).isEmpty();
+  }
+
+  @Test
+  void aTwinIsKnownByItsVoteInACertificate() {
+    cluster.awaitReady();
+    Ballot ballot = new Ballot(Ballot.Kind.SKIP, victim.consensus.status().view() + 1, Hash.ZERO);
+    BitSet voters = new BitSet();
+    voters.set(0, cluster.committee.quorum());
+    List<Bytes> votes =
+        voters.stream()
+            .mapToObj(i -> FakeSignatures.signer(i).vote(ballot.statement(domain)))
+            .toList();
+    tell(
+        new Message.Vote(
+            new Votes(ballot, voters, cluster.committee.scheme().add(votes).orElseThrow())));
+    assertThat(victim.consensus.status().warnings().twins()).containsExactly(4);
+  }
+
+  /** Release 0.3.0 asks with a nonce that is not negative. */
+  @Test
+  void anOldReleaseIsSentNoNewFrame() {
+    cluster.awaitReady();
+    List<Message> sent = new ArrayList<>();
+    cluster.isDropped = (_, message) -> !sent.add(message);
+    tell(new Message.Ask(7, true));
+    victim.consensus.onTwin(0);
+    assertThat(sent).singleElement().isInstanceOf(Message.Answer.class);
+  }
+
+  private Message.Proposal proposal(long view, List<Block.Id> named, List<Block> attached) {
+    BitSet present = new BitSet();
+    present.set(victim.index);
+    Cut.Link parent = Anchor.genesis(cluster.committee).cut().link();
+    Cut cut = new Cut(new Cut.Content(view, parent, 1, 1, named, Hash.ZERO, present));
+    return new Message.Proposal(
+        cut, liar.sign(Message.Proposal.statement(cut, domain)), List.of(), attached, false);
+  }
+
+  private void tell(Message message) {
+    victim.consensus.onFrame(0, message.toFrame());
+  }
+
+  private static long heapBytes() {
+    var memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
+  }
+}

@@ -1,0 +1,137 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.consensus.Message;
+import tollgate.consensus.Standing;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Votes;
+import tollgate.host.Disk;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.validator.Phase;
+import tollgate.validator.door.Admission;
+
+/** Three old disks of seven, which is past the limit. */
+class ForkTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);
+  private static final List<Integer> RESTORED = List.of(2, 3, 4);
+  private static final List<Integer> ABSENT = List.of(5, 6);
+  private static final List<Integer> CURRENT = List.of(0, 1);
+  private static final List<Integer> SECOND_BRANCH = List.of(2, 3, 4, 5, 6);
+
+  private final Rig rig = new Rig(1, 7, Rig.SETTINGS);
+
+  /** The last is far enough for the first branch to be pruned, and for a snapshot to be fetched. */
+  @ParameterizedTest
+  @CsvSource({"8, 1", "1, 4", "3, 60"})
+  void whoeverSeesBothBranchesStopsKeepsTheEvidenceAndStaysStopped(
+      int firstSeconds, int secondSeconds) {
+    rollBackAfter(firstSeconds);
+    SECOND_BRANCH.forEach(rig::start);
+    SECOND_BRANCH.forEach(rig::awaitReady);
+    rig.payFor(secondSeconds);
+
+    CURRENT.forEach(rig::start);
+    rig.world.runFor(5 * SECOND);
+    assertAllHaveStopped();
+    ALL.forEach(rig::start);
+    rig.world.runFor(30 * SECOND);
+    assertAllHaveStopped();
+  }
+
+  @Test
+  void oldDisksWaitForTheSilentAndAreShownUpByThem() {
+    rollBackAfter(3);
+    SECOND_BRANCH.forEach(rig::start);
+    rig.world.runFor(8 * SECOND);
+    CURRENT.forEach(rig::start);
+    rig.world.runFor(30 * SECOND);
+    assertThat(RESTORED).allMatch(member -> standingOf(member) == Standing.LOST);
+    assertThat(ALL).noneMatch(member -> rig.at(member).phase() == Phase.FORKED);
+  }
+
+  @Test
+  void oldDisksThatFallShortOfTheirMarksNeverVote() {
+    Map<Integer, Long> marks = rollBackAfter(3);
+    SECOND_BRANCH.forEach(rig::start);
+    RESTORED.forEach(member -> rig.at(member).expectVoteIn(marks.get(member)));
+    ABSENT.forEach(member -> rig.at(member).expectVoteIn(marks.get(member)));
+    rig.world.runFor(30 * SECOND);
+    assertThat(RESTORED).allMatch(member -> standingOf(member) == Standing.LOST);
+    assertThat(ABSENT).allMatch(member -> standingOf(member) == Standing.INTACT);
+  }
+
+  /** No certificate that its peers still hold names it, since it was down for the last of them. */
+  @Test
+  void peersRememberAVoteThatTheDiskLacks() {
+    MemoryDisk backup = rig.member(2).disk().copy();
+    rig.payFor(2);
+    rig.kill(2);
+    rig.payFor(2);
+    rig.member(2).rollBack(backup);
+    rig.start(2);
+    rig.await("it finds its disk old", () -> standingOf(2) == Standing.LOST);
+    rig.assertHasAllSaved(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FINALIZE", "CHECKPOINT"})
+  void tooFewSignaturesStopNoOne(Ballot.Kind kind) {
+    rig.payFor(1);
+    Ballot ballot = new Ballot(kind, rig.at(0).status().height() - 3, Hash.ZERO);
+    BitSet claimed = new BitSet();
+    claimed.set(0, 5);
+    Bytes signature = FakeSignatures.signer(1).vote(ballot.statement(rig.committee.domain()));
+    rig.cluster
+        .links()
+        .networkOf(1)
+        .send(0, new Message.Vote(new Votes(ballot, claimed, signature)).toFrame());
+    rig.deploy(0, rig.payment());
+  }
+
+  /** Runs a first branch without two, stops all, and returns how far each had voted. */
+  private Map<Integer, Long> rollBackAfter(int seconds) {
+    rig.payFor(2);
+    ABSENT.forEach(rig::kill);
+    List<MemoryDisk> backups =
+        ALL.stream().map(member -> rig.member(member).disk().copy()).toList();
+    rig.payFor(seconds);
+    ALL.forEach(rig::kill);
+    Map<Integer, Long> marks = new HashMap<>();
+    ALL.forEach(member -> marks.put(member, rig.at(member).status().consensus().votedView()));
+    RESTORED.forEach(member -> rig.member(member).rollBack(backups.get(member)));
+    rig.cluster.expectFork();
+    return marks;
+  }
+
+  private void assertAllHaveStopped() {
+    for (int member : ALL) {
+      assertThat(rig.at(member).phase()).as("validator " + member).isEqualTo(Phase.FORKED);
+      assertThat(rig.submit(member, rig.payment())).isInstanceOf(Admission.NotAdmitted.class);
+      Disk.File evidence = rig.member(member).disk().open("fork-evidence.txt");
+      assertThat(
+              new String(evidence.read(0, (int) evidence.size()), StandardCharsets.UTF_8).lines())
+          .filteredOn(line -> line.startsWith("certificate "))
+          .hasSizeGreaterThan(1);
+    }
+  }
+
+  private @Nullable Standing standingOf(int member) {
+    var consensus = rig.at(member).status().consensus();
+    return consensus == null ? null : consensus.standing();
+  }
+}
