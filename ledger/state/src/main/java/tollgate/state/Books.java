@@ -115,6 +115,12 @@ record Books(
         + store.purseCount() * Weight.PURSE_BYTES;
   }
 
+  @Override
+  public Optional<StorageUse> storageUse() {
+    long unpaidBytes = machine.usage().unpaidUnits() * Tariff.UNIT_BYTES;
+    return Optional.of(new StorageUse(keptBytes(), unpaidBytes, machine.tariff()));
+  }
+
   Optional<Publication> published(Name name) {
     return machine.published(name.publisher(), name.label());
   }

@@ -41,4 +41,9 @@ public interface Engine {
   Census census();
 
   long keptBytes();
+
+  /** Rules 3 had no one price. */
+  default Optional<StorageUse> storageUse() {
+    return Optional.empty();
+  }
 }

@@ -185,9 +185,14 @@ public final class Ledger {
     return engine.census();
   }
 
-  /** The memory that programs keep, as it is counted against their ceiling. */
+  /** What terms, programs and purses count as against the capacity. */
   public long keptBytes() {
     return engine.keptBytes();
+  }
+
+  /** Absent under rules that take no deposit for what is kept. */
+  public Optional<StorageUse> storageUse() {
+    return engine.storageUse();
   }
 
   public Sizes sizes() {

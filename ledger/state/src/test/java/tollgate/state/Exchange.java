@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
@@ -68,7 +69,7 @@ final class Exchange {
   final List<Receipt> receipts = new ArrayList<>();
   long nowMs = 1_000_000;
 
-  private final Budget budget;
+  private final Rulebook rulebook;
   private final Map<Hash, Receipt> answers = new HashMap<>();
   private final Map<String, VerifiedProgram> pinned = new HashMap<>();
   private long nonce;
@@ -79,14 +80,17 @@ final class Exchange {
   }
 
   Exchange(Budget budget, long fuel) {
+    this(budget, fuel, Tariff.DEVELOPMENT);
+  }
+
+  Exchange(Budget budget, long fuel, Tariff tariff) {
     List<Amount> balances = new ArrayList<>();
     for (int user = 0; user < USERS; user++) {
       balances.add(new Amount(main(user).address(), fuel));
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
-    this.budget = budget;
-    this.ledger =
-        Ledger.create(Genesis.of(balances), Rulebook.of(new Rules4(budget, Tariff.DEVELOPMENT)));
+    this.rulebook = Rulebook.of(new Rules4(budget, tariff));
+    this.ledger = Ledger.create(Genesis.of(balances), rulebook);
   }
 
   /** For measuring: no copy is restored, and no receipt is kept. */
@@ -235,6 +239,17 @@ final class Exchange {
     return call(user, source, callee, label);
   }
 
+  /** A program that is proved against the types that open names have now. */
+  Cut.Entry sendTo(int user, String source, Data... arguments) {
+    Imports imports =
+        Imports.NONE.withOpenNames(
+            name -> ledger.openShapes(name).stream().findFirst().map(ChannelType::of));
+    pinned.computeIfAbsent(
+        source,
+        _ -> Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
+    return deploy(user, source, arguments);
+  }
+
   Cut.Entry call(int user, String source, Cut.Entry callee, String label, Data... arguments) {
     Import name =
         new Import(callee.authorized().parties().caller(), label, callee.authorized().id());
@@ -311,7 +326,7 @@ final class Exchange {
     try (LedgerView view = ledger.view()) {
       Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
-      return restorer.finish(Rulebook.of(new Rules4(budget, Tariff.DEVELOPMENT)));
+      return restorer.finish(rulebook);
     }
   }
 }
