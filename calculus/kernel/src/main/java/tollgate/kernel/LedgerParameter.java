@@ -3,9 +3,9 @@ package tollgate.kernel;
 import java.util.Optional;
 
 /**
- * The parameters of sort {@code Nat} that speak to the ledger, and are signed like any other. A
- * program that lacks one is taken to have 0, which asks for nothing and agrees to nothing. So a
- * client may pass 0 for one that its user left out.
+ * The parameters of sort {@code Nat} with which a program booked room under rules 3. The ledger no
+ * longer reads them. A client passes 0 for one that its user left out, so such programs run as
+ * ever.
  */
 public enum LedgerParameter {
   ROOM_BYTES,

@@ -31,6 +31,7 @@ public final class Ledger {
   private final Rulebook rulebook;
   private Engine engine;
   private Checkpoint checkpoint;
+  private volatile Optional<StorageUse> storageUse;
 
   /** How many of each thing the ledger keeps, beside balances and the machine's terms. */
   public record Sizes(int judgedIds, int delayed, int running, int programs, long treeBytes) {}
@@ -42,6 +43,7 @@ public final class Ledger {
     this.rulebook = rulebook;
     this.engine = rules.open(commons);
     this.checkpoint = checkpoint;
+    this.storageUse = engine.storageUse();
   }
 
   public static Ledger create(Genesis genesis) {
@@ -114,6 +116,7 @@ public final class Ledger {
     commons.store().beginHeight(cut.height());
     Applied applied = engine.apply(checkpoint, cut, helper).under(rules.version());
     checkpoint = applied.checkpoint();
+    storageUse = engine.storageUse();
     return applied;
   }
 
@@ -190,9 +193,9 @@ public final class Ledger {
     return engine.keptBytes();
   }
 
-  /** Absent under rules that take no deposit for what is kept. */
+  /** Absent under rules that take no deposit for what is kept. Any thread may ask. */
   public Optional<StorageUse> storageUse() {
-    return engine.storageUse();
+    return storageUse;
   }
 
   public Sizes sizes() {

@@ -11,7 +11,9 @@ import tollgate.api.http.Crowd;
 import tollgate.api.http.Router;
 import tollgate.consensus.Status;
 import tollgate.consensus.Warnings;
+import tollgate.kernel.Tariff;
 import tollgate.schema.Json;
+import tollgate.state.StorageUse;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
 import tollgate.validator.metrics.Count;
@@ -73,7 +75,19 @@ final class MetricsRoute {
         status.rules().awaited().size());
     text.gauge("held_back_lanes", "lanes left out for misconduct", status.heldBackLanes().size());
     text.gauge("forked", "1 if it has stopped at a fork", status.phase() == Phase.FORKED ? 1 : 0);
+    status.storage().ifPresent(use -> addStorage(text, use));
     Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));
+  }
+
+  private static void addStorage(Text text, StorageUse use) {
+    Tariff tariff = use.tariff();
+    text.gauge("storage_used_bytes", "what terms, programs and purses count as", use.usedBytes());
+    text.gauge("storage_unpaid_bytes", "of terms with no deposit behind them", use.unpaidBytes());
+    text.gauge("storage_capacity_bytes", "the most that the ledger keeps", tariff.capacityBytes());
+    text.gauge(
+        "storage_price_tokens",
+        "the deposit for " + Tariff.UNIT_BYTES + " bytes",
+        tariff.tokensPerUnit());
   }
 
   private static void addConsensus(Text text, Status consensus) {

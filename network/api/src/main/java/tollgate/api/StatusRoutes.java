@@ -7,12 +7,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Router;
+import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.MediaType;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Status;
+import tollgate.state.StorageUse;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
@@ -80,8 +82,20 @@ final class StatusRoutes {
         status.rules().inForce(),
         status.rules().supported(),
         status.rules().awaited(),
+        status.storage().map(StatusRoutes::summarize),
         warningsOf(status),
         phase == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(phase)));
+  }
+
+  private static Status.Storage summarize(StorageUse use) {
+    Tariff tariff = use.tariff();
+    return new Status.Storage(
+        use.usedBytes(),
+        use.unpaidBytes(),
+        tariff.nearlyFullBytes(),
+        tariff.capacityBytes(),
+        Tariff.UNIT_BYTES,
+        tariff.tokensPerUnit());
   }
 
   private static List<Status.Warning> warningsOf(ValidatorStatus status) {

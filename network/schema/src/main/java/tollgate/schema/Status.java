@@ -17,6 +17,7 @@ import tollgate.crypto.PublicKey;
  * @param rules the version in force, or 0 while it has yet to load its state
  * @param rulesSupported the newest version that its release has
  * @param switchAwaits while the next rules are being announced, the validators that do not
+ * @param storage absent while it has yet to load its state, and under rules 3
  * @param warnings what its operator should mend, though it runs on
  * @param error present unless it is ready
  */
@@ -36,6 +37,7 @@ public record Status(
     long rules,
     long rulesSupported,
     List<PublicKey> switchAwaits,
+    Optional<Storage> storage,
     List<Warning> warnings,
     Optional<Problem> error) {
   /** Those of a validator of release 0.3.0. */
@@ -58,6 +60,30 @@ public record Status(
     }
   }
 
+  /**
+   * How full the ledger is, and the deposit for each {@code unitBytes} that it keeps.
+   *
+   * @param unpaidBytes the part of what is used that terms take with no deposit behind them
+   * @param nearlyFullBytes past this, new programs and purses are refused
+   */
+  public record Storage(
+      long usedBytes,
+      long unpaidBytes,
+      long nearlyFullBytes,
+      long capacityBytes,
+      long unitBytes,
+      long tokensPerUnit) {
+    private static Storage fromJson(JsonValue json) {
+      return new Storage(
+          json.get("usedBytes").nat(),
+          json.get("unpaidBytes").nat(),
+          json.get("nearlyFullBytes").nat(),
+          json.get("capacityBytes").nat(),
+          json.get("unitBytes").nat(),
+          json.get("tokensPerUnit").nat());
+    }
+  }
+
   public static Status fromJson(JsonValue json) {
     return new Status(
         json.get("networkId").hash(),
@@ -77,6 +103,7 @@ public record Status(
         json.find("switchAwaits")
             .map(all -> all.list(key -> key.textAs(PublicKey::fromHex)))
             .orElse(List.of()),
+        json.find("storage").map(Storage::fromJson),
         json.find("warnings").map(all -> all.list(Warning::fromJson)).orElse(List.of()),
         json.find("error").map(_ -> Problem.fromJson(json)));
   }

@@ -214,7 +214,8 @@ public final class Validator implements Network.Receiver {
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack(),
-        switcher.status());
+        switcher.status(),
+        executor.ledger().flatMap(Ledger::storageUse));
   }
 
   public Metrics metrics() {

@@ -1,10 +1,12 @@
 package tollgate.validator;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Status;
 import tollgate.consensus.Warnings;
 import tollgate.protocol.Checkpoint;
+import tollgate.state.StorageUse;
 import tollgate.validator.history.Coverage;
 import tollgate.validator.rules.RulesStatus;
 
@@ -17,6 +19,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param consensus absent while the validator loads its snapshot
  * @param history the receipts that it can answer for
  * @param mempool how many admitted deployments await a receipt
+ * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
  */
 public record ValidatorStatus(
     int index,
@@ -29,7 +32,8 @@ public record ValidatorStatus(
     long snapshotHeight,
     int mempool,
     List<Integer> heldBackLanes,
-    RulesStatus rules) {
+    RulesStatus rules,
+    Optional<StorageUse> storage) {
 
   public Warnings warnings() {
     return consensus == null ? Warnings.NONE : consensus.warnings();

@@ -53,14 +53,15 @@ public final class ReceiptText {
       lines.add(row("charge", describe(receipt.charge())));
     }
     Surcharge surcharge = receipt.surcharge();
-    if (surcharge.tokens() > 0) {
+    if (surcharge.deposit() > 0) {
+      String fate = receipt.refusal() == null ? " put up" : " needed";
       lines.add(
           row(
-              "surcharge",
-              count(surcharge.deposit())
-                  + " deposit for room, "
-                  + count(surcharge.fee())
-                  + " fee for new purses"));
+              "deposit",
+              count(surcharge.deposit()) + fate + " for what it could keep. It all comes back"));
+    }
+    if (surcharge.fee() > 0) {
+      lines.add(row("fee", count(surcharge.fee()) + " for new purses"));
     }
     movements.debits().forEach(each -> lines.add(row("debit", describe(each))));
     movements.credits().forEach(each -> lines.add(row("credit", describe(each))));

@@ -15,7 +15,7 @@ const ADVICE = {
     "The deployment that should publish the name did not come in time, or retired long ago.",
   "type-conflict":
     "The ledger has another type for that name. Prove the program again against the network.",
-  "no-room": "The validators are full. Sign a new one when programs have ended or purses emptied.",
+  "no-room": "The ledger is nearly full. Sign a new one when programs have ended.",
 };
 
 /** @param {Receipt} receipt */

@@ -1,7 +1,10 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +33,7 @@ final class StatusCommand implements Action {
       long height,
       long rules,
       long rulesSupported,
+      Optional<Status.Storage> storage,
       List<Status.Warning> warnings) {
     String describeRules() {
       String inForce = rules == 0 ? "" : "rules " + rules;
@@ -63,11 +67,26 @@ final class StatusCommand implements Action {
         row.warnings()
             .forEach(it -> lines.add("      warning: " + it.message() + " " + it.validators()));
       }
+      rows.stream()
+          .max(Comparator.comparingLong(Row::height))
+          .flatMap(Row::storage)
+          .ifPresent(storage -> lines.add(describe(storage)));
       console.result(
           Json.object("networkId", client.network().networkId(), "validators", rows),
           lines.toString());
       return ready > 0 ? OK : BAD_RESULT;
     }
+  }
+
+  private static String describe(Status.Storage storage) {
+    return String.format(
+        Locale.ROOT,
+        "the ledger keeps %,d of %,d bytes (%.1f%%), for a deposit of %,d for each %d",
+        storage.usedBytes(),
+        storage.capacityBytes(),
+        100.0 * storage.usedBytes() / storage.capacityBytes(),
+        storage.tokensPerUnit(),
+        storage.unitBytes());
   }
 
   private static CompletableFuture<Row> ask(Client client, int index) {
@@ -89,7 +108,20 @@ final class StatusCommand implements Action {
                     said.height(),
                     said.rules(),
                     said.rulesSupported(),
+                    said.storage(),
                     said.warnings()))
-        .exceptionally(_ -> new Row(index, region, api, "unreachable", false, 0, 0, 0, List.of()));
+        .exceptionally(
+            _ ->
+                new Row(
+                    index,
+                    region,
+                    api,
+                    "unreachable",
+                    false,
+                    0,
+                    0,
+                    0,
+                    Optional.empty(),
+                    List.of()));
   }
 }

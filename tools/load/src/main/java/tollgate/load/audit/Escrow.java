@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import tollgate.codec.Hash;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 
 /** The money that went through one auction or lane, from the receipts of all who called it. */
@@ -20,6 +21,7 @@ final class Escrow {
   private final List<Offer> offers = new ArrayList<>();
   private long closedAtHeight = OPEN;
   private long closedAtMs;
+  private long held;
   private boolean wasAskedToClose;
   private boolean wasUnwound;
   private boolean hasRun;
@@ -45,6 +47,8 @@ final class Escrow {
     } else if (receipt.status() != Receipt.Status.RUNNING) {
       hasRun = true;
     }
+    Movements all = receipt.movements();
+    held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
     moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
     wasAskedToClose |= receipt.program().equals(Example.CLOSE.program().hash());
@@ -63,8 +67,17 @@ final class Escrow {
     return closedAtHeight != OPEN;
   }
 
+  boolean closedBefore(long timeMs) {
+    return isClosed() && closedAtMs < timeMs;
+  }
+
+  /** All that its opening and its callers put in and did not get out: money, fuel and deposits. */
+  long held() {
+    return held;
+  }
+
   boolean closedUnaskedBefore(long timeMs) {
-    return isClosed() && closedAtMs < timeMs && !wasAskedToClose;
+    return closedBefore(timeMs) && !wasAskedToClose;
   }
 
   Net money() {

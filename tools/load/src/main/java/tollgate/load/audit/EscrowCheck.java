@@ -2,7 +2,6 @@ package tollgate.load.audit;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,6 @@ final class EscrowCheck implements Check {
   private final Map<Name, Escrow> byName = new HashMap<>();
   private final Map<Hash, Escrow> byDeployment = new HashMap<>();
   private final Set<Hash> refused = new HashSet<>();
-
-  /** For each recorded opening, its deposit less what its receipts gave its payer. */
-  private final Map<Hash, Long> depositsOwed = new HashMap<>();
 
   private long timeMs;
 
@@ -58,7 +54,6 @@ final class EscrowCheck implements Check {
         refused.add(receipt.id());
         continue;
       }
-      followDeposit(receipt);
       Escrow escrow = escrowOf(receipt);
       if (escrow != null) {
         escrow.add(
@@ -78,10 +73,8 @@ final class EscrowCheck implements Check {
           if (!escrow.neverOpened()) {
             judge(subject.describe(sent.id()), opening, escrow);
           }
-          if (escrow.isClosed() && depositsOwed.getOrDefault(sent.id(), 0L) > 0) {
-            findings.broke(
-                Promise.BALANCES_MATCH,
-                subject.describe(sent.id()) + " closed and kept its deposit");
+          if (escrow.isClosed()) {
+            checkAllWentHome(subject.describe(sent.id()), escrow);
           }
         } else if (sent.answer() != null
             && !sent.answer().refused()
@@ -92,14 +85,16 @@ final class EscrowCheck implements Check {
     }
   }
 
-  private void followDeposit(Receipt receipt) {
-    boolean pays = receipt.surcharge().deposit() > 0 && !receipt.movements().debits().isEmpty();
-    Line.Sent sent =
-        pays || depositsOwed.containsKey(receipt.id()) ? subject.sent(receipt.id()) : null;
-    if (sent != null && sent.planned().action() instanceof Action.Opening) {
-      long back = new Net().move(List.of(), receipt.movements().credits()).of(subject.payer(sent));
-      depositsOwed.merge(
-          receipt.id(), (pays ? receipt.surcharge().deposit() : 0) - back, Long::sum);
+  /** Clearing a closed program can take some cuts. */
+  private void checkAllWentHome(String name, Escrow escrow) {
+    if (escrow.held() == 0) {
+      findings.checked("depositsReturned", 1);
+    } else if (escrow.closedBefore(timeMs - OVERDUE_MS)) {
+      findings.broke(
+          Promise.BALANCES_MATCH,
+          name + " closed and kept " + escrow.held() + " of its deposits and fuel");
+    } else {
+      findings.couldNotCheck("that a program which had just closed gave back every deposit");
     }
   }
 

@@ -22,7 +22,7 @@ final class PaymentCheck implements Check {
 
   /**
    * What the merge must reserve for a deployment: its draws, and its bound and deposit from the
-   * payer. The workload agrees to no fee.
+   * payer.
    */
   static Net demand(Subject subject, Line.Sent sent, Receipt receipt) {
     return new Net()
@@ -30,10 +30,15 @@ final class PaymentCheck implements Check {
         .add(subject.payer(sent), receipt.bound() + receipt.surcharge().deposit());
   }
 
-  /** The other kinds keep nothing, and so can be neither charged for room nor refused it. */
-  static boolean booksRoom(Line.Sent sent) {
+  /**
+   * A plain payment keeps nothing, but for the purse that it may open. Of those that the workload
+   * pays, only a company's is ever empty.
+   */
+  static boolean mayKeep(Subject subject, Line.Sent sent) {
     Action action = sent.planned().action();
-    return action instanceof Action.Opening || action instanceof Action.Payout;
+    return !(action instanceof Action.Payment)
+        || action instanceof Action.Payout
+        || subject.paysCompany(action);
   }
 
   @Override
@@ -54,7 +59,7 @@ final class PaymentCheck implements Check {
       expect(sent, "was debited", debited, demand(subject, sent, receipt));
       if (receipt.surcharge().deposit() > 0) {
         findings.checked("deposits", 1);
-        if (!booksRoom(sent)) {
+        if (!mayKeep(subject, sent)) {
           findings.broke(
               Promise.BALANCES_MATCH, subject.describe(sent.id()) + " was charged for room");
         }
@@ -66,6 +71,11 @@ final class PaymentCheck implements Check {
       movedSoFar.remove(sent.id());
       if (sent.planned().action() instanceof Action.Payment payment) {
         Net due = new Net().add(subject.payer(sent), -receipt.reductions());
+        if (subject.paysCompany(payment)) {
+          due.add(
+              subject.payer(sent),
+              -Math.min(receipt.charge().held(), receipt.surcharge().deposit()));
+        }
         if (!RefusalCheck.foundNoRoom(receipt)) {
           due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));
         }

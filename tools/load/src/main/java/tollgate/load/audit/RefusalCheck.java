@@ -67,9 +67,9 @@ final class RefusalCheck implements Check {
       case Refusal.NoRoom _ -> {
         findings.checked("refusedForRoom", 1);
         findings.couldNotCheck("that the validators had no room, which receipts do not show");
-        // A table has a price long before it is full.
+        // Only what could keep something is refused room.
         Surcharge quoted = receipt.surcharge();
-        yield quoted.fee() > 0 || (quoted.deposit() > 0 && PaymentCheck.booksRoom(sent));
+        yield quoted.fee() > 0 || (quoted.deposit() > 0 && PaymentCheck.mayKeep(subject, sent));
       }
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;

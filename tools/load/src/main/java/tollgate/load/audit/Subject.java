@@ -82,6 +82,10 @@ final class Subject {
     return address(population.fuelPurse(sent.planned().user()));
   }
 
+  boolean paysCompany(Action action) {
+    return action.deposits().stream().anyMatch(sum -> population.signers(sum.purse()).isEmpty());
+  }
+
   /** The amounts that are not fuel. */
   List<Amount> money(List<Amount> amounts) {
     return amounts.stream().filter(amount -> !fuelPurses.contains(amount.purse())).toList();

@@ -48,7 +48,8 @@ class AuditTest {
     assertThat(result.checked())
         .containsEntry("answers", 2_000L)
         .containsEntry("validators", 4L)
-        .containsKeys("auctions", "lanes", "payments", "balances", "receiptsSampled")
+        .containsKeys(
+            "auctions", "lanes", "depositsReturned", "payments", "balances", "receiptsSampled")
         .doesNotContainKey("stillOpen");
     assertThat(TRUE.receipts().map(Receipt::refusal))
         .hasAtLeastOneElementOfType(Refusal.ShortOfFunds.class)
@@ -176,16 +177,24 @@ class AuditTest {
   }
 
   @Test
-  void aDepositIsKeptOrChargedToWhatKeepsNothing() throws IOException {
-    Map<Receipt, String> complaints =
-        Map.of(
-            executed(Action.OpenAuction.class), "kept its deposit", TRANSFER, "charged for room");
-    for (Receipt receipt : complaints.keySet()) {
-      Rehearsed network =
-          TRUE.replacing(receipt, with(receipt, "surcharge", new Surcharge(1_000_000, 0)));
-      assertThat(audit(network.record(Share.ALL), network).violations())
-          .anyMatch(found -> found.toString().contains(complaints.get(receipt)));
-    }
+  void aDepositIsChargedToWhatKeepsNothing() throws IOException {
+    Rehearsed network =
+        TRUE.replacing(TRANSFER, with(TRANSFER, "surcharge", new Surcharge(1_000_000, 0)));
+    assertThat(audit(network.record(Share.ALL), network).violations())
+        .anyMatch(found -> found.toString().contains("charged for room"));
+  }
+
+  @Test
+  void aClosedAuctionKeepsADeposit() throws IOException {
+    Receipt refund =
+        first(
+            it ->
+                it.status() == Receipt.Status.FOLLOW_UP
+                    && it.reductions() == 0
+                    && !it.movements().credits().isEmpty());
+    Rehearsed network = TRUE.replacing(refund, crediting(refund, List.of()));
+    assertThat(audit(network.record(Share.ALL), network).violations())
+        .anyMatch(found -> found.toString().contains("of its deposits and fuel"));
   }
 
   @Test
