@@ -1,5 +1,7 @@
 # Booking: room is sold at acceptance
 
+This holds under rules 3 only. [The deposit](deposit.md) replaced it.
+
 ## The problem
 
 [Release 0.1.0's ceilings](room.md) had no price, and were applied as programs ran. Three harms followed.

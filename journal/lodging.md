@@ -1,5 +1,7 @@
 # Lodging: paying an address that was not booked
 
+This holds under rules 3 only. [The deposit](deposit.md) replaced it.
+
 ## The problem
 
 Under [the second rules](booking.md), once others had crowded the purse table, paying an address that was not booked and had no place faulted.

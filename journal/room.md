@@ -1,6 +1,6 @@
 # Room: a ceiling on what programs keep
 
-This is release 0.1.0's design, whose counting still holds. [Booking](booking.md) closed the holes that it left open.
+This is release 0.1.0's design. [Booking](booking.md) closed the holes that it left open, and [the deposit](deposit.md) replaced both.
 
 ## The problem
 
