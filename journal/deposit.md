@@ -33,7 +33,7 @@ ten-line program keeps 20 times what it paid for, and a loop that keeps nothing 
 
 What was chosen is the potential method with one number for a whole program. A run's growth is the sum over its activations of what each
 publishes less what it takes, so the highest ratio of that to steps, times the bound, covers it. Bodies are taken one at a time, in one pass, with
-no flow analysis. Sizes are the weak part. Counting every copy of a value as 64 KiB made a sealed bid put up 256 units, so a copy counts as the
+no flow analysis. Sizes are the weak part. Counting every copy of a value as 64 KiB would make a sealed bid put up 256 units, so a copy counts as the
 largest argument or literal unless the program can double a value.
 
 At 1 token a unit, the examples' bound and deposit come to 1.2 to 2.7 times what they spend and hold. A reveal that finds no bid comes to 5.8, and
@@ -60,8 +60,8 @@ never saw. Two files are enough to use either. So something must happen to a run
 | Raise what is put up once much is unpaid | It does not stop a long run that is already accepted, and the attacker raises everyone's price |
 | **Forgive until an eighth of the capacity is unpaid, and then fault** | Chosen. The disk is safe, and runs within their deposits never notice. It is an exception to "never faults for room", and anyone can arm it |
 
-The first test of that rule compared an activation's terms with its run's tokens. That faulted the timer of an auction from rules 3, which has no
-deposit and only shrinks. Crediting what the activation took cured that, but let a message double from turn to turn without ever being stored. So a
+Two simpler forms of that rule broke on paper. Comparing an activation's terms with its run's tokens would fault the timer of an auction from rules 3,
+which has no deposit and only shrinks. Crediting what the activation took would let a message grow from turn to turn without ever being stored. So a
 run has a running allowance within each cut, and carried tasks pay like terms.
 
 ## Whose deposit a term takes
