@@ -1,8 +1,10 @@
 package tollgate.state;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.ChannelType;
@@ -29,7 +31,7 @@ import tollgate.state.store.Store;
 public final class Ledger {
   private final Commons commons;
   private final Rulebook rulebook;
-  private Engine engine;
+  private @Nullable Engine engine;
   private Checkpoint checkpoint;
   private volatile Optional<StorageUse> storageUse;
 
@@ -43,7 +45,7 @@ public final class Ledger {
     this.rulebook = rulebook;
     this.engine = rules.open(commons);
     this.checkpoint = checkpoint;
-    this.storageUse = engine.storageUse();
+    this.storageUse = engine().storageUse();
   }
 
   public static Ledger create(Genesis genesis) {
@@ -104,19 +106,25 @@ public final class Ledger {
   public Applied switchRulesAndApply(Cut cut, Helper helper) {
     Rules next = rulebook.get(checkpoint.rules() + 1);
     commons.store().beginHeight(cut.height());
+    // There may not be memory for the terms of both.
+    engine = null;
     next.migrate(commons.store());
     commons.store().commit();
     engine = next.open(commons);
     return applyUnder(next, cut, helper);
   }
 
+  private Engine engine() {
+    return Objects.requireNonNull(engine, "a switch of rules failed");
+  }
+
   private Applied applyUnder(Rules rules, Cut cut, Helper helper) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
     commons.store().beginHeight(cut.height());
-    Applied applied = engine.apply(checkpoint, cut, helper).under(rules.version());
+    Applied applied = engine().apply(checkpoint, cut, helper).under(rules.version());
     checkpoint = applied.checkpoint();
-    storageUse = engine.storageUse();
+    storageUse = engine().storageUse();
     return applied;
   }
 
@@ -146,7 +154,7 @@ public final class Ledger {
   }
 
   public boolean isDelayed(Hash id) {
-    return engine.isDelayed(id);
+    return engine().isDelayed(id);
   }
 
   /** A program that a deployment may name by its hash alone. Any thread may ask. */
@@ -155,42 +163,42 @@ public final class Ledger {
   }
 
   public Optional<PublishedName> published(Name name) {
-    return engine.publishedName(name);
+    return engine().publishedName(name);
   }
 
   /** The tokens in terms whose home is this purse. */
   public long held(Hash address) {
-    return engine.held(address);
+    return engine().held(address);
   }
 
   /** Where those tokens are, oldest first. */
   public List<Holding> holdings(Hash address, int countMax) {
-    return engine.holdings(address, countMax);
+    return engine().holdings(address, countMax);
   }
 
   /** The shapes under which something waits on an open name. */
   public List<Shape> openShapes(Data name) {
-    return engine.openShapes(name);
+    return engine().openShapes(name);
   }
 
   /** The type of the name that the registry holds under a URI. */
   public Optional<ChannelType> registeredType(Data.Uri uri) {
-    return engine.registeredType(uri);
+    return engine().registeredType(uri);
   }
 
   /** When the earliest timer or deadline is due. */
   public OptionalLong nextTimerMs() {
-    return engine.nextTimerMs();
+    return engine().nextTimerMs();
   }
 
   /** Counts the machine's terms again, in time linear in their number. */
   public Census census() {
-    return engine.census();
+    return engine().census();
   }
 
   /** What terms, programs and purses count as against the capacity. */
   public long keptBytes() {
-    return engine.keptBytes();
+    return engine().keptBytes();
   }
 
   /** Absent under rules that take no deposit for what is kept. Any thread may ask. */
@@ -201,8 +209,8 @@ public final class Ledger {
   public Sizes sizes() {
     return new Sizes(
         commons.judged().size(),
-        engine.delayedCount(),
-        engine.runningCount(),
+        engine().delayedCount(),
+        engine().runningCount(),
         commons.programs().size(),
         commons.store().cachedBytes());
   }
@@ -212,6 +220,6 @@ public final class Ledger {
    * not wait. Its window is not looked at, and nothing changes.
    */
   public Receipt dryRun(Call call) {
-    return engine.dryRun(checkpoint, call);
+    return engine().dryRun(checkpoint, call);
   }
 }
