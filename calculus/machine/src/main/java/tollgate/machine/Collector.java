@@ -3,7 +3,9 @@ package tollgate.machine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -13,6 +15,8 @@ import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.References;
 import tollgate.machine.state.References.Key;
+import tollgate.machine.state.References.Mention;
+import tollgate.machine.state.References.Rights;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
@@ -21,7 +25,8 @@ import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 
 /**
- * Drops what waits on names that nothing can reach any more, however old they are.
+ * Drops the messages that nothing can receive any more, and the receives that nothing can send to,
+ * however old they are.
  *
  * <p>A name is suspected when a record that mentions it comes or goes. The search goes backwards,
  * from the name to the terms that have it, to the names that those wait on, and stops at the first
@@ -42,6 +47,11 @@ final class Collector {
 
   private static final Fault UNREACHABLE =
       new Fault(Fault.Reason.NO_CONTRACT, "nothing can receive on this name any more");
+
+  /** To send on a name, or to receive on it. */
+  private record Ability(Key name, Rights right) {}
+
+  private record Search(Ability sought, Iterator<Mention> mentions) {}
 
   private final Cut cut;
   private final State state;
@@ -93,79 +103,91 @@ final class Collector {
     if (visitsLeft <= 0 || dropsLeft <= 0) {
       return false;
     }
-    if (isReachable(name)) {
-      return true;
-    }
-    for (Term term : references.termsWith(name)) {
-      if (!state.isRemoved(term) && !dropWithItsCalls(term)) {
-        return false;
+    for (Rights right : List.of(Rights.SEND, Rights.RECEIVE)) {
+      if (isUsable(new Ability(name, right))) {
+        continue;
+      }
+      for (Mention mention : references.termsWith(name)) {
+        Term term = mention.term();
+        if (mention.rights().include(right) && !state.isRemoved(term) && !drop(term)) {
+          return false;
+        }
       }
     }
     return true;
   }
 
-  private boolean isReachable(Key suspect) {
-    Set<Key> seen = new HashSet<>(List.of(suspect));
-    ArrayDeque<Key> unsearched = new ArrayDeque<>(List.of(suspect));
+  /** Whether a term that could be woken has an ability. If none has, all that have it are dead. */
+  private boolean isUsable(Ability suspect) {
+    Set<Ability> seen = new HashSet<>();
+    ArrayDeque<Ability> unsearched = new ArrayDeque<>(List.of(suspect));
+    ArrayDeque<Search> searches = new ArrayDeque<>();
     int giveUpAt = visitsLeft - SEARCH_VISITS_MAX;
-    while (!unsearched.isEmpty()) {
-      Key name = unsearched.poll();
-      if (references.isInSharedRecord(name)) {
-        return true;
-      }
-      for (Term term : references.termsWith(name)) {
-        List<Key> wakers = state.isRemoved(term) ? List.of() : wakersOf(term, name);
+    // Depth first, since a name's oldest holder most often leads straight to a published contract.
+    while (!unsearched.isEmpty() || !searches.isEmpty()) {
+      Ability next = unsearched.poll();
+      if (next != null) {
+        if (references.isInSharedRecord(next.name())) {
+          return true;
+        }
+        if (seen.add(next)) {
+          searches.push(new Search(next, references.termsWith(next.name()).iterator()));
+        }
+      } else if (!searches.getFirst().mentions().hasNext()) {
+        searches.pop();
+      } else {
+        List<Ability> wakers = wakersOfNext(searches.getFirst());
         if (--visitsLeft < giveUpAt || wakers == null) {
           return true;
         }
-        wakers.stream().filter(seen::add).forEach(unsearched::add);
+        unsearched.addAll(wakers);
       }
     }
     return false;
   }
 
-  /**
-   * The names of which one must be within reach for a term to be woken, or null if none need be.
-   *
-   * @param sought the name that led to the term
-   */
-  private @Nullable List<Key> wakersOf(Term term, Key sought) {
-    if (!(term instanceof Message) && !(term instanceof Continuation c && !c.hasDeadline())) {
-      return null;
+  /** The abilities of which one is needed to wake a search's next term, or null if none is. */
+  private @Nullable List<Ability> wakersOfNext(Search search) {
+    Mention mention = search.mentions().next();
+    if (!mention.rights().include(search.sought().right()) || state.isRemoved(mention.term())) {
+      return List.of();
     }
-    List<Key> names = new ArrayList<>(term.ports().size());
-    Key starved = null;
-    for (Port port : term.ports()) {
-      Name anchor = port.anchor();
-      if (anchor == null || anchor.published()) {
-        continue;
-      }
-      names.add(Key.of(anchor));
-      Channel channel = state.space().channel(port.id());
-      boolean lacksMessage = channel == null || !channel.hasMessages();
-      if (lacksMessage && (starved == null || names.getLast().equals(sought))) {
-        starved = names.getLast();
-      }
-    }
-    // A join cannot fire without a message that it lacks, whatever else it waits on.
-    if (starved != null) {
-      return List.of(starved);
-    }
-    return names.size() == term.ports().size() ? names : null;
+    return switch (mention.term()) {
+      case Message message ->
+          message.port().anchor() == null ? null : abilitiesFor(message.port(), Rights.RECEIVE);
+      case Continuation parked when !parked.hasDeadline() -> wakersOf(parked, search.sought());
+      default -> null;
+    };
   }
 
-  /** Calls that were waiting for the rest of a dead join go first, if nothing else wants them. */
-  private boolean dropWithItsCalls(Term term) {
-    for (Port port : term instanceof Continuation ? term.ports() : List.<Port>of()) {
-      Channel channel = port.published() == null ? null : state.space().channel(port.id());
-      while (channel != null && channel.hasMessages() && channel.hasOneWaiting()) {
-        Message call = channel.firstMessage(Channel.NO_KEY, 0, _ -> true);
-        if (call == null || !drop(call)) {
-          return false;
-        }
+  /** A join cannot fire without a message that it lacks, whatever else it waits on. */
+  private @Nullable List<Ability> wakersOf(Continuation parked, Ability sought) {
+    List<Ability> all = new ArrayList<>();
+    List<Ability> lacking = null;
+    boolean isPublic = false;
+    for (Port port : parked.ports()) {
+      Name anchor = port.anchor();
+      if (anchor == null || anchor.published()) {
+        isPublic = true;
+        continue;
+      }
+      List<Ability> senders = abilitiesFor(port, Rights.SEND);
+      all.addAll(senders);
+      Channel channel = state.space().channel(port.id());
+      boolean lacksMessage = channel == null || !channel.hasMessages();
+      if (lacksMessage && (lacking == null || senders.contains(sought))) {
+        lacking = senders;
       }
     }
-    return drop(term);
+    return lacking != null ? lacking : isPublic ? null : all;
+  }
+
+  /** Any right to the name inside a computed name is enough to build that. */
+  private static List<Ability> abilitiesFor(Port port, Rights right) {
+    Key name = Key.of(Objects.requireNonNull(port.anchor()));
+    return port.open() == null
+        ? List.of(new Ability(name, right))
+        : List.of(new Ability(name, Rights.SEND), new Ability(name, Rights.RECEIVE));
   }
 
   /** The deployment that left a term there gets the receipt. Only a lost payment is a bounce. */

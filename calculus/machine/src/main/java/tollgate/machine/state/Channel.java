@@ -135,14 +135,6 @@ public final class Channel {
     return !unkeyedWaiting.isEmpty() || keyedWaiting != null;
   }
 
-  public boolean hasOneWaiting() {
-    int count = keyedWaiting == null ? 0 : keyedWaiting.size();
-    for (Iterator<Continuation> all = unkeyedWaiting.from(0); count < 2 && next(all) != null; ) {
-      count++;
-    }
-    return count == 1;
-  }
-
   boolean isEmpty() {
     return !hasMessages() && !hasWaiting();
   }

@@ -2,13 +2,14 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Node;
+import tollgate.machine.state.References.Rights;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Code;
@@ -25,10 +26,11 @@ final class RecordWriter {
   /**
    * A record before the hashes of what it refers to are known.
    *
-   * @param names the unpublished names in its own body, each once
+   * @param names the fresh names in its own body
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Draft(RecordType type, byte[] body, List<Shared> references, List<References.Key> names) {}
+  record Draft(
+      RecordType type, byte[] body, List<Shared> references, Map<References.Key, Rights> names) {}
 
   /** How a rope's node is written. */
   enum RopeForm {
@@ -57,7 +59,7 @@ final class RecordWriter {
 
   private final Encoder out = new Encoder();
   private List<Shared> references = new ArrayList<>();
-  private final Set<References.Key> names = new TreeSet<>();
+  private final Map<References.Key, Rights> names = new TreeMap<>();
 
   Draft write(Shared shared) {
     return switch (shared) {
@@ -100,7 +102,7 @@ final class RecordWriter {
       }
       case Term.Published published -> {
         out.nat(published.serial()).text(published.label());
-        yield draft(RecordType.PUBLISHED, name(published.name()));
+        yield draft(RecordType.PUBLISHED, name(published.name(), Rights.SEND));
       }
       case Term.Retired retired -> {
         out.nat(retired.serial()).hash(retired.deployment()).nat(retired.byRun());
@@ -124,7 +126,7 @@ final class RecordWriter {
   }
 
   private Draft draft(RecordType type, Encoder body) {
-    Draft draft = new Draft(type, body.toArray(), references, List.copyOf(names));
+    Draft draft = new Draft(type, body.toArray(), references, Map.copyOf(names));
     names.clear();
     references = new ArrayList<>();
     out.reset();
@@ -208,14 +210,20 @@ final class RecordWriter {
       out.tag(PortForm.FRESH);
     }
     if (anchor != null) {
-      name(anchor);
+      name(anchor, Rights.BOTH);
     }
   }
 
-  private Encoder name(Name name) {
-    if (!name.published()) {
-      names.add(References.Key.of(name));
+  private Encoder inside(Bundle bundle) {
+    if (bundle.inside() instanceof Name name) {
+      out.tag(name.kind());
+      return name(name, Rights.of(bundle));
     }
+    return value(bundle.inside());
+  }
+
+  private Encoder name(Name name, Rights rights) {
+    names.merge(References.Key.of(name), rights, Rights::and);
     refer(name.owner()).hash(name.origin()).nat(name.run()).nat(name.index());
     return out.nat(name.owner().code().indexOfType(name.type())).bool(name.published());
   }
@@ -234,9 +242,9 @@ final class RecordWriter {
         rope(map.keys());
         yield rope(map.values());
       }
-      case Name name -> name(name);
+      case Name name -> name(name, Rights.BOTH);
       case SystemName name -> out.hash(name.id());
-      case Bundle bundle -> value(bundle.inside()).bool(bundle.maySend()).bool(bundle.mayReceive());
+      case Bundle bundle -> inside(bundle).bool(bundle.maySend()).bool(bundle.mayReceive());
       case Quoted process -> refer(process);
       case Quoted.Opaque code -> {
         out.hash(code.program()).nat(code.quote()).nat(code.ordinal());

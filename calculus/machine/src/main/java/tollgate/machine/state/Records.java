@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.state.References.Rights;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Shared;
 
@@ -23,15 +24,15 @@ final class Records {
   private static final Hash[] NO_REFERENCES = {};
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record StoredTerm(Term term, Hash[] references, List<References.Key> names) {}
+  private record StoredTerm(Term term, Hash[] references, Map<References.Key, Rights> names) {}
 
   private static final class StoredShared {
     final Hash[] references;
-    final List<References.Key> names;
+    final Map<References.Key, Rights> names;
     final @Nullable Hash deployment;
     int holders;
 
-    StoredShared(Hash[] references, @Nullable Hash deployment, List<References.Key> names) {
+    StoredShared(Hash[] references, @Nullable Hash deployment, Map<References.Key, Rights> names) {
       this.names = names;
       this.deployment = deployment;
       this.references = references;

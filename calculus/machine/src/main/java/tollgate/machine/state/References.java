@@ -9,11 +9,12 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 
 /**
- * The index of the committed records that mention each unpublished name. It is filled from the
- * names that are met as a record is written, so it costs no walk of its own.
+ * The index of the committed records that mention each fresh name. It is filled from the names that
+ * are met as a record is written, so it costs no walk of its own.
  */
 public final class References {
   /** What tells fresh names apart. */
@@ -28,8 +29,30 @@ public final class References {
     }
   }
 
+  /** What a record could do with a name: a bundle takes rights away. */
+  public enum Rights {
+    SEND,
+    RECEIVE,
+    BOTH;
+
+    /** With no right at all, a name can still be part of a computed one. */
+    static Rights of(Bundle bundle) {
+      return bundle.maySend() == bundle.mayReceive() ? BOTH : bundle.maySend() ? SEND : RECEIVE;
+    }
+
+    public boolean include(Rights other) {
+      return this == BOTH || this == other;
+    }
+
+    Rights and(Rights other) {
+      return this == other ? this : BOTH;
+    }
+  }
+
+  public record Mention(Term term, Rights rights) {}
+
   private static final class Uses {
-    final TreeMap<Long, Term> terms = new TreeMap<>();
+    final TreeMap<Long, Mention> terms = new TreeMap<>();
     int sharedRecords;
   }
 
@@ -41,7 +64,7 @@ public final class References {
   References() {}
 
   /** The terms that hold a name or wait on it, oldest first. */
-  public Collection<Term> termsWith(Key name) {
+  public Collection<Mention> termsWith(Key name) {
     Uses found = uses.get(name);
     return found == null ? List.of() : found.terms.values();
   }
@@ -78,20 +101,21 @@ public final class References {
   }
 
   /** Notes a new record: a term's, or with none a shared one. */
-  void add(@Nullable Term term, Collection<Key> names) {
-    for (Key name : names) {
+  void add(@Nullable Term term, Map<Key, Rights> names) {
+    for (Map.Entry<Key, Rights> mentioned : names.entrySet()) {
+      Key name = mentioned.getKey();
       Uses found = uses.computeIfAbsent(name, _ -> new Uses());
       if (term == null) {
         found.sharedRecords++;
       } else {
-        found.terms.put(term.serial(), term);
+        found.terms.put(term.serial(), new Mention(term, mentioned.getValue()));
         changed.add(name);
       }
     }
   }
 
-  void remove(@Nullable Term term, Collection<Key> names) {
-    for (Key name : names) {
+  void remove(@Nullable Term term, Map<Key, Rights> names) {
+    for (Key name : names.keySet()) {
       Uses found = Objects.requireNonNull(uses.get(name), "a record was removed twice");
       if (term == null) {
         found.sharedRecords--;
