@@ -11,16 +11,19 @@ import tollgate.protocol.ReceiptTree;
  *
  * @param receipts those of work that ran, in the machine's order, then the refusals in merge order
  * @param hasCarriedWork whether runs are left that only a further cut can take on
+ * @param workTicks the work that the machine counted, or 0 under rules that do not tell
  */
 public record Applied(
     Checkpoint checkpoint,
     List<Receipt> receipts,
     ReceiptTree receiptTree,
     List<Dropped> dropped,
-    boolean hasCarriedWork) {
+    boolean hasCarriedWork,
+    long workTicks) {
 
   /** With a checkpoint that shows which rules made it. */
   Applied under(int rules) {
-    return new Applied(checkpoint.under(rules), receipts, receiptTree, dropped, hasCarriedWork);
+    return new Applied(
+        checkpoint.under(rules), receipts, receiptTree, dropped, hasCarriedWork, workTicks);
   }
 }

@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +85,16 @@ final class CutRun {
             previous.receiptCount() + receipts.size(),
             outcome.pairings(),
             checkedSupply(previous.supply(), outcome.totals(), receipts));
-    return new Applied(checkpoint, receipts, tree, dropped, books.machine().carried() > 0);
+    return new Applied(
+        checkpoint, receipts, tree, dropped, books.machine().carried() > 0, outcome.ticks());
   }
 
   private List<List<Candidate>> takeInLanes() {
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
     EntryLookahead lookahead = new EntryLookahead(cut);
+    List<Cut.Entry> entries = cut.lanes().stream().flatMap(it -> it.entries().stream()).toList();
+    BitSet crowdedOut = Intake.crowdedOut(entries, cut.height(), this::programBytes);
+    int position = 0;
     int lastIndex = -1;
     for (Cut.Lane lane : cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
@@ -97,7 +102,10 @@ final class CutRun {
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
       for (Cut.Entry entry : lane.entries()) {
         lookahead.next();
-        Dropped.Reason reason = takeIn(lane.index(), entry, candidates);
+        Dropped.Reason reason =
+            crowdedOut.get(position++)
+                ? Dropped.Reason.CROWDED_OUT
+                : takeIn(lane.index(), entry, candidates);
         if (reason != null) {
           dropped.add(new Dropped(lane.index(), entry.authorized(), reason));
         }
@@ -119,9 +127,7 @@ final class CutRun {
     if (cut.timeMs() > window.judgedUntilMs()) {
       return Dropped.Reason.STALE;
     }
-    VerifiedProgram kept = books.programs().find(authorized.deployment().programHash());
-    VerifiedProgram program =
-        kept != null ? kept : attached.get(authorized.deployment().programHash());
+    VerifiedProgram program = program(authorized.deployment().programHash());
     if (program == null) {
       Hash id = authorized.id();
       boolean isKnown =
@@ -136,6 +142,16 @@ final class CutRun {
         pricing.candidate(
             call, pricing.needOf(call), 0, cut.timeMs(), new Candidate.Origin(lane, authorized)));
     return null;
+  }
+
+  private @Nullable VerifiedProgram program(Hash hash) {
+    VerifiedProgram kept = books.programs().find(hash);
+    return kept != null ? kept : attached.get(hash);
+  }
+
+  private int programBytes(Hash hash) {
+    VerifiedProgram program = program(hash);
+    return program == null ? 0 : program.bytes().length;
   }
 
   private void enact(Ruling ruling, Candidate candidate, int position) {

@@ -16,7 +16,7 @@ public record Dropped(int lane, Authorized entry, Reason reason) {
     INVALID,
     /** Its window has yet to open. It may come again. */
     EARLY,
-    /** It must wait for an import or the carry queue, and too many do. It may come again. */
+    /** The cut was full, or it must wait for the ledger and too many do. It may come again. */
     CROWDED_OUT,
     /** Its window closed so long ago that it may have been judged and forgotten. */
     STALE
