@@ -5,5 +5,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Time one part of a validator on one core.",
-    subcommands = {MergeCommand.class, CheckCommand.class, LedgerCommand.class})
+    subcommands = {
+      MergeCommand.class,
+      CheckCommand.class,
+      LedgerCommand.class,
+      DearestCommand.class
+    })
 final class BenchCommand {}

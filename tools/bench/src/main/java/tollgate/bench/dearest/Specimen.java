@@ -1,0 +1,172 @@
+package tollgate.bench.dearest;
+
+import static tollgate.bench.dearest.Operand.BLOB;
+import static tollgate.bench.dearest.Operand.INTS;
+import static tollgate.bench.dearest.Operand.MAP;
+import static tollgate.bench.dearest.Operand.NESTED;
+import static tollgate.bench.dearest.Operand.QUOTES;
+import static tollgate.bench.dearest.Operand.SET;
+import static tollgate.bench.dearest.Operand.TEXT;
+import static tollgate.bench.dearest.Operand.TEXTS;
+import static tollgate.bench.dearest.Operand.WIDE_INTS;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * One way to load a ledger: many deployments of a loop that repeats a term, and then does a last
+ * one.
+ *
+ * @param term it may use the argument {@code x}, the counter {@code i} and the names in {@link
+ *     #source}
+ * @param repeats how often the term stands in the loop's body
+ * @param programs how many different programs the deployments use
+ * @param isTimed whether all the loops begin at one time, from timers
+ */
+public record Specimen(
+    String term,
+    String last,
+    Operand operand,
+    int operandBytes,
+    int repeats,
+    int turns,
+    int deployments,
+    int programs,
+    boolean isTimed) {
+  static final int DEPLOYMENTS_MAX = 4096;
+
+  private static final int BYTES = 60_000;
+  private static final String ADDRESS =
+      "(\"" + "0".repeat(57) + "\" ++ (1000000 + i).toString()).hexToBytes()";
+  private static final String SIGNATURE = hex("3044" + ("0220" + "5a".repeat(32)).repeat(2));
+  private static final String KEY =
+      hex("0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798");
+
+  /** Where the search starts: each dear thing that we know of, by itself. */
+  public static final List<Specimen> SEEDS =
+      List.of(
+          value("i + 1", INTS),
+          value("x == x", NESTED),
+          value("x.toSet()", TEXTS),
+          value("x.toList()", MAP),
+          value("x.toString()", WIDE_INTS),
+          value("x.toByteArray()", NESTED),
+          value("x.union(x)", MAP),
+          value("x.diff(x)", SET),
+          value("x.slice(1, 3000)", INTS),
+          value("x.add(i)", SET),
+          value("x.hexToBytes()", TEXT),
+          value("x %% {\"a\": 1}", TEXT),
+          value("x matches Set(~Int, ~Int ..._)", SET),
+          value("x matches {_: Int ..._}", MAP),
+          value("{@x!(x.length()) | @1!(2)}", INTS),
+          loop("try { match i / 0 { _ => Nil } } else { Nil }", "Nil", INTS, 8),
+          loop("keccak!(x, *c)", "Nil", BLOB, BYTES),
+          loop("secp!(x, " + SIGNATURE + ", " + KEY + ", *c)", "Nil", BLOB, 40),
+          loop("out!(x)", "Nil", WIDE_INTS, BYTES),
+          loop("out!(x, x, x, x)", "Nil", QUOTES, BYTES),
+          loop("emit(x)", "Nil", WIDE_INTS, BYTES),
+          loop("emit(i)", "Nil", INTS, 8),
+          loop("@x!()", "Nil", NESTED, BYTES),
+          loop("@i!()", "Nil", INTS, 8),
+          loop("@\"d\"!(x.slice(i, 3000), x.slice(1, i))", "Nil", INTS, BYTES),
+          loop("@\"d\"!(x.slice(i, 30000))", "Nil", BLOB, BYTES),
+          loop("new d in { d!(i) }", "Nil", INTS, 8),
+          loop("new d in { d!(i) | @\"d\"!(*d) }", "Nil", INTS, 8),
+          loop("c!(i) at now() + 1000", "Nil", INTS, 8),
+          loop("for (<- c) { Nil } until when + 2000 else { Nil }", "Nil", INTS, 8),
+          loop("c!(i) | @\"d\"!(*c)", "retire()", INTS, 8),
+          loop("for (_ <<- c) { Nil }", "c!(x)", INTS, BYTES),
+          loop("for (@Set((_,), (_, _) ..._) <<- c) { Nil }", "c!(x)", SET, 32_000),
+          loop("for (@[_] <- @\"d\") { Nil } | @\"d\"!(i)", "Nil", INTS, 8),
+          loop("c!(i)", "contract c(_) = { Nil }", INTS, 8),
+          loop("insert!(i, *c)", "Nil", INTS, 8),
+          loop("PAY", "Nil", INTS, 8),
+          loop("GATHER", "Nil", INTS, 8),
+          new Specimen("Nil", "Nil", INTS, 8, 1, 0, DEPLOYMENTS_MAX, 1, false),
+          new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 4, 999, 2048, 1, false),
+          new Specimen("match i + 1 { _ => Nil }", "Nil", NESTED, BYTES, 1, 9999, 64, 1, false),
+          new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 512, 1, 256, 256, false),
+          new Specimen("out!(x)", "Nil", WIDE_INTS, 256, 4, 99, 1024, 1, true));
+
+  private static Specimen value(String expression, Operand operand) {
+    return new Specimen(
+        "match " + expression + " { _ => Nil }", "Nil", operand, BYTES, 8, 2048, 2, 1, false);
+  }
+
+  private static Specimen loop(String term, String last, Operand operand, int bytes) {
+    return new Specimen(term, last, operand, bytes, 4, 2048, 2, 1, false);
+  }
+
+  private static String hex(String digits) {
+    return "\"" + digits + "\".hexToBytes()";
+  }
+
+  /** The source of one of its programs. */
+  String source(int variant) {
+    boolean isPaying = term.equals("PAY");
+    return isPaying || term.equals("GATHER") ? paying(isPaying, variant) : looping(variant);
+  }
+
+  private String looping(int variant) {
+    return """
+        param x, turns: Nat, when: Int
+        new loop, go, c, out(`rho:io:stdout`), keccak(`rho:crypto:keccak256Hash`),
+            secp(`rho:crypto:secp256k1Verify`), insert(`rho:registry:insertArbitrary`) in {
+          contract loop(@i) = { if (i > 0) { %s | loop!(i - 1) } else { %s } } |
+          go!(%d) %s | for (_ <- go) { loop!(turns) }
+        }
+        """
+        .formatted(
+            String.join(" | ", Collections.nCopies(repeats, term)),
+            last,
+            variant,
+            isTimed ? "at when" : "");
+  }
+
+  /** Pays a new purse in each turn, or gathers a stack of as many homes and then drops it. */
+  private String paying(boolean paysAtOnce, int variant) {
+    String step =
+        paysAtOnce
+            ? "deposit(one, " + ADDRESS + ") | loop!(i - 1, rest, kept)"
+            : "loop!(i - 1, rest, join(kept, rehome(one, " + ADDRESS + ")))";
+    return """
+        param x, turns: Nat, when: Int
+        new loop, go in {
+          contract loop(@i, @left: Stack, @kept: Stack) = {
+            if (i > 0) { split left at 1 into one, rest { %s } else { Nil } } else { %s }
+          } |
+          go!(%d) %s | let @all <- draw(payer, turns) in { for (_ <- go) { loop!(turns, all, ()) } }
+        }
+        """
+        .formatted(step, last.contains("c") ? "Nil" : last, variant, isTimed ? "at when" : "");
+  }
+
+  /** A specimen that differs in a trait or two. */
+  Specimen mutated(Random random) {
+    Specimen other = SEEDS.get(random.nextInt(SEEDS.size()));
+    int traits = 1 << random.nextInt(9) | 1 << random.nextInt(9);
+    boolean isMixed = random.nextBoolean() && term.contains(" ") && other.term.contains(" ");
+    return new Specimen(
+        has(traits, 0) ? (isMixed ? term + " | " + other.term : other.term) : term,
+        has(traits, 1) ? other.last : last,
+        has(traits, 2) ? Operand.values()[random.nextInt(Operand.values().length)] : operand,
+        has(traits, 3) ? scaled(operandBytes, BYTES, random) : operandBytes,
+        has(traits, 4) ? scaled(repeats, 2048, random) : repeats,
+        has(traits, 5) ? scaled(turns, 1 << 16, random) : turns,
+        has(traits, 6) ? scaled(deployments, DEPLOYMENTS_MAX, random) : deployments,
+        has(traits, 7) ? scaled(programs, 256, random) : programs,
+        has(traits, 8) != isTimed);
+  }
+
+  private static boolean has(int traits, int trait) {
+    return (traits >> trait & 1) != 0;
+  }
+
+  /** Up to sixteen times more or less. */
+  private static int scaled(int value, int max, Random random) {
+    return Math.clamp(
+        Math.round(Math.max(1, value) * Math.pow(16, random.nextDouble(-1, 1))), 1, max);
+  }
+}
