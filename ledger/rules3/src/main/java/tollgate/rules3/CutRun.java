@@ -88,7 +88,7 @@ final class CutRun {
             previous.receiptCount() + receipts.size(),
             outcome.pairings(),
             checkedSupply(previous.supply(), outcome.totals(), receipts));
-    return new Applied(checkpoint, receipts, tree, dropped, books.machine().carried() > 0, 0);
+    return new Applied(checkpoint, receipts, tree, dropped, books.machine().carried() > 0);
   }
 
   private List<List<Candidate>> takeInLanes() {

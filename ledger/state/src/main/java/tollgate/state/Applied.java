@@ -11,7 +11,7 @@ import tollgate.protocol.ReceiptTree;
  *
  * @param receipts those of work that ran, in the machine's order, then the refusals in merge order
  * @param hasCarriedWork whether runs are left that only a further cut can take on
- * @param workTicks the work that the machine counted, or 0 under rules that do not tell
+ * @param workTicks the work that the machine counted
  */
 public record Applied(
     Checkpoint checkpoint,
@@ -20,6 +20,16 @@ public record Applied(
     List<Dropped> dropped,
     boolean hasCarriedWork,
     long workTicks) {
+
+  /** For rules that do not tell their work. */
+  public Applied(
+      Checkpoint checkpoint,
+      List<Receipt> receipts,
+      ReceiptTree receiptTree,
+      List<Dropped> dropped,
+      boolean hasCarriedWork) {
+    this(checkpoint, receipts, receiptTree, dropped, hasCarriedWork, 0);
+  }
 
   /** With a checkpoint that shows which rules made it. */
   Applied under(int rules) {

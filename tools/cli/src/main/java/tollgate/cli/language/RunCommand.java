@@ -95,12 +95,12 @@ final class RunCommand implements Action {
     }
     requireUsed("--arg ", arguments);
     requireUsed("--purse ", owners);
-    sandbox.fireTimers();
-    report(console, runs, sandbox);
+    boolean isFinished = sandbox.fireTimers();
+    report(console, runs, sandbox, isFinished);
     boolean isClean =
         runs.stream().allMatch(it -> it.last().status() == Receipt.Status.EXECUTED)
             && sandbox.followUps().stream().allMatch(it -> it.effects().faults().isEmpty());
-    return isClean ? OK : BAD_RESULT;
+    return isClean && isFinished ? OK : BAD_RESULT;
   }
 
   /** Returns nothing if the files before it must prepay its contracts on open names. */
@@ -194,7 +194,7 @@ final class RunCommand implements Action {
     }
   }
 
-  private void report(Console console, List<WholeRun> runs, Sandbox sandbox) {
+  private void report(Console console, List<WholeRun> runs, Sandbox sandbox, boolean isFinished) {
     Map<Hash, Path> fileOf = new LinkedHashMap<>();
     List<String> lines = new ArrayList<>();
     for (int i = 0; i < runs.size(); i++) {
@@ -202,6 +202,9 @@ final class RunCommand implements Action {
       lines.add(files.get(i) + ": " + ReceiptText.of(runs.get(i)));
     }
     sandbox.followUps().forEach(it -> lines.add(fileOf.get(it.id()) + ": " + ReceiptText.of(it)));
+    if (!isFinished) {
+      lines.add("stopped with timers left, after " + count(Sandbox.TIMERS_MAX) + " rounds of them");
+    }
     Supply supply = sandbox.checkpoint().supply();
     lines.add("state " + sandbox.checkpoint().stateRoot());
     lines.add(
@@ -215,6 +218,7 @@ final class RunCommand implements Action {
         Json.object(
             "receipts", runs.stream().map(Shapes::of).toList(),
             "followUps", sandbox.followUps().stream().map(Shapes::of).toList(),
+            "finished", isFinished,
             "stateHash", sandbox.checkpoint().stateRoot(),
             "supply", supply),
         String.join("\n", lines));

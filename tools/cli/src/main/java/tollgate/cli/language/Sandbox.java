@@ -1,5 +1,6 @@
 package tollgate.cli.language;
 
+import tollgate.state.Applied;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class Sandbox {
   private static final long LIFETIME_MS = 60_000;
 
   /** A program may set its next timer from each one, for as long as a stack lasts. */
-  private static final int TIMERS_MAX = 10_000;
+  static final int TIMERS_MAX = 10_000;
 
   private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
 
@@ -52,6 +53,7 @@ final class Sandbox {
   private final List<Receipt> followUps = new ArrayList<>();
   private final List<Receipt> run = new ArrayList<>();
   private long timeMs;
+  private boolean hasCarriedWork;
 
   Sandbox(List<Hash> purses, long startMs, Tariff tariff) {
     Genesis genesis = Genesis.of(purses.stream().map(it -> new Amount(it, BALANCE)).toList());
@@ -90,18 +92,26 @@ final class Sandbox {
     return new WholeRun(run);
   }
 
-  /** Moves the clock on to each timer and deadline in turn. */
-  void fireTimers() {
-    for (int i = 0; i < TIMERS_MAX; i++) {
+  /**
+   * Moves the clock on to each timer and deadline in turn, and finishes the runs that they begin.
+   *
+   * @return false if it gave up with timers left
+   */
+  boolean fireTimers() {
+    for (int i = 0; i <= TIMERS_MAX; i++) {
+      while (hasCarriedWork) {
+        cut(List.of());
+      }
       OptionalLong dueMs = ledger.nextTimerMs();
       if (dueMs.isEmpty() || dueMs.getAsLong() > Long.MAX_VALUE / 2) {
-        return;
+        return true;
       }
-      timeMs = Math.max(timeMs, dueMs.getAsLong());
-      do {
+      if (i < TIMERS_MAX) {
+        timeMs = Math.max(timeMs, dueMs.getAsLong());
         cut(List.of());
-      } while (ledger.sizes().running() > 0);
+      }
     }
+    return false;
   }
 
   /** Applies a cut, and returns the final receipt in it, if any. */
@@ -109,7 +119,9 @@ final class Sandbox {
     long height = ledger.checkpoint().height() + 1;
     Cut cut = new Cut(height, new Encoder().nat(height).digest(), timeMs, lanes);
     timeMs += CUT_MS;
-    List<Receipt> receipts = ledger.apply(cut).receipts();
+    Applied applied = ledger.apply(cut);
+    hasCarriedWork = applied.hasCarriedWork();
+    List<Receipt> receipts = applied.receipts();
     receipts.stream().filter(it -> it.status() == Receipt.Status.FOLLOW_UP).forEach(followUps::add);
     receipts.stream().filter(it -> it.status() != Receipt.Status.FOLLOW_UP).forEach(run::add);
     return receipts.stream().filter(it -> it.status().isFinal()).findFirst();

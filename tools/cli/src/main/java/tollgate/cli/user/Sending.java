@@ -14,6 +14,12 @@ import tollgate.schema.Shapes;
 
 /** The last step of every command that sends a deployment. */
 final class Sending {
+  private static final String CANNOT_TELL =
+      """
+      dry run: cannot tell how it would end, and it may yet fault. It needs more work than a dry \
+      run may take, or would wait for other runs.
+      So far it would be\s""";
+
   @Mixin Target target;
 
   @Option(
@@ -24,8 +30,10 @@ final class Sending {
   int send(Deployment deployment, Console console) throws IOException {
     if (isDryRun) {
       Receipt receipt = target.session().read(validator -> validator.dryRun(deployment));
-      console.result(Shapes.ofDryRun(receipt), "dry run: would be " + ReceiptText.of(receipt));
-      return exitCode(receipt);
+      boolean isOpen = receipt.status() == Receipt.Status.RUNNING;
+      String verdict = isOpen ? CANNOT_TELL : "dry run: would be ";
+      console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.of(receipt));
+      return isOpen ? Action.BAD_RESULT : exitCode(receipt);
     }
     if (!deployment.awaitedSigners().isEmpty()) {
       throw Failure.of(
