@@ -29,10 +29,10 @@ final class FairQueue {
     return virtualTicks;
   }
 
-  /** Lowers a run's standing. If it was prompt, it joins the queue. */
-  void demote(Run run, Run.Standing standing) {
+  /** Changes a run's standing. If it was prompt, it joins the queue. */
+  void move(Run run, Run.Standing standing) {
     long turn = run.turn();
-    if (run.standing() == Run.Standing.PROMPT) {
+    if (run.standing().isPrompt()) {
       long runs = agenda.backlog(run.payer()).slowRuns() + 1L;
       turn = virtualTicks + headStartTicks - headStartTicks / runs;
     }

@@ -72,36 +72,49 @@ final class Precedence {
         || (alarm.dueMs() == cut.timeMs() && alarm.serial() < cut.firstSerial());
   }
 
-  /** Whether an earlier run is still prompt. It may yet call anyone, so every timer waits. */
+  /** Whether an earlier run has yet to get its slice. It may call anyone, so every timer waits. */
   boolean isHeld(Alarm alarm) {
-    Run first = agenda.firstPrompt();
-    return first != null && first.rank() < Run.rankOfTimer(alarm.dueMs());
+    return isBefore(agenda.firstPrompt(), alarm) || isBefore(agenda.firstWaiting(), alarm);
+  }
+
+  /** A run that waits behind others' work, and that a due timer now waits for. */
+  @Nullable Run overdue() {
+    Run first = agenda.firstWaiting();
+    Alarm later = first == null ? null : timetable.from(Alarm.at(Run.timeOf(first.rank()) + 1));
+    return later != null && later.dueMs() <= cut.timeMs() ? first : null;
   }
 
   /** The task in its author's queue that a due timer waits for. */
   @Nullable Task ahead(Alarm alarm) {
-    return ahead(alarm.author(), Run.rankOfTimer(alarm.dueMs()), Long.MAX_VALUE, true);
+    return ahead(alarm.author(), Run.rankOfTimer(alarm.dueMs()), Long.MAX_VALUE, Tier.LONG);
   }
 
   private @Nullable Task ahead(long author, Run run) {
-    return ahead(author, run.rank(), run.serial(), run.standing() == Run.Standing.LONG);
+    Tier last =
+        switch (run.standing()) {
+          case URGENT -> Tier.SHORT;
+          case LONG -> Tier.LONG;
+          default -> Tier.LONG_UNDER_WAY;
+        };
+    return ahead(author, run.rank(), run.serial(), last);
   }
 
-  private @Nullable Task ahead(long author, long rank, long serial, boolean waitsForLongCallers) {
+  /** The first task before a place, of those in the tiers up to a last one. */
+  private @Nullable Task ahead(long author, long rank, long serial, Tier last) {
     Task underWay = agenda.first(author, Tier.SHORT_UNDER_WAY);
     if (underWay != null) {
       return underWay;
     }
     Task earlier = ifBefore(agenda.first(author, Tier.SHORT), rank, serial);
     long waitingSinceMs = Run.timeOf(earlier == null ? rank : agenda.runOf(earlier).rank());
-    if (cut.timeMs() - waitingSinceMs >= PATIENCE_MS) {
+    if (last == Tier.SHORT || cut.timeMs() - waitingSinceMs >= PATIENCE_MS) {
       return earlier;
     }
     underWay = agenda.first(author, Tier.LONG_UNDER_WAY);
     if (underWay != null || earlier != null) {
       return underWay != null ? underWay : earlier;
     }
-    return waitsForLongCallers ? ifBefore(agenda.first(author, Tier.LONG), rank, serial) : null;
+    return last == Tier.LONG ? ifBefore(agenda.first(author, Tier.LONG), rank, serial) : null;
   }
 
   private @Nullable Task ifBefore(@Nullable Task task, long rank, long serial) {
@@ -116,5 +129,9 @@ final class Precedence {
     return isDue(alarm)
         && Run.rankOfTimer(alarm.dueMs()) < run.rank()
         && alarm.run() != run.serial();
+  }
+
+  private static boolean isBefore(@Nullable Run run, Alarm alarm) {
+    return run != null && run.rank() < Run.rankOfTimer(alarm.dueMs());
   }
 }

@@ -78,9 +78,16 @@ final class Scheduler {
 
   /** Gives the oldest prompt runs the rest of their slices, until the bucket is down to so much. */
   private void servePrompt(long ticksKept) {
-    for (Run run = agenda.firstPrompt();
-        run != null && promptWork.ticks() > Math.max(0, ticksKept);
-        run = agenda.firstPrompt()) {
+    while (promptWork.ticks() > Math.max(0, ticksKept)) {
+      Run overdue = cut.precedence().overdue();
+      Run run = agenda.firstPrompt();
+      if (overdue != null && (run == null || overdue.rank() <= run.rank())) {
+        slowRuns.move(overdue, Run.Standing.URGENT);
+        run = overdue;
+      }
+      if (run == null) {
+        return;
+      }
       long start = slice.ticks();
       worker.serve(run, budget.sliceTicks(), false);
       promptWork.spend(Math.max(1, slice.ticks() - start));

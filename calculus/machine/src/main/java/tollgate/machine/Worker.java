@@ -133,14 +133,14 @@ final class Worker {
    * of it they stop doing so. Other prompt deployments are few and short, and do not count.
    */
   private void noteWait(Run run, Run ahead, long ticks) {
-    boolean isPromptDeployment = ahead.standing() == Standing.PROMPT && ahead.account() != null;
-    if (run.serial() == ahead.serial() || isPromptDeployment || run.standing() != Standing.PROMPT) {
+    boolean isPromptDeployment = ahead.standing().isPrompt() && ahead.account() != null;
+    if (run.serial() == ahead.serial() || isPromptDeployment || !run.standing().isPrompt()) {
       return;
     }
     state.touch(run);
     run.addWaitedTicks(Math.max(1, ticks));
     if (run.waitedTicks() >= wholeSliceTicks) {
-      slowRuns.demote(run, Standing.WAITING);
+      slowRuns.move(run, run.standing() == Standing.PROMPT ? Standing.WAITING : Standing.HELD_UP);
     }
   }
 
@@ -165,7 +165,7 @@ final class Worker {
       // A try that was thrown away because the cut was crowded is not the run's own doing.
       run.addUsedTicks(slice.hasAdvanced() ? Math.max(0, slice.ticks() - start) + TASK_TICKS : 0);
       if (run.usedTicks() >= wholeSliceTicks || (isLastChance && slice.isCutShort())) {
-        slowRuns.demote(run, Standing.LONG);
+        slowRuns.move(run, Standing.LONG);
       }
     }
     return !slice.isCutShort();

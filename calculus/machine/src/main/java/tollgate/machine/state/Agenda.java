@@ -65,12 +65,15 @@ public final class Agenda {
     }
   }
 
+  private static final Comparator<Run> BY_RANK =
+      Comparator.comparingLong(Run::rank).thenComparingLong(Run::serial);
+
   private final SerialMap<Run> runs = new SerialMap<>();
   private final Map<Hash, Run> firstRuns = new HashMap<>();
   private final SerialMap<Queue> queues = new SerialMap<>();
   private final Map<Hash, Backlog> backlogs = new HashMap<>();
-  private final TreeSet<Run> prompt =
-      new TreeSet<>(Comparator.comparingLong(Run::rank).thenComparingLong(Run::serial));
+  private final TreeSet<Run> prompt = new TreeSet<>(BY_RANK);
+  private final TreeSet<Run> waiting = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> slow =
       new TreeSet<>(Comparator.comparingLong(Run::turn).thenComparingLong(Run::serial));
   private int tasks;
@@ -99,6 +102,10 @@ public final class Agenda {
   /** The prompt run of the lowest rank. */
   public @Nullable Run firstPrompt() {
     return prompt.isEmpty() ? null : prompt.first();
+  }
+
+  public @Nullable Run firstWaiting() {
+    return waiting.isEmpty() ? null : waiting.first();
   }
 
   /** Of the runs that are no longer prompt, the one whose turn is next. */
@@ -191,7 +198,7 @@ public final class Agenda {
 
   private void file(Run run, int sign) {
     Backlog backlog = backlogs.computeIfAbsent(run.payer(), _ -> new Backlog());
-    boolean isPrompt = run.standing() == Run.Standing.PROMPT;
+    boolean isPrompt = run.standing().isPrompt();
     if (isPrompt) {
       backlog.promptRuns += sign;
     } else {
@@ -202,8 +209,12 @@ public final class Agenda {
     }
     if (sign > 0) {
       (isPrompt ? prompt : slow).add(run);
+      if (run.standing() == Run.Standing.WAITING) {
+        waiting.add(run);
+      }
     } else {
       (isPrompt ? prompt : slow).remove(run);
+      waiting.remove(run);
     }
   }
 

@@ -19,14 +19,22 @@ public final class Run implements Term {
   /** The key under which it files those of its terms that others can wake or read. */
   public static final long PUBLIC = 0;
 
-  /** Its claim on the scheduler, which only ever falls. */
+  /** Its claim on the scheduler. It passes through these in order, and may skip some. */
   public enum Standing {
     /** It has yet to get a whole slice. Every later timer waits for it. */
     PROMPT,
-    /** Others' work has held it up. It keeps its place in their queues. */
+    /** Others' work has held it up for a slice. It takes turns, until a later timer falls due. */
     WAITING,
+    /** A later timer is due, so it is prompt again, and no longer waits for long calls. */
+    URGENT,
+    /** It was held up for another slice. It keeps only its place in authors' queues. */
+    HELD_UP,
     /** It needs more than a whole slice. */
-    LONG
+    LONG;
+
+    public boolean isPrompt() {
+      return this == PROMPT || this == URGENT;
+    }
   }
 
   /** How far the search for its garbage has come. */
@@ -99,7 +107,7 @@ public final class Run implements Term {
     }
     run.namesMade = in.nat();
     run.retiring.addAll(in.list(in.remaining(), Decoder::nat));
-    run.standing = isOfRules3 ? Standing.WAITING : in.tag(Standing.values());
+    run.standing = isOfRules3 ? Standing.HELD_UP : in.tag(Standing.values());
     if (!isOfRules3) {
       run.stage = in.tag(Stage.values());
       run.turn = in.nat();
@@ -190,6 +198,7 @@ public final class Run implements Term {
   }
 
   void moveTo(Standing newStanding, long newTurn) {
+    waitedTicks = newStanding == standing ? waitedTicks : 0;
     standing = newStanding;
     turn = newTurn;
   }

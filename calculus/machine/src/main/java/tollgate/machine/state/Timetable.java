@@ -19,7 +19,12 @@ public final class Timetable {
    */
   public record Alarm(long dueMs, long signer, long author, long serial, long run)
       implements Comparable<Alarm> {
-    public static final Alarm FIRST = new Alarm(0, 0, 0, 0, 0);
+    public static final Alarm FIRST = at(0);
+
+    /** Before every alarm of a time. */
+    public static Alarm at(long dueMs) {
+      return new Alarm(dueMs, 0, 0, 0, 0);
+    }
 
     public Alarm pastAuthor() {
       return new Alarm(dueMs, signer, author + 1, 0, 0);

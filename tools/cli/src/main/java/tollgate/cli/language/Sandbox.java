@@ -1,6 +1,5 @@
 package tollgate.cli.language;
 
-import tollgate.state.Applied;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +27,7 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.WholeRun;
 import tollgate.protocol.Window;
+import tollgate.state.Applied;
 import tollgate.state.Cut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;

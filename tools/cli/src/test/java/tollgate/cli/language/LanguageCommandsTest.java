@@ -43,6 +43,30 @@ class LanguageCommandsTest {
   }
 
   @Test
+  void runFinishesALongRunThatATimerBegan() throws IOException {
+    String source =
+        """
+        new t, loop, stdout(`rho:io:stdout`) in {
+          t!() at 1000 | for (<- t) { loop!(100000) } |
+          contract loop(@n) = { if (n > 0) loop!(n - 1) else stdout!("done") }
+        }
+        """;
+    Call call = Call.of("run", file("late.rho", source), "--json");
+    assertThat(call.exitCode()).isZero();
+    assertThat(outputs(call, "followUps")).hasSizeGreaterThan(1).contains(List.of("\"done\""));
+    assertThat(call.json().get("supply").get("held").nat()).isZero();
+  }
+
+  @Test
+  void runSaysWhenItStopsWithTimersLeft() throws IOException {
+    String source =
+        "new t in { contract t(@n) = { if (n > 0) { t!(n - 1) at now() + 100 } } | t!(10001) }";
+    Call call = Call.of("run", file("ticking.rho", source));
+    assertThat(call.exitCode()).isOne();
+    assertThat(call.out()).contains("stopped with timers left");
+  }
+
+  @Test
   void explainsABoundBesideTheSource() throws IOException {
     assertThat(Call.of("prove", file("count.rho", COUNTDOWN), "--explain").out())
         .containsSubsequence(

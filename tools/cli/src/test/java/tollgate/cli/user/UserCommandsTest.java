@@ -79,6 +79,22 @@ class UserCommandsTest {
   }
 
   @Test
+  void aDryRunShowsALateFaultOrSaysThatItCannotTell() throws IOException {
+    Path file = folder.resolve("late");
+    Files.writeString(
+        file,
+        """
+        param n: Nat, zero: Int
+        new loop in { contract loop(@i) = { if (i > 0) { loop!(i - 1) } else { @1!(1 / zero) } } | loop!(n) }
+        """);
+    Call brief = desk.run("deploy " + file + " --arg zero=0 --arg n=5000 --dry-run");
+    Call endless = desk.run("deploy " + file + " --arg zero=0 --arg n=500000 --dry-run");
+    assertThat(brief.out()).contains("would be faulted", "division");
+    assertThat(endless.out()).startsWith("dry run: cannot tell");
+    assertThat(List.of(brief, endless)).extracting(Call::exitCode).containsOnly(1);
+  }
+
+  @Test
   void aFileRunsOnceHoweverOftenItIsSubmitted() {
     desk.run("transfer 77 --from dev:20 --to dev:21 --out once.json");
     JsonValue first = desk.run("submit once.json --validator 0 --json").json();

@@ -1,0 +1,39 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.machine.Budget;
+
+class IntakeTest {
+  private final Exchange exchange = new Exchange(Budget.DEFAULT);
+
+  @Test
+  void onePayersFloodIsCutDownAndThoseBehindItAreNot() {
+    List<Cut.Entry> entries = new ArrayList<>();
+    IntStream.range(0, 3_000).forEach(_ -> entries.add(exchange.transfer(1, 2, 1)));
+    List<Cut.Entry> others =
+        IntStream.range(3, 8).mapToObj(i -> exchange.transfer(i, 2, 1)).toList();
+    entries.addAll(others);
+
+    Applied applied = exchange.cutOf(List.of(entries));
+    assertThat(others).extracting(exchange::fate).containsOnly("EXECUTED");
+    int taken = applied.receipts().size() + exchange.ledger.sizes().delayed();
+    assertThat(taken).isBetween(Intake.WEIGHT_MAX - 8, Intake.WEIGHT_MAX);
+    assertThat(applied.dropped())
+        .hasSize(entries.size() - taken)
+        .allMatch(it -> it.reason() == Dropped.Reason.CROWDED_OUT);
+  }
+
+  @Test
+  void aLargeProgramWeighsMore() {
+    List<Cut.Entry> entries =
+        IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
+    assertThat(Intake.crowdedOut(entries, 1, _ -> 0)).isEqualTo(new BitSet());
+    assertThat(Intake.crowdedOut(entries, 1, _ -> 60_000).cardinality()).isGreaterThan(100);
+  }
+}
