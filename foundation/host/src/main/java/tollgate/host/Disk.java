@@ -18,6 +18,9 @@ public interface Disk {
 
     byte[] read(long offset, int length);
 
+    /** Says that some bytes will soon be read. It does not wait for them. */
+    default void expect(long offset, int length) {}
+
     void truncate(long size);
 
     /** Makes durable all that was appended before the call. */

@@ -11,6 +11,7 @@ final class Cleaner extends Sweep {
   private static final int PACE = 3;
 
   private static final int MOVED_BYTES_MIN = 32 << 10;
+  private static final int READ_AHEAD_BYTES = 1 << 20;
 
   private final Storage storage;
   private final Tree tree;
@@ -18,6 +19,7 @@ final class Cleaner extends Sweep {
   /** All below this has been moved. */
   private long cleanOffset;
 
+  private long expectedOffset;
   private long stopAtChangedBytes;
 
   Cleaner(Storage storage, Tree tree, long cleanOffset) {
@@ -31,8 +33,13 @@ final class Cleaner extends Sweep {
     stopAtChangedBytes = tree.changedBytes() + MOVED_BYTES_MIN + PACE * changedBytes;
     // Pages take about a quarter more than their weight, so this is twice the saved state.
     long lengthMax = Summary.weight(tree.root().summary()) * 5 / 2 + storage.slackBytes();
-    if (storage.log().end() - cleanOffset > lengthMax) {
-      storage.log().expect(cleanOffset, cleanOffset + 2 * stepBytes());
+    long length = storage.log().end() - cleanOffset;
+    expectedOffset = Math.max(expectedOffset, cleanOffset);
+    if (length > lengthMax - stepBytes() && expectedOffset < cleanOffset + 2 * stepBytes()) {
+      storage.log().expect(expectedOffset, READ_AHEAD_BYTES);
+      expectedOffset += READ_AHEAD_BYTES;
+    }
+    if (length > lengthMax) {
       cleanOffset += resume(tree.writableRoot()) ? stepBytes() : 0;
     }
   }

@@ -29,6 +29,6 @@ public interface NodeLog {
   /** Throws {@link DamagedStateException} if the bytes are not there. */
   byte[] read(long offset, int length);
 
-  /** Says that much of a range will soon be read. */
-  default void expect(long fromOffset, long toOffset) {}
+  /** Says that some bytes will soon be read, so that several reads can be under way at once. */
+  default void expect(long offset, int length) {}
 }

@@ -25,7 +25,7 @@ public final class Store {
   private final Cache cache;
   private final Tree tree;
   private final Cleaner cleaner;
-  private final Paths paths = new Paths();
+  private final Paths paths;
   private long purseTotal;
   private long height;
   private long committedChangedBytes;
@@ -43,6 +43,7 @@ public final class Store {
     this.storage = storage;
     this.cache = new Cache(storage);
     this.tree = new Tree(root, cache);
+    this.paths = new Paths(tree, cache);
     this.cleaner = new Cleaner(storage, tree, keepFromOffset);
     this.purseTotal = purseTotal;
   }
@@ -82,7 +83,7 @@ public final class Store {
     long[] balances = new long[addresses.size()];
     Hash[] keys = purseKeys(addresses);
     paths.forEach(
-        tree, PURSES, keys, i -> balances[i] = balanceIn(tree.pageOf(PURSES, keys[i]), keys[i]));
+        PURSES, keys, i -> balances[i] = balanceIn(tree.pageOf(PURSES, keys[i]), keys[i]));
     return balances;
   }
 
@@ -94,7 +95,7 @@ public final class Store {
   /** {@link #move} for each address, faster. */
   public void moveAll(List<Hash> addresses, long[] debits, long[] credits) {
     Hash[] keys = purseKeys(addresses);
-    paths.forEach(tree, PURSES, keys, i -> moveAt(keys[i], debits[i], credits[i]));
+    paths.forEach(PURSES, keys, i -> moveAt(keys[i], debits[i], credits[i]));
   }
 
   /** Credits any number of purses, in bounded memory and a few passes over the disk. */
@@ -129,6 +130,13 @@ public final class Store {
     }
   }
 
+  /** Loads the pages of records that are about to be read, with their reads under way together. */
+  public void prefetch(RecordKind kind, List<Hash> keys) {
+    Hash[] treeKeys = new Hash[keys.size()];
+    Arrays.setAll(treeKeys, i -> new Part(kind, keys.get(i), 0).treeKey());
+    paths.forEach(RECORDS, treeKeys, _ -> {});
+  }
+
   /** All records of a kind, in the order of their keys. It reads only the pages that have some. */
   public List<byte[]> records(RecordKind kind) {
     List<Hash> keys = new ArrayList<>();
@@ -149,7 +157,7 @@ public final class Store {
   public void writeAll(RecordWrites all) {
     Hash[] keys = new Hash[all.writes.length];
     Arrays.setAll(keys, i -> all.writes[i].treeKey());
-    paths.forEach(tree, RECORDS, keys, i -> write(all.writes[i]));
+    paths.forEach(RECORDS, keys, i -> write(all.writes[i]));
   }
 
   /** Dates the changes that follow, so that a peer can be sent only what it lacks. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.host.Disk;
 
 /**
@@ -91,6 +92,7 @@ public final class FileDisk implements Disk {
     private final Path path;
     private final FileChannel channel;
     private volatile long size;
+    private @Nullable ReadAhead readAhead;
 
     OpenFile(Path path, FileChannel channel) throws IOException {
       this.path = path;
@@ -134,6 +136,12 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public synchronized void expect(long offset, int length) {
+      readAhead = readAhead == null ? new ReadAhead(path) : readAhead;
+      readAhead.fetch(offset, length);
+    }
+
+    @Override
     public void truncate(long newSize) {
       attempt("truncate", path, () -> channel.truncate(newSize));
       size = Math.min(size, newSize);
@@ -146,7 +154,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+      if (readAhead != null) {
+        readAhead.close();
+        readAhead = null;
+      }
       attempt("close", path, channel::close);
     }
 

@@ -31,7 +31,7 @@ public final class SavedSnapshots {
   private final StateLog log;
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
-  private boolean isTending;
+  private boolean isSyncing;
 
   public SavedSnapshots(Host host, Committee committee, Rulebook rulebook, StateSizes sizes) {
     this.loop = host.loop();
@@ -132,15 +132,9 @@ public final class SavedSnapshots {
   }
 
   void tick() {
-    if (!isTending && log.needsTending()) {
-      isTending = true;
-      loop.work(
-          Loop.Worker.BULK,
-          log::tend,
-          () -> {
-            isTending = false;
-            tick();
-          });
+    if (!isSyncing && log.needsSync()) {
+      isSyncing = true;
+      loop.work(Loop.Worker.BULK, log::sync, () -> isSyncing = false);
     }
   }
 

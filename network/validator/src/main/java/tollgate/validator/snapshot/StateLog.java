@@ -27,8 +27,6 @@ final class StateLog implements NodeLog {
   /** A large backlog of dirty pages would delay the syncs that votes wait for. */
   private static final int UNSYNCED_BYTES_MAX = 1 << 20;
 
-  private static final int READ_AHEAD_BYTES = 1 << 20;
-
   private final Disk disk;
   private final long segmentBytes;
   private final NavigableMap<Long, Disk.File> segments = new ConcurrentSkipListMap<>();
@@ -41,10 +39,7 @@ final class StateLog implements NodeLog {
   private volatile long end;
   private volatile long writtenEnd;
   private volatile long syncedEnd;
-  private volatile long expectedFrom;
-  private volatile long expectedTo;
   private long namedEnd;
-  private long readAheadEnd;
 
   StateLog(Disk disk, long segmentBytes) {
     this.disk = disk;
@@ -92,33 +87,24 @@ final class StateLog implements NodeLog {
   }
 
   @Override
-  public void expect(long fromOffset, long toOffset) {
-    expectedFrom = fromOffset;
-    expectedTo = toOffset;
+  public void expect(long offset, int length) {
+    closing.readLock().lock();
+    try {
+      Map.Entry<Long, Disk.File> segment = segments.floorEntry(offset);
+      if (segment != null) {
+        segment.getValue().expect(offset - segment.getKey(), length);
+      }
+    } finally {
+      closing.readLock().unlock();
+    }
   }
 
   long sizeBytes() {
     return segments.values().stream().mapToLong(Disk.File::size).sum();
   }
 
-  boolean needsTending() {
-    return end - syncedEnd >= UNSYNCED_BYTES_MAX || readAheadEnd < expectedTo;
-  }
-
-  /** Syncs, and has the kernel fetch the next of what the execute worker would wait for. */
-  void tend() {
-    if (end - syncedEnd >= UNSYNCED_BYTES_MAX) {
-      sync();
-    }
-    long from = Math.max(readAheadEnd, expectedFrom);
-    long to = Math.min(expectedTo, from + READ_AHEAD_BYTES);
-    segmentsIn(from, to)
-        .forEach(
-            (start, file) -> {
-              long first = Math.max(0, from - start);
-              file.read(first, (int) Math.max(0, Math.min(to - start, file.size()) - first));
-            });
-    readAheadEnd = Math.max(from, to);
+  boolean needsSync() {
+    return end - syncedEnd >= UNSYNCED_BYTES_MAX;
   }
 
   /** Makes durable all that has been appended. */
