@@ -2,12 +2,22 @@ package tollgate.state.store;
 
 import org.jspecify.annotations.Nullable;
 
-/** Loads the writer's nodes, and evicts those not used lately, by a clock that goes round. */
+/**
+ * Loads the writer's nodes, and evicts those not used lately, by a clock that goes round. Once it
+ * is full, most pages that are loaded go again at the next commit. So traffic aimed at cold state
+ * neither pushes out what is hot, nor lives long enough to cost the collector anything.
+ */
 final class Cache extends Sweep {
   /** A branch is small and saves a read to many keys, so it outlasts a page. */
-  private static final int BRANCH_CREDIT = 12;
+  private static final byte BRANCH_CREDIT = 12;
+
+  /** A full cache keeps one in so many of the pages that it loads, and so soon has any hot one. */
+  private static final int ADMISSION_ODDS = 16;
 
   private final Storage storage;
+  private final Sweep dismissal = new Dismissal();
+  private int pagesLoaded;
+  private boolean hasVisitors;
 
   /** The memory of all loaded nodes below the writer's root. */
   long bytes;
@@ -41,7 +51,13 @@ final class Cache extends Sweep {
       child.generation = parent.generation;
       parent.attach(index, child);
       bytes += child.heapBytes();
+      child.isVisitor =
+          bytes > storage.cacheBytes()
+              && !(child instanceof Branch)
+              && ++pagesLoaded % ADMISSION_ODDS != 0;
+      hasVisitors |= child.isVisitor;
     }
+    parent.isOnUsedPath = true;
     return child;
   }
 
@@ -55,6 +71,10 @@ final class Cache extends Sweep {
 
   /** Evicts down to the limit. No hash may be stale. */
   void trim(Branch root) {
+    if (hasVisitors) {
+      dismissal.resume(root);
+      hasVisitors = false;
+    }
     while (!shouldStop()) {
       resume(root);
     }
@@ -74,8 +94,13 @@ final class Cache extends Sweep {
   void leave(Node parent, int index, Node child) {
     if (child.credit > 0) {
       child.credit--;
-      return;
+    } else {
+      evict(parent, index, child);
     }
+  }
+
+  /** Does nothing while it has a child in memory. */
+  private void evict(Node parent, int index, Node child) {
     for (int i = 0; i < child.childCount(); i++) {
       if (child.loaded(i) != null) {
         return;
@@ -86,5 +111,27 @@ final class Cache extends Sweep {
     }
     parent.unload(index);
     bytes -= child.heapBytes();
+  }
+
+  /** Evicts the visitors, which lie on the paths that were used. */
+  private final class Dismissal extends Sweep {
+    @Override
+    boolean shouldStop() {
+      return false;
+    }
+
+    @Override
+    @Nullable Node enter(Node parent, int index) {
+      Node child = parent.loaded(index);
+      return child != null && (child.isOnUsedPath || child.isVisitor) ? child : null;
+    }
+
+    @Override
+    void leave(Node parent, int index, Node child) {
+      child.isOnUsedPath = false;
+      if (child.isVisitor) {
+        evict(parent, index, child);
+      }
+    }
   }
 }

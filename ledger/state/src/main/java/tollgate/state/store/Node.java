@@ -38,7 +38,13 @@ abstract sealed class Node permits Branch, Page, Payload {
   long generation;
 
   /** How many more turns of the cache's clock it outlasts unused. */
-  int credit;
+  byte credit;
+
+  /** Whether the cache is to let it go at the next commit. */
+  boolean isVisitor;
+
+  /** Whether there may be a visitor below it. */
+  boolean isOnUsedPath;
 
   private @Nullable Node[] children = NO_CHILDREN;
 

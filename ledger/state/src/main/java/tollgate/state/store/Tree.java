@@ -131,6 +131,8 @@ final class Tree {
     Node copy = node.copy();
     copy.generation = generation;
     copy.credit = node.credit;
+    copy.isVisitor = node.isVisitor;
+    copy.isOnUsedPath = node.isOnUsedPath;
     return copy;
   }
 
