@@ -125,7 +125,9 @@ visit(
       arguments: { to: payee, amount: 77n },
     });
     await search(page, payee, paid.height);
-    await cardOf(page, "History").getByRole("cell", { name: "+77" }).waitFor();
+    const row = cardOf(page, "History").getByRole("row", { name: "+77" });
+    await row.getByTitle(formatAddress(publisher)).waitFor();
+    await row.getByText(new Date(paid.timeMs).toISOString().slice(11, 19)).waitFor();
     await page.locator(".heading", { hasText: payee }).waitFor();
     await search(page, paid.id);
     await cardOf(page, "Movements").getByTitle(payee).waitFor();
@@ -232,12 +234,18 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
     return `event: cut\ndata: ${JSON.stringify(cut)}\n\n`;
   });
   await page.route("**/v1/network", (route) => route.fulfill({ json: { validators } }));
+  const unlinked = [...validators.keys()].filter((lane) => lane % 4 === 3);
+  const status = { validator: 0, phase: "ready", ready: true, height: 1200, ageMs: 300, unlinked };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
   await page.route("**/v1/live", (route) =>
     route.fulfill({ contentType: "text/event-stream", body: events.join("") }),
   );
   await page.goto(origin);
   await page.getByText("201 make a quorum").waitFor();
-  await page.locator(".region", { hasText: `${MARKUP}0 of 75 carrying` }).waitFor();
+  await page
+    .getByText("75 validators are down, or cut off from this one. 24 more can go.")
+    .waitFor();
+  await page.locator(".region", { hasText: `${MARKUP}0 of 75 up` }).waitFor();
   assert.equal(await page.locator(".cell").count(), 300);
   assert.equal(await page.locator(".cell.active").count(), 225);
   await page.waitForFunction(markedPixels);
@@ -246,3 +254,63 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
   }
 });
+
+visit("an id with no receipt is not shown as an empty purse", async (page) => {
+  await search(page, "ab".repeat(32));
+  await page.getByRole("heading", { name: "No receipt" }).waitFor();
+  assert.equal(await page.getByText("Balance").count(), 0);
+});
+
+visit("a purse says how much its list of holdings leaves out", async (page) => {
+  const source = `param n: Nat
+    new post, kept, take in { publish take as "take" | post!(n) |
+      contract take() = { for (@_ <- kept) { Nil } until now() else { Nil } } |
+      contract post(@i) = { if (i > 0) { kept!(i) | post!(i - 1) } } }`;
+  const keep = await net.build("keep", net.write("keep.rho", source));
+  const owner = SigningKey.development(7);
+  const kept = await net.deploy(keep, { signers: [owner], arguments: { n: 150n } });
+  await search(page, Purse.of(owner.publicKey).address, kept.height);
+  await page.getByText(/Only 100 places are listed. [\d,]+ more tokens/).waitFor();
+});
+
+visit("an ended program's name shows its result on a phone, and a slip does not", async (page) => {
+  const source = `new bid in { publish bid as "bid/9" | contract bid() = { Nil } |
+    emit(("won", "a lot with a long name", 12345)) | retire() }`;
+  const sale = await net.build("sale", net.write("sale.rho", source));
+  const sold = await net.deploy(sale, { signers: [alice], arguments: {} });
+  await page.setViewportSize({ width: 390, height: 800 });
+  await search(page, `${publisher}/bid/99`, sold.height);
+  await page.getByText("Check its spelling").waitFor();
+  await search(page, `${publisher}/bid/9`);
+  await page.locator(".heading", { hasText: "retired" }).waitFor();
+  const gist = cardOf(page, "History").locator(".gist", { hasText: "12345" });
+  assert.ok(await gist.evaluate((it) => it.clientWidth > 250 && it.scrollWidth <= it.clientWidth));
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});
+
+// This stops validators, so it comes last.
+visit(
+  "it names who is down, says when the network stalls, and still shows receipts",
+  async (page) => {
+    const paid = await net.deploy(transfer, {
+      signers: [alice],
+      arguments: { to: address(publisher), amount: 1n },
+    });
+    const kill = (index: number) =>
+      process.kill(Number(net.read(`net/validator-${index}/pid`)), "SIGKILL");
+    await page.goto(origin);
+    await page.getByText("4 of 4").waitFor();
+    kill(3);
+    await page
+      .getByText("Validator 3 is down, or cut off from this one. No more can go.")
+      .waitFor();
+    await page.locator(".cell.down", { hasText: "3" }).waitFor();
+    kill(2);
+    await page.getByText(/The network is stalled.*Validators 2, 3 are down/).waitFor();
+    await page.getByText("· stale").waitFor();
+    await search(page, paid.id);
+    await cardOf(page, "Bound and charge").waitFor();
+    await search(page, formatAddress(publisher));
+    await cardOf(page, "History").getByTitle(paid.id).waitFor();
+  },
+);

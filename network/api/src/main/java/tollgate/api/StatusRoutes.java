@@ -78,6 +78,7 @@ final class StatusRoutes {
         status.history().gaps().stream()
             .map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight()))
             .toList(),
+        status.unlinked(),
         status.mempool(),
         status.rules().inForce(),
         status.rules().supported(),

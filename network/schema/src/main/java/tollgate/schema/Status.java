@@ -13,6 +13,7 @@ import tollgate.crypto.PublicKey;
  * @param ageMs how long ago that checkpoint's cut was, by the validator's clock
  * @param retainedFromHeight the lowest height whose receipts it still has
  * @param gaps the heights above that which it lacks
+ * @param unlinked the validators that it has no link to
  * @param pending deployments that it has admitted and that have no receipt yet
  * @param rules the version in force, or 0 while it has yet to load its state
  * @param rulesSupported the newest version that its release has
@@ -33,6 +34,7 @@ public record Status(
     long executedHeight,
     long retainedFromHeight,
     List<Gap> gaps,
+    List<Integer> unlinked,
     long pending,
     long rules,
     long rulesSupported,
@@ -97,6 +99,7 @@ public record Status(
         json.get("executedHeight").integer(),
         json.get("retainedFromHeight").integer(),
         json.find("gaps").map(all -> all.list(Gap::fromJson)).orElse(List.of()),
+        json.find("unlinked").map(all -> all.list(each -> (int) each.nat())).orElse(List.of()),
         json.get("pending").nat(),
         json.find("rules").map(JsonValue::nat).orElse(RULES_UNSTATED),
         json.find("rulesSupported").map(JsonValue::nat).orElse(RULES_UNSTATED),

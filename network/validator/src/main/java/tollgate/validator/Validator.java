@@ -65,6 +65,7 @@ public final class Validator implements Network.Receiver {
   private final Executor executor;
   private final Certifier certifier = new Certifier(this::onCertified, this::onDrift);
   private final Switcher switcher;
+  private final Peers peers;
   private final Keeper keeper;
   private final Recovery recovery;
   private final Lane lane;
@@ -94,7 +95,7 @@ public final class Validator implements Network.Receiver {
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
-    Peers peers = new Peers(host, committee, self);
+    peers = new Peers(host, committee, self);
     keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);
@@ -214,6 +215,7 @@ public final class Validator implements Network.Receiver {
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack(),
+        peers.unlinked(),
         switcher.status(),
         executor.ledger().flatMap(Ledger::storageUse));
   }

@@ -19,6 +19,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param consensus absent while the validator loads its snapshot
  * @param history the receipts that it can answer for
  * @param mempool how many admitted deployments await a receipt
+ * @param unlinked the other validators that it has no link to
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
  */
 public record ValidatorStatus(
@@ -32,6 +33,7 @@ public record ValidatorStatus(
     long snapshotHeight,
     int mempool,
     List<Integer> heldBackLanes,
+    List<Integer> unlinked,
     RulesStatus rules,
     Optional<StorageUse> storage) {
 

@@ -37,3 +37,11 @@ export function formatAddress(hex) {
   const all = [...words, ...wordsOf(BigInt(checksum), 6)];
   return `${PREFIX}1${all.map((word) => ALPHABET.charAt(word)).join("")}`;
 }
+
+/** @param {string} address in either form. A validator has checked it */
+export function hexOf(address) {
+  if (!address.startsWith(PREFIX)) return address;
+  const words = Array.from(address.slice(PREFIX.length + 1, -6), (c) => ALPHABET.indexOf(c));
+  const bits = words.reduce((all, word) => (all << 5n) | BigInt(word), 0n);
+  return (bits >> 4n).toString(16).padStart(64, "0");
+}

@@ -27,6 +27,8 @@
  * @property {Amount[]} credits
  * @property {Refusal} [refusal]
  * @property {Receipt[]} [followUps]
+ * @property {string} [earlierReceipts]
+ * @property {Pick<Receipt, "debits" | "credits" | "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
  *
  * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], fuel: string, source: string}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
@@ -36,7 +38,7 @@
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
  * @typedef {{networkId: string, validators: {region: string, api: string}[]}} Network
- * @typedef {{validator: number, region: string, phase: string, ready: boolean}} Status
+ * @typedef {{validator: number, region: string, phase: string, ready: boolean, height: number, ageMs: number, unlinked: number[]}} Status
  *
  * @typedef {object} LiveCut
  * @property {number} height
@@ -66,7 +68,7 @@ export class ApiError extends Error {
 export function parse(text) {
   /** @type {(key: string, value: unknown, context?: {source: string}) => unknown} */
   const exact = (_, value, context) =>
-    typeof value === "number" && value > Number.MAX_SAFE_INTEGER
+    typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER
       ? BigInt(context?.source ?? NaN)
       : value;
   return JSON.parse(text, exact);
@@ -123,6 +125,20 @@ export async function ifKnown(question) {
   } catch (error) {
     if (error instanceof ApiError && error.code === "unknown" && error.reason !== "pending")
       return undefined;
+    throw error;
+  }
+}
+
+/**
+ * The answer, or nothing if the validator cannot speak for the present.
+ * @template T
+ * @param {Promise<T>} question
+ */
+export async function ifCurrent(question) {
+  try {
+    return await question;
+  } catch (error) {
+    if (error instanceof ApiError && error.code === "not-ready") return undefined;
     throw error;
   }
 }

@@ -2,7 +2,7 @@
 import { api, parse } from "./api.js";
 import { quantileMs, readWaits } from "./waits.js";
 
-/** @import { LiveCut, Receipt } from "./api.js" */
+/** @import { LiveCut, Receipt, Status } from "./api.js" */
 
 export const SPAN_MS = 60_000;
 const SAMPLES_MAX = 8;
@@ -10,6 +10,8 @@ const SAMPLES_MAX = 8;
 const READINGS_MAX = 6;
 
 export class Feed {
+  /** @type {Status | undefined} */
+  status;
   /** @type {LiveCut[]} */
   cuts = [];
   /** @type {{timeMs: number, p50?: number, p99?: number}[]} */

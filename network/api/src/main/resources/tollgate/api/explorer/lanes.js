@@ -103,12 +103,13 @@ function penFor(canvas, width, height) {
 }
 
 /**
- * A cell for each validator, filled if its lane carried a deployment in these cuts.
+ * A cell for each validator, filled if it is up and its lane carried a deployment in these cuts.
  * @param {Region[]} regions
  * @param {LiveCut[]} cuts
  * @param {number} self the validator that serves this page
+ * @param {number[]} down
  */
-export function regionGrid(regions, cuts, self) {
+export function regionGrid(regions, cuts, self, down) {
   /** @type {Map<number, number>} */
   const carried = new Map();
   for (const { lane, entries } of cuts.flatMap((cut) => cut.lanes)) {
@@ -119,13 +120,17 @@ export function regionGrid(regions, cuts, self) {
   function cell(lane) {
     const entries = carried.get(lane) ?? 0;
     const box = el("span.cell", isNumbered && String(lane));
-    box.classList.toggle("active", entries > 0);
+    const isDown = down.includes(lane);
+    box.classList.toggle("active", entries > 0 && !isDown);
+    box.classList.toggle("down", isDown);
     box.classList.toggle("self", lane === self);
-    return Object.assign(box, { title: `Validator ${lane}: ${count(entries)} deployments` });
+    return Object.assign(box, {
+      title: `Validator ${lane}: ${isDown ? "down" : `${count(entries)} deployments`}`,
+    });
   }
   const blocks = regions.map(({ name, tone, lanes }) => {
-    const active = lanes.filter((lane) => carried.get(lane)).length;
-    const summary = el("span.note", `${active} of ${lanes.length} carrying`);
+    const up = lanes.filter((lane) => !down.includes(lane)).length;
+    const summary = el("span.note", `${up} of ${lanes.length} up`);
     return el(
       `div.region.${tone}`,
       el("div", el("strong", name), summary),

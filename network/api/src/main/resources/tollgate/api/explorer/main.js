@@ -2,6 +2,7 @@
 import { api } from "./api.js";
 import { card, el, fill } from "./dom.js";
 import { Feed } from "./feed.js";
+import { warning } from "./outlook.js";
 import { Overview } from "./overview.js";
 import { cutPage, deploymentPage, namePage, programPage, pursePage, searchPage } from "./pages.js";
 
@@ -24,10 +25,13 @@ const PAGES = new Map(
 
 const page = /** @type {HTMLElement} */ (document.getElementById("page"));
 const health = /** @type {HTMLElement} */ (document.getElementById("health"));
+const outlook = /** @type {HTMLElement} */ (document.getElementById("outlook"));
 const search = /** @type {HTMLFormElement} */ (document.getElementById("search"));
 const feed = new Feed();
 /** @type {Overview | undefined} */
 let overview;
+/** @type {import("./api.js").Network | undefined} */
+let network;
 
 const isOnOverview = () => !document.hidden && overview?.parts[0]?.isConnected === true;
 
@@ -53,12 +57,18 @@ async function render(fragment) {
 
 async function poll() {
   try {
-    const { validator, region, phase, ready } = await api.status();
-    showHealth(`Validator ${validator} · ${region} · ${phase}`, ready);
+    network ??= await api.network();
+    feed.status = await api.status();
   } catch {
+    feed.status = undefined;
+  }
+  fill(outlook, warning(feed.status, network?.validators.length ?? 0));
+  if (!feed.status) {
     showHealth("Validator unreachable", false);
     return;
   }
+  const { validator, region, phase, ready } = feed.status;
+  showHealth(`Validator ${validator} · ${region} · ${phase}`, ready);
   feed.listen();
   // A validator that is busy may turn a read away. That costs one sample, and the next poll retries.
   await feed.poll().catch(console.warn);

@@ -1,5 +1,6 @@
 import { card, count, el, fill } from "./dom.js";
 import { drawTimeline, regionGrid, regionsOf } from "./lanes.js";
+import { quorumOf } from "./outlook.js";
 import { plot } from "./plot.js";
 import { figure, receiptTable } from "./receipts.js";
 
@@ -46,7 +47,7 @@ export class Overview {
       this.#grid,
       el(
         "p.note",
-        "Filled: its lane carried deployments in the last minute. An empty one may be idle or down. Ringed: this one.",
+        "Crossed out: this validator has no link to it. Filled: its lane carried deployments in the last minute. Ringed: this one.",
       ),
     ),
     el(
@@ -112,7 +113,10 @@ export class Overview {
         nowMs,
       ),
     );
-    fillUnlessInUse(this.#grid, regionGrid(this.#regions, cuts, this.#self));
+    fillUnlessInUse(
+      this.#grid,
+      regionGrid(this.#regions, cuts, this.#self, this.#feed.status?.unlinked ?? []),
+    );
     fillUnlessInUse(this.#latest, sampled(latest));
     fillUnlessInUse(this.#troubled, sampled(troubled));
   }
@@ -133,14 +137,15 @@ export class Overview {
       ({ receipts: { executed = 0, refused = 0, faulted = 0 } }) => executed + refused + faulted,
     );
     const validators = this.#regions.flatMap(({ lanes }) => lanes).length;
+    const up = validators - (this.#feed.status?.unlinked.length ?? 0);
     return [
       figure("Certified height", count(last.height), `${rate(lately.length)} cuts a second`),
       figure("Deployments a second", rate(answered), "over the whole network"),
       figure("Median wait here", ms(wait?.p50), `p99 ${ms(wait?.p99)}`),
       figure(
-        "Validators",
-        count(validators),
-        `${Math.floor((2 * validators) / 3) + 1} make a quorum`,
+        "Validators up",
+        `${count(up)} of ${count(validators)}`,
+        `${quorumOf(validators)} make a quorum, so ${Math.max(0, up - quorumOf(validators))} more can go`,
       ),
       figure(
         "Tokens held in terms",

@@ -1,6 +1,6 @@
 // A page for each thing that can be looked up.
-import { formatAddress } from "./address.js";
-import { api, ifKnown } from "./api.js";
+import { formatAddress, hexOf } from "./address.js";
+import { api, ifCurrent, ifKnown } from "./api.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
 import {
   badge,
@@ -34,7 +34,7 @@ function columns(left, right) {
 /** @param {string} id */
 export async function deploymentPage(id) {
   const receipt = await api.receipt(id);
-  const program = await ifKnown(api.program(receipt.program));
+  const program = await ifCurrent(ifKnown(api.program(receipt.program)));
   const isRunning = receipt.status === "running";
   return [
     heading("Deployment", id, badge(receipt)),
@@ -44,8 +44,19 @@ export async function deploymentPage(id) {
       cutLink(receipt.height),
       `, ${utc(receipt.timeMs)}`,
     ),
+    receipt.wholeRun &&
+      el(
+        "p.note",
+        `It ran over ${receipt.wholeRun.earlier.length + 1} cuts, which are added up here.`,
+      ),
     receipt.refusal && refusalCard(receipt.refusal),
     columns([sourceCard(program, receipt.faults)], [chargeCard(receipt), ...effectCards(receipt)]),
+    !receipt.wholeRun &&
+      receipt.earlierReceipts !== undefined &&
+      el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),
+    !receipt.wholeRun &&
+      receipt.earlierReceipts !== undefined &&
+      (await historyOf(["deployments", id])).card,
     ...(receipt.followUps ?? []).flatMap((later) => [
       el("h3", "Follow-up in cut ", cutLink(later.height)),
       ...effectCards(later),
@@ -60,15 +71,31 @@ export async function programPage(hash) {
 
 /** @param {string} address */
 export async function pursePage(address) {
-  const purse = await api.purse(address);
-  const history = await historyCard(["purses", address], purse.address);
+  return (await describePurse(address)).parts;
+}
+
+/** @param {string} address */
+async function describePurse(address) {
+  const purse = await ifCurrent(api.purse(address));
+  const history = await historyOf(["purses", address], purse?.address ?? hexOf(address));
+  if (!purse) {
+    const note = el("p.card", "Its balance is not shown, since this validator is not up to date.");
+    return {
+      parts: [heading("Purse", address), note, history.card],
+      isUsed: history.newest.length > 0,
+    };
+  }
+  const unlisted = purse.holdings.reduce(
+    (rest, { amount }) => rest - BigInt(amount),
+    BigInt(purse.held),
+  );
   const holdings = purse.holdings.map(({ amount, kind, deployment, program, line }) => [
     hashLink("deployment", deployment),
     kind,
     el("span", `line ${line} of `, hashLink("program", program)),
     count(amount),
   ]);
-  return [
+  const parts = [
     heading("Purse", formatAddress(purse.address)),
     el(
       "div.figures.card",
@@ -77,9 +104,18 @@ export async function pursePage(address) {
       figure("As of cut", count(purse.height)),
     ),
     holdings.length > 0 &&
-      card("Where it is held", table(["Put there by", "In a", "At", "#Tokens"], holdings)),
-    history,
+      card(
+        "Where it is held",
+        table(["Put there by", "In a", "At", "#Tokens"], holdings),
+        unlisted > 0 &&
+          el(
+            "p.note",
+            `Only ${holdings.length} places are listed. ${count(unlisted)} more tokens are held in others.`,
+          ),
+      ),
+    history.card,
   ];
+  return { parts, isUsed: purse.balance > 0 || purse.held > 0 || history.newest.length > 0 };
 }
 
 /**
@@ -87,24 +123,35 @@ export async function pursePage(address) {
  * @param {string} label
  */
 export async function namePage(publisher, label) {
-  const [published, history] = await Promise.all([
-    ifKnown(api.published({ publisher, label })),
-    historyCard(["names", publisher, label]),
+  const [found, history] = await Promise.all([
+    ifCurrent(ifKnown(api.published({ publisher, label })).then((published) => ({ published }))),
+    historyOf(["names", publisher, label]),
   ]);
+  const published = found?.published;
+  // A refusal may be of a call to a name that never was.
+  const last = history.newest.find(({ refusal }) => !refusal);
+  const wasUsed =
+    last !== undefined || history.newest.some(({ refusal }) => refusal?.code === "import-retired");
+  const absence = !found
+    ? "Unknown, since this validator is not up to date."
+    : wasUsed
+      ? "No one now. Its program has ended, and retired it."
+      : "No one. Check its spelling: no receipt that is kept here used it.";
   const messages = published?.messages.map(({ fields, toll }) =>
     el("div", el("code", `(${fields.join(", ")})`), `, toll ${toll}`),
   );
   const about = facts({
     Publisher: hashLink("purse", publisher),
-    "Published by": published
-      ? hashLink("deployment", published.deployment)
-      : "No one now. It was retired, or never published.",
+    "Published by": published ? hashLink("deployment", published.deployment) : absence,
     Takes: messages && el("div", ...messages),
   });
   return [
-    heading("Name", label),
+    heading("Name", label, found && !published && wasUsed && el("span.badge.returned", "retired")),
     card("Interface", about),
-    history,
+    ...(found && !published && last
+      ? [el("h3", "Last heard of in cut ", cutLink(last.height)), ...effectCards(last)]
+      : []),
+    history.card,
     published && sourceCard(published.program),
   ];
 }
@@ -147,24 +194,31 @@ export async function searchPage(query) {
   if (label !== undefined) return namePage(hash, label);
   // The validator checks it, and says whether it is mistyped or a public key.
   if (hash.startsWith("tg")) return pursePage(hash);
-  const known = (await ifKnown(deploymentPage(hash))) ?? (await ifKnown(programPage(hash)));
-  // Every address has a balance, so an id that is not known here looks like an empty purse.
-  return (
-    known ?? [
-      el(
-        "p.note",
-        "This validator knows no deployment or program by that hash. As an address, it is:",
-      ),
-      ...(await pursePage(hash)),
-    ]
-  );
+  const known =
+    (await ifKnown(deploymentPage(hash))) ?? (await ifCurrent(ifKnown(programPage(hash))));
+  if (known) return known;
+  // Every address has a balance, so only one that has been used is taken for a purse.
+  const { parts, isUsed } = await describePurse(hash);
+  return isUsed
+    ? parts
+    : [
+        heading("No receipt", hash),
+        card(
+          "This validator knows no deployment, program or purse by that hash",
+          el(
+            "p",
+            "A deployment with that id may be on its way, may have expired, or may be older than what is kept here. That proves nothing: send the same one again, and never a new one.",
+          ),
+          el("p", el("code", `tollgate receipt ${hash}`), " also asks the archives."),
+        ),
+      ];
 }
 
 /**
  * @param {string[]} subject
  * @param {string} [purse]
  */
-async function historyCard(subject, purse) {
+async function historyOf(subject, purse) {
   const holder = el("div");
   /** @type {import("./api.js").Receipt[]} */
   const receipts = [];
@@ -186,5 +240,5 @@ async function historyCard(subject, purse) {
     fill(holder, receipts.length > 0 && receiptTable(receipts, purse), page.more ? older : end);
   }
   await extend();
-  return card("History", holder);
+  return { card: card("History", holder), newest: [...receipts] };
 }

@@ -1,7 +1,9 @@
 // The pieces that show receipts and programs, wherever they appear.
-import { card, count, cutLink, el, facts, hashLink, link, table } from "./dom.js";
+import { card, count, cutLink, el, facts, hashLink, link, table, utc } from "./dom.js";
 
 /** @import { Fault, Program, Receipt, Refusal } from "./api.js" */
+
+const PARTIES_MAX = 2;
 
 /** @type {Record<string, string>} */
 const ADVICE = {
@@ -25,18 +27,22 @@ export function badge({ status }) {
 
 /**
  * @param {Receipt[]} receipts
- * @param {string} [purse] adds a column for what each did to this purse
+ * @param {string} [purse] adds columns for what each did to this purse, and with whom
  */
 export function receiptTable(receipts, purse) {
   const rows = receipts.map((receipt) => [
     hashLink("deployment", receipt.id),
     badge(receipt),
     cutLink(receipt.height),
-    purse === undefined ? fuel(receipt) : change(receipt, purse),
+    el("time", utc(receipt.timeMs).replace(/\.\d+ UTC/, "")),
+    ...(purse === undefined ? [fuel(receipt)] : [change(receipt, purse), parties(receipt, purse)]),
     el("span.gist", gist(receipt, purse)),
   ]);
-  const figure = purse === undefined ? "#Spent / bound" : "#Change";
-  return table(["Deployment", "Status", "#Cut", figure, "Says"], rows);
+  const figures = purse === undefined ? ["#Spent / bound"] : ["#Change", "With"];
+  return el(
+    "div.receipts",
+    table(["Deployment", "Status", "#Cut", "Time (UTC)", ...figures, "Says"], rows),
+  );
 }
 
 /** @param {Receipt} receipt a follow-up has no bound of its own */
@@ -50,19 +56,47 @@ function fuel({ status, charge, bound }) {
  */
 function gist({ refusal, faults, events, output }, purse) {
   const event = events.find(({ topic }) => topic === purse);
-  return refusal?.code ?? event?.value ?? faults[0]?.message ?? output[0];
+  return refusal?.code ?? event?.value ?? faults[0]?.message ?? output[0] ?? events[0]?.value;
+}
+
+/**
+ * What a receipt added to each purse, or took from it.
+ * @param {Receipt} receipt
+ */
+function changes({ debits, credits }) {
+  /** @type {Map<string, bigint>} */
+  const net = new Map();
+  for (const { purse, tokens } of debits) net.set(purse, (net.get(purse) ?? 0n) - BigInt(tokens));
+  for (const { purse, tokens } of credits) net.set(purse, (net.get(purse) ?? 0n) + BigInt(tokens));
+  return net;
 }
 
 /**
  * @param {Receipt} receipt
  * @param {string} purse
  */
-function change({ debits, credits }, purse) {
-  /** @param {Receipt["debits"]} amounts */
-  const sum = (amounts) =>
-    amounts.reduce((total, each) => total + BigInt(each.purse === purse ? each.tokens : 0), 0n);
-  const net = sum(credits) - sum(debits);
+function change(receipt, purse) {
+  const net = changes(receipt).get(purse) ?? 0n;
   return net > 0 ? `+${count(net)}` : count(net);
+}
+
+/**
+ * The purses that moved the other way, the largest first.
+ * @param {Receipt} receipt
+ * @param {string} purse
+ */
+function parties(receipt, purse) {
+  const all = changes(receipt);
+  const own = all.get(purse) ?? 0n;
+  const others = [...all]
+    .filter(([, net]) => net * own < 0)
+    .sort(([, a], [, b]) => Number((a - b) * own));
+  return el(
+    "span.parties",
+    others.length > 0 && (own > 0 ? "from" : "to"),
+    ...others.slice(0, PARTIES_MAX).flatMap(([other]) => [" ", hashLink("purse", other)]),
+    others.length > PARTIES_MAX && ` and ${count(others.length - PARTIES_MAX)} more`,
+  );
 }
 
 /** @param {Refusal} refusal */
@@ -131,7 +165,9 @@ export function figure(name, value, note) {
  * What a receipt's work said and moved. Cards with nothing to show are left out.
  * @param {Receipt} receipt
  */
-export function effectCards({ faults, output, errorOutput, events, names, debits, credits }) {
+export function effectCards(receipt) {
+  const { faults, names } = receipt;
+  const { output, errorOutput, events, debits, credits } = receipt.wholeRun ?? receipt;
   const moves = [
     ...debits.map(({ purse, tokens }) => [hashLink("purse", purse), `−${count(tokens)}`]),
     ...credits.map(({ purse, tokens }) => [hashLink("purse", purse), `+${count(tokens)}`]),
@@ -141,10 +177,13 @@ export function effectCards({ faults, output, errorOutput, events, names, debits
     hashLink("purse", topic),
     el("code", value),
   ]);
-  const called = names.map(({ publisher, label }) => [
-    link(["name", publisher, label], el("bdi", label)),
-    hashLink("purse", publisher),
-  ]);
+  // Those under the zero address are the receipt's notes on itself.
+  const called = names
+    .filter(({ publisher }) => /[^0]/.test(publisher))
+    .map(({ publisher, label }) => [
+      link(["name", publisher, label], el("bdi", label)),
+      hashLink("purse", publisher),
+    ]);
   return [
     faults.length > 0 && card("Faults", ...faults.map(describeFault)),
     output.length > 0 && card("Output", ...output.map((line) => el("pre", line))),
@@ -171,7 +210,10 @@ function describeFault({ kind, code, message, program, line, column }) {
  */
 export function sourceCard(program, faults = []) {
   if (!program)
-    return card("Source", el("p.note", "Validators keep only programs that have run lately."));
+    return card(
+      "Source",
+      el("p.note", "Only a validator that is up to date shows it, and only if it has run lately."),
+    );
   const marked = new Set(
     faults.filter((fault) => fault.program === program.hash).map(({ line }) => line),
   );

@@ -66,6 +66,11 @@ public final class Peers {
     return nearestFirst.stream().filter(host.network()::isLinked).toList();
   }
 
+  /** The others, rising. */
+  public List<Integer> unlinked() {
+    return nearestFirst.stream().filter(peer -> !host.network().isLinked(peer)).sorted().toList();
+  }
+
   public void send(int peer, Message message) {
     host.network().send(peer, message.toFrame());
   }

@@ -1,0 +1,52 @@
+// What one validator's links and last certificate say of the whole network.
+import { count, el } from "./dom.js";
+
+/** @import { Status } from "./api.js" */
+
+const NAMED_MAX = 12;
+
+/** @param {number} validators */
+export function quorumOf(validators) {
+  return Math.floor((2 * validators) / 3) + 1;
+}
+
+/**
+ * A line for the top of every page, or nothing while all is well.
+ * @param {Status | undefined} status absent if this validator does not answer
+ * @param {number} validators
+ */
+export function warning(status, validators) {
+  if (!status) return banner("refused", "This validator does not answer, so nothing here is live.");
+  const { unlinked, phase, height, ageMs } = status;
+  const spare = validators - unlinked.length - quorumOf(validators);
+  const down = unlinked.length === 0 ? "" : `${named(unlinked)} down, or cut off from this one. `;
+  const since = `The last cut is ${count(height)}, ${count(Math.round(ageMs / 1000))} s ago.`;
+  if (spare < 0)
+    return banner(
+      "refused",
+      `The network is stalled, as seen from here. ${down}A quorum is ${quorumOf(validators)} of ${validators}. ${since}`,
+    );
+  if (phase === "stale")
+    return banner(
+      "refused",
+      `The network is stalled, as seen from here. ${down}A quorum is linked, so some are paused or behind. ${since}`,
+    );
+  if (down === "") return undefined;
+  return banner("faulted", down + (spare === 0 ? "No more can go." : `${spare} more can go.`));
+}
+
+/** @param {number[]} lanes */
+function named(lanes) {
+  if (lanes.length === 1) return `Validator ${lanes.join()} is`;
+  return lanes.length > NAMED_MAX
+    ? `${lanes.length} validators are`
+    : `Validators ${lanes.join(", ")} are`;
+}
+
+/**
+ * @param {string} tone
+ * @param {string} text
+ */
+function banner(tone, text) {
+  return el(`p.card.banner.${tone}`, text);
+}
