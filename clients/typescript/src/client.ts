@@ -114,10 +114,14 @@ export class Client {
   async history(subject: Subject, { cursor = "", limit = 20 } = {}): Promise<History> {
     const page = await this.#read(this.#page(subject, cursor, limit));
     if (page.more || page.retainedFromHeight <= 1) return page;
-    const older = await this.#read(this.#page(subject, page.cursor, 1)).catch(() => undefined);
-    return older && (older.more || older.items.length > 0)
-      ? { ...page, more: true, retainedFromHeight: older.retainedFromHeight }
-      : page;
+    try {
+      const { items, more, retainedFromHeight } = await this.#read(
+        this.#page(subject, page.cursor, 1),
+      );
+      return { ...page, more: more || items.length > 0, retainedFromHeight };
+    } catch (thrown) {
+      return { ...page, more: thrown instanceof ApiError && thrown.reason === "gap" };
+    }
   }
 
   /**

@@ -22,7 +22,8 @@ export class Sweep {
   hear(problem: ApiError, peer: Peer): boolean {
     this.#heard.add(peer);
     if (!problem.needsArchive || this.#sayPruned.has(peer)) return false;
-    this.#pruned = problem;
+    // One that has a gap says more than one that has only the present.
+    if (this.#pruned?.reason !== "gap") this.#pruned = problem;
     this.#sayPruned.add(peer);
     return true;
   }

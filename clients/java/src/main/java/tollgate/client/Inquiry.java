@@ -92,7 +92,9 @@ final class Inquiry<T> implements Dispatch.Job {
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
     boolean isDenial = !peer.judgeBy(problem) && !needsArchive;
     denials += isDenial ? 1 : 0;
-    if (isDenial || (needsArchive && denials == 0) || bestProblem.code() == ErrorCode.UNREACHABLE) {
+    // One that has a gap says more than one that has only the present.
+    boolean saysMore = needsArchive && denials == 0 && !bestProblem.reason().equals(Problem.GAP);
+    if (isDenial || saysMore || bestProblem.code() == ErrorCode.UNREACHABLE) {
       bestProblem = problem;
     }
     if (needsArchive) {

@@ -87,10 +87,14 @@ final class OldReceipts {
     return client
         .read(validator -> validator.history(subject, page.cursor(), 1))
         .handle(
-            (older, _) ->
-                older == null || (older.items().isEmpty() && !older.more())
-                    ? page
-                    : new History(page.items(), page.cursor(), true, older.retainedFromHeight()));
+            (older, thrown) -> {
+              boolean hasMore =
+                  older == null
+                      ? ApiException.problemOf(thrown).reason().equals(Problem.GAP)
+                      : older.more() || !older.items().isEmpty();
+              long lowest = older == null ? page.retainedFromHeight() : older.retainedFromHeight();
+              return new History(page.items(), page.cursor(), hasMore, lowest);
+            });
   }
 
   private CompletableFuture<CertifiedRun> gather(List<CertifiedReceipt> newestFirst) {

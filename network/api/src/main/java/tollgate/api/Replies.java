@@ -81,8 +81,8 @@ final class Replies {
     }
     return new Problem(
         ErrorCode.PRUNED,
-        "gap",
-        "this validator lacks heights %d to %d, and has those on both sides; ask another, or go on past them"
+        Problem.GAP,
+        "this validator lacks heights %1$d to %2$d. Older ones go on from cursor %1$d.0, and newer ones from %2$d"
             .formatted(gap.fromHeight(), gap.toHeight()));
   }
 

@@ -18,6 +18,9 @@ public record Problem(ErrorCode code, String reason, String message) {
   /** The reason for {@code unknown} from a validator that lacks some history. Another may know. */
   public static final String MAYBE_PRUNED = "maybe-pruned";
 
+  /** The reason for {@code pruned} from a validator that has older heights than those it lacks. */
+  public static final String GAP = "gap";
+
   private static final int TEXT_BYTES_MAX = 1 << 16;
 
   public Problem(ErrorCode code, String message) {

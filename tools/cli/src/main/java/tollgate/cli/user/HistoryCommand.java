@@ -33,7 +33,7 @@ final class HistoryCommand implements Action {
     Failure.checkRange("--limit", limit, 1, LIMIT_MAX);
     Hash address = about.address();
     try (var _ = target) {
-      History all = gather(target.session(), about.subject(address));
+      History all = gather(target.session(), about.subject(address), console);
       StringJoiner lines = new StringJoiner("\n").setEmptyValue("no receipts");
       all.items().forEach(item -> lines.add(about.summarize(item.receipt().receipt(), address)));
       if (all.more()) {
@@ -49,13 +49,21 @@ final class HistoryCommand implements Action {
     return OK;
   }
 
-  private History gather(Session session, Subject subject) {
+  private History gather(Session session, Subject subject, Console console) {
     List<History.Item> items = new ArrayList<>();
     History page = new History(items, cursor, true, 0);
     while (page.more() && items.size() < limit) {
       String from = page.cursor();
       int wanted = Math.min(limit - items.size(), History.ITEMS_MAX);
-      page = Session.await(session.client().history(subject, from, wanted), session.timeoutMs());
+      try {
+        page = Session.await(session.client().history(subject, from, wanted), session.timeoutMs());
+      } catch (Failure failure) {
+        if (items.isEmpty()) {
+          throw failure;
+        }
+        console.progress("older receipts could not be read: " + failure.getMessage());
+        break;
+      }
       items.addAll(page.items());
     }
     return new History(items, page.cursor(), page.more(), page.retainedFromHeight());
