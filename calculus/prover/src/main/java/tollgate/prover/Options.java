@@ -3,22 +3,28 @@ package tollgate.prover;
 /**
  * How to prove.
  *
- * @param allowsFaults whether to accept a published contract that a caller can make fault while it
- *     holds state or a stack
+ * @param allowsFaults whether to accept code that a caller can make fault while it holds state,
+ *     that always faults, or that may not pay another deployment's toll
  * @param attachesSource whether the program carries its source, if that fits, for others to read
+ * @param acceptsTolls whether to accept any {@link Markup}. The caller must then look at it
  */
-public record Options(Imports imports, boolean allowsFaults, boolean attachesSource) {
-  public static final Options DEFAULT = new Options(Imports.NONE, false, true);
+public record Options(
+    Imports imports, boolean allowsFaults, boolean attachesSource, boolean acceptsTolls) {
+  public static final Options DEFAULT = new Options(Imports.NONE, false, true, false);
 
   public Options withImports(Imports others) {
-    return new Options(others, allowsFaults, attachesSource);
+    return new Options(others, allowsFaults, attachesSource, acceptsTolls);
   }
 
   public Options allowingFaults() {
-    return new Options(imports, true, attachesSource);
+    return new Options(imports, true, attachesSource, acceptsTolls);
   }
 
   public Options withoutSource() {
-    return new Options(imports, allowsFaults, false);
+    return new Options(imports, allowsFaults, false, acceptsTolls);
+  }
+
+  public Options acceptingTolls() {
+    return new Options(imports, allowsFaults, attachesSource, true);
   }
 }

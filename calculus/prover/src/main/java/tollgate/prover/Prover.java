@@ -1,12 +1,5 @@
 package tollgate.prover;
 
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import tollgate.kernel.ChannelType;
-import tollgate.kernel.Header;
 import tollgate.kernel.Position;
 import tollgate.prover.draft.Objection;
 import tollgate.syntax.Parser;
@@ -14,28 +7,40 @@ import tollgate.syntax.SyntaxException;
 
 /** Source text to a checked program, or to the reason why not. */
 public final class Prover {
-  /** Publishers whose sources import from further sources. */
-  static final int IMPORT_DEPTH_MAX = 8;
-
-  private final Options options;
-  private final Map<String, Attempt> publishers = new HashMap<>();
-  private final List<String> reading = new ArrayList<>();
-
-  private Prover(Options options) {
-    this.options = options;
-  }
+  private Prover() {}
 
   public static Attempt prove(String source) {
     return prove(source, Options.DEFAULT);
   }
 
   public static Attempt prove(String source, Options options) {
-    return DeepStack.call(() -> new Prover(options).attempt(source, options));
+    return DeepStack.call(
+        () -> {
+          Attempt attempt = attempt(source, new Linker(options, new Linker.Library()));
+          return attempt instanceof Proof proof && options.imports().hasLedger()
+              ? marked(proof, source, options)
+              : attempt;
+        });
   }
 
-  private Attempt attempt(String text, Options chosen) {
+  /** Proves the source again without the ledger's tolls, to see what they have added. */
+  private static Attempt marked(Proof linked, String source, Options options) {
+    Options alone = options.withImports(options.imports().withoutTolls()).allowingFaults();
+    Proof own =
+        attempt(source, new Linker(alone, new Linker.Library())) instanceof Proof proof
+            ? proof
+            : null;
+    Proof proof = linked.markedAgainst(own);
+    return proof
+        .markup()
+        .filter(it -> !options.acceptsTolls() && !it.isModest())
+        .<Attempt>map(Markup::refusal)
+        .orElse(proof);
+  }
+
+  static Attempt attempt(String text, Linker linker) {
     try {
-      return new Search(Parser.parse(text), text, chosen, this::typeOf).run();
+      return new Search(Parser.parse(text), text, linker).run();
     } catch (SyntaxException e) {
       String message = String.valueOf(e.getMessage());
       return new Unproved("syntax", message, e.position().line(), e.position().column(), "");
@@ -46,65 +51,5 @@ public final class Prover {
     } catch (ArithmeticException _) {
       return new Unproved("overflow", "the bound does not fit 64 bits", 1, 1, "");
     }
-  }
-
-  private ChannelType typeOf(ImportSpec spec, int at) {
-    ChannelType inLedger = options.imports().lookup().apply(spec).orElse(null);
-    if (inLedger != null) {
-      return inLedger;
-    }
-    String file = spec.file();
-    if (file == null) {
-      throw unknown(
-          at,
-          "nothing is known to be published as \"" + spec.label() + "\"",
-          "Deploy its publisher first, or name that one's source: `from \"file.rho\"`.");
-    }
-    List<Header.Publication> all = publisher(file, at).program().program().header().publications();
-    for (Header.Publication publication : all) {
-      boolean isOpenEnded = publication.suffixParameter() != Header.Publication.NO_SUFFIX;
-      if (spec.label().equals(publication.label())
-          || (isOpenEnded && spec.label().startsWith(publication.label()))) {
-        return publication.type();
-      }
-    }
-    throw unknown(
-        at,
-        file + " does not publish \"" + spec.label() + "\"",
-        "It publishes " + all.stream().map(each -> '"' + each.label() + '"').toList() + ".");
-  }
-
-  private Proof publisher(String file, int at) {
-    if (reading.contains(file) || reading.size() == IMPORT_DEPTH_MAX) {
-      throw unknown(at, "the imports go round in a circle, or too deep: " + reading, "");
-    }
-    Attempt attempt = publishers.get(file);
-    if (attempt == null) {
-      String text = read(file, at);
-      reading.add(file);
-      attempt = attempt(text, options.allowingFaults().withoutSource());
-      reading.removeLast();
-      publishers.put(file, attempt);
-    }
-    return switch (attempt) {
-      case Proof proof -> proof;
-      case Unproved why -> throw unknown(at, "the publisher has no proof: " + file + ":" + why, "");
-    };
-  }
-
-  private String read(String file, int at) {
-    try {
-      return options
-          .imports()
-          .sources()
-          .apply(file)
-          .orElseThrow(() -> unknown(at, "there is no source " + file + " here", ""));
-    } catch (UncheckedIOException _) {
-      throw unknown(at, "cannot read " + file, "Its path starts from the importing file's folder.");
-    }
-  }
-
-  private static Objection unknown(int at, String message, String advice) {
-    return new Objection("unknown-import", at, message, advice);
   }
 }

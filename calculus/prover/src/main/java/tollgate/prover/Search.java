@@ -5,7 +5,6 @@ import static tollgate.prover.toll.Tactic.PRODUCTS;
 import static tollgate.prover.toll.Tactic.STATE_AT_ITS_LIMIT;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,12 +12,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.ChannelType;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Shape;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
@@ -27,6 +26,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.flow.CallerFaults;
+import tollgate.prover.flow.CertainFaults;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
@@ -44,10 +44,6 @@ import tollgate.syntax.Source;
  * then the {@link Tactic}s.
  */
 final class Search {
-  /** Gives an import's type, or objects at that position. */
-  interface ImportTypes {
-    ChannelType of(ImportSpec spec, int at);
-  }
 
   /** A deployment has room for its arguments and signatures beside a program of this size. */
   private static final int BYTES_WITH_SOURCE_MAX = Limits.PROGRAM_BYTES_MAX / 2;
@@ -68,8 +64,7 @@ final class Search {
   private final Source source;
   private final String text;
   private final Options options;
-  private final List<ImportSpec> imports = new ArrayList<>();
-  private final Map<Integer, ChannelType> importTypes = new LinkedHashMap<>();
+  private final Linker linker;
   private Rewrites rewrites = new Rewrites();
   private Set<Tactic> tactics = Set.of();
   private Flow flow;
@@ -77,25 +72,22 @@ final class Search {
   /** Of the last flow whose tolls were sought. */
   private Supplier<Set<Tolls.Field>> vagueFields = Set::of;
 
-  Search(Source source, String text, Options options, ImportTypes types) {
+  Search(Source source, String text, Linker linker) {
     this.source = source;
     this.text = text;
-    this.options = options;
+    this.linker = linker;
+    this.options = linker.options;
     flow = lower();
-    for (Draft.Import each : flow.draft().imports()) {
-      String name = flow.draft().variables().name(each.variable());
-      imports.add(
-          new ImportSpec(name, each.label().text(), each.label().suffixParameter(), each.file()));
-      importTypes.put(
-          each.variable(),
-          types.of(imports.getLast(), flow.draft().variables().at(each.variable())));
-    }
+    linker.link(flow.draft());
   }
 
   Proof run() {
     Found found = find();
     if (!options.allowsFaults()) {
-      CallerFaults.check(found.flow(), found.routes(), found.solution()::shape);
+      Tolls.Solution solution = found.solution();
+      CertainFaults.check(found.flow(), found.routes(), solution::shape);
+      CallerFaults.check(found.flow(), found.routes(), solution::shape);
+      found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();
   }
@@ -210,7 +202,7 @@ final class Search {
 
   private Routes routes(Flow of, boolean separating) {
     Routes routes = Routes.of(of, separating);
-    Sorts.assign(of, routes, importTypes, options.imports());
+    Sorts.assign(of, routes, linker.types, options.imports(), linker);
     return routes;
   }
 
@@ -228,9 +220,14 @@ final class Search {
         case Tolls.Solution solution -> {
           Program program =
               new Assembly(flow.draft(), flow, routes, solution)
-                  .program(importTypes, options.imports());
-          return new Found(
-              new Proof(check(program), imports, solution::explain), flow, routes, tolls, solution);
+                  .program(linker.types, options.imports());
+          Proof proof =
+              new Proof(
+                  check(program),
+                  List.copyOf(linker.specs.values()),
+                  solution::explain,
+                  settled(routes));
+          return new Found(proof, flow, routes, tolls, solution);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
           if (!naturalLoops.addAll(loops)) {
@@ -239,6 +236,17 @@ final class Search {
         }
       }
     }
+  }
+
+  private static List<Proof.Settled> settled(Routes routes) {
+    List<Proof.Settled> settled = new ArrayList<>();
+    for (Route route : routes.all()) {
+      Shape given = route.given();
+      if (given != null && !route.sends().isEmpty()) {
+        settled.add(new Proof.Settled(given, route.name(), route.sends().getFirst().at()));
+      }
+    }
+    return settled;
   }
 
   private boolean lift(Set<Tolls.Capture> captures) {
@@ -292,8 +300,9 @@ final class Search {
               "stack-misuse",
               refusal.at(),
               refusal.message(),
-              "A stack is used at most once on a path, travels only as a whole field of a message,"
-                  + " and reaches a contract only in a message.");
+              refusal.message().contains("plain value")
+                  ? "A collection cannot hold a stack. Keep one message for each entry, with its key first: `escrows!(id, s)`. Take one out with `for (@=id, @s <- escrows) { ... } until now() else { ... }`, which costs the same however many there are."
+                  : "A stack is used at most once on a path, travels only as a whole field of a message, and reaches a contract only in a message.");
       case MALFORMED, LIMIT, OVERFLOW ->
           new Objection(
               "too-large",

@@ -8,13 +8,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FuzzTest {
   private static final int SEEDS = Integer.getInteger("tollgate.seeds", 600);
+  private static final Pattern TOKEN =
+      Pattern.compile("//.*|\"[^\"]*\"|`[^`]*`|\\w+|\\s+|[-<=>+|]+|.");
+  private static final List<String> TIMES = List.of("0", "now()", "now() + 1000");
 
   /**
    * The prover follows the checker's rules without sharing its code, so this holds them together.
@@ -34,42 +39,108 @@ class FuzzTest {
   }
 
   @Test
-  void aGarbledExampleIsProvedOrRefusedAtOneOfItsLines() throws IOException {
-    List<List<String>> examples = new ArrayList<>();
-    Pattern token = Pattern.compile("//.*|\"[^\"]*\"|`[^`]*`|\\w+|\\s+|[-<=>+|]+|.");
-    try (Stream<Path> files =
-        Files.list(Path.of(System.getProperty("tollgate.root"), "examples"))) {
-      for (Path file : files.filter(it -> it.toString().endsWith(".rho")).sorted().toList()) {
-        examples.add(
-            token.matcher(Files.readString(file)).results().map(MatchResult::group).toList());
-      }
-    }
-    Random random = new Random(1);
-    int proved = 0;
-    for (int i = 0; i < 4 * SEEDS; i++) {
-      String source = garble(examples.get(random.nextInt(examples.size())), random);
-      switch (Prover.prove(source)) {
-        case Proof _ -> proved++;
-        case Unproved why -> {
-          assertThat(why.code()).as("%s%n%s", why, source).isNotEqualTo("checker-refused");
-          assertThat(why.line()).isBetween(1, (int) source.lines().count() + 1);
-        }
-      }
-    }
-    assertThat(proved).isGreaterThan(SEEDS / 20);
+  void anySentenceOfTheGrammarIsProvedOrRefusedAtAPlace() {
+    assertThat(proved(4 * SEEDS, seed -> new Grammar(seed).program())).isGreaterThan(SEEDS / 4);
   }
 
-  /** Mostly a word takes another's place, which gets past the parser more often. */
-  private static String garble(List<String> original, Random random) {
-    List<String> tokens = new ArrayList<>(original);
-    for (int edits = 1 + random.nextInt(2); edits > 0; ) {
-      int at = random.nextInt(tokens.size());
-      String other = original.get(random.nextInt(original.size()));
-      if ((tokens.get(at) + other).matches("\\w+") || random.nextInt(100) == 0) {
-        tokens.set(at, other);
-        edits--;
+  @Test
+  void aMutantOfARealProgramIsProvedOrRefusedAtAPlace() throws IOException {
+    List<List<String>> corpus =
+        corpus().stream()
+            .map(source -> TOKEN.matcher(source).results().map(MatchResult::group).toList())
+            .toList();
+
+    assertThat(proved(4 * SEEDS, seed -> mutant(corpus, new Random(new Random(seed).nextLong()))))
+        .isGreaterThan(SEEDS / 4);
+  }
+
+  /** Counts the proofs. Each must be one that a signer can be told about. */
+  private static long proved(int seeds, IntFunction<String> sources) {
+    return IntStream.range(0, seeds)
+        .parallel()
+        .filter(
+            seed -> {
+              String source = sources.apply(seed);
+              try {
+                return isProved(source);
+              } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("seed " + seed + "\n" + source, e);
+              }
+            })
+        .count();
+  }
+
+  private static boolean isProved(String source) {
+    switch (Prover.prove(
+        source, Options.DEFAULT.withImports(Imports.fromSources(_ -> Grammar.PUBLISHER)))) {
+      case Proof proof -> {
+        assertThat(proof.explanation()).allMatch(it -> !it.tokens().isEmpty());
+        assertThat(Inspection.lockups(proof.program())).allMatch(it -> it.line() > 0);
+        return true;
+      }
+      case Unproved why -> {
+        assertThat(why.code()).as("%s", why).isNotEqualTo("checker-refused");
+        assertThat(why.message()).isNotBlank();
+        assertThat(why.line()).isBetween(1, (int) source.lines().count() + 1);
+        // Only the first token, or a limit on the whole program, is blamed on the very start.
+        assertThat(
+                why.line() > 1
+                    || why.column() > 1
+                    || !source.startsWith("param")
+                    || why.code().equals("too-large"))
+            .as("%s", why)
+            .isTrue();
+        return false;
       }
     }
+  }
+
+  /** The examples, and the programs of the stories. */
+  private static List<String> corpus() throws IOException {
+    Path root = Path.of(System.getProperty("tollgate.root"));
+    List<String> sources = new ArrayList<>();
+    try (Stream<Path> files = Files.list(root.resolve("examples"))) {
+      for (Path file : files.filter(it -> it.toString().endsWith(".rho")).sorted().toList()) {
+        sources.add(Files.readString(file));
+      }
+    }
+    for (String story : Files.readString(StoriesTest.FILE).split("(?m)^== .*\n", -1)) {
+      sources.add(story.split("(?m)^--$", -1)[0]);
+    }
+    sources.removeIf(String::isBlank);
+    return sources;
+  }
+
+  /** Mostly a word takes another's place, or a block another's, which gets past the parser. */
+  private static String mutant(List<List<String>> corpus, Random random) {
+    List<String> original = corpus.get(random.nextInt(corpus.size()));
+    List<String> tokens = new ArrayList<>(original);
+    for (int edits = 1 + random.nextInt(2), tries = 0; edits > 0 && tries < 1000; tries++) {
+      int at = random.nextInt(tokens.size());
+      int from = random.nextInt(original.size());
+      String token = tokens.get(at);
+      if (token.equals("{") && original.get(from).equals("{")) {
+        tokens.set(at, "{ " + block(original, from) + " | ");
+      } else if (token.equals(")") && tokens.subList(Math.max(0, at - 9), at).contains("!")) {
+        tokens.set(at, ") at " + TIMES.get(random.nextInt(TIMES.size())));
+      } else if (token.equals("}") && random.nextInt(8) == 0) {
+        tokens.set(at, "} until " + TIMES.get(random.nextInt(TIMES.size())) + " else { Nil }");
+      } else if ((token + original.get(from)).matches("\\w+|[-<=>+*/]+")
+          || random.nextInt(200) == 0) {
+        tokens.set(at, original.get(from));
+      } else {
+        continue;
+      }
+      edits--;
+    }
     return String.join("", tokens);
+  }
+
+  private static String block(List<String> tokens, int from) {
+    int end = from;
+    for (int depth = 0; end == from || (depth > 0 && end < tokens.size()); end++) {
+      depth += tokens.get(end).equals("{") ? 1 : tokens.get(end).equals("}") ? -1 : 0;
+    }
+    return String.join("", tokens.subList(from, end));
   }
 }

@@ -50,7 +50,9 @@ class ProverTest {
     Program online =
         program(
             call.formatted(""),
-            Options.DEFAULT.withImports(Imports.NONE.orLookup(_ -> Optional.of(type))));
+            Options.DEFAULT
+                .withImports(Imports.NONE.orLookup(_ -> Optional.of(type)))
+                .acceptingTolls());
     assertThat(Notation.of(offline.fuel(), _ -> "xs")).isEqualTo("5 + 3*|xs|");
     assertThat(online.fuel()).isEqualTo(offline.fuel());
     assertThat(online.header()).isEqualTo(offline.header());
@@ -84,14 +86,14 @@ class ProverTest {
             refusal("import x from \"a\" Nil", reading(Map.of("a", "import x from \"a\" Nil")))
                 .message())
         .contains("circle");
-    for (int depth : List.of(Prover.IMPORT_DEPTH_MAX, Prover.IMPORT_DEPTH_MAX + 1)) {
+    for (int depth : List.of(Linker.IMPORT_DEPTH_MAX, Linker.IMPORT_DEPTH_MAX + 1)) {
       Imports chain =
           Imports.fromSources(
               file ->
                   (file.length() < depth ? "import y = \"x\" from \"" + file + "a\" " : "")
                       + "new x in { publish x }");
       assertThat(Prover.prove("import x from \"a\" Nil", Options.DEFAULT.withImports(chain)))
-          .isInstanceOf(depth > Prover.IMPORT_DEPTH_MAX ? Unproved.class : Proof.class);
+          .isInstanceOf(depth > Linker.IMPORT_DEPTH_MAX ? Unproved.class : Proof.class);
     }
   }
 

@@ -16,7 +16,7 @@ import tollgate.kernel.Program;
  * {@code -Dtollgate.update} to rewrite the answers, and review them as a diff.
  */
 class StoriesTest {
-  private static final Path FILE =
+  static final Path FILE =
       Path.of(
           System.getProperty("tollgate.root"), "calculus/prover/src/test/resources/stories.txt");
 

@@ -33,7 +33,7 @@ public sealed interface Proc {
   /** {@code @x: Stack}: a pattern for a message's field, with the field's sort. */
   record Sorted(Position at, Proc pattern, SortName sort) implements Proc {}
 
-  /** {@code Nat}, or {@code Proc<cost>}. */
+  /** {@code Nat}, {@code Proc<cost>} or {@code Name<toll>}. */
   record SortName(String name, long cost) {}
 
   /** A list, tuple, set or map. A map's elements are its keys and values in turn. */

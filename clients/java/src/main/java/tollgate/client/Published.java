@@ -1,7 +1,11 @@
 package tollgate.client;
 
+import java.util.Optional;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
 
 /**
  * A published name, by one validator's word. If that is wrong, the merge refuses the caller, or it
@@ -9,5 +13,14 @@ import tollgate.kernel.ChannelType;
  *
  * @param deployment what an import pins
  * @param type what a proof assumes
+ * @param code the publisher's program, which tells a prover what the names that it hands back cost.
+ *     Empty if the validator does not say
  */
-public record Published(Hash deployment, ChannelType type) {}
+public record Published(Hash deployment, ChannelType type, Bytes code) {
+  /** The publisher's program, if it was given and checks. */
+  public Optional<VerifiedProgram> program() {
+    return Checker.check(code.array()) instanceof VerifiedProgram program
+        ? Optional.of(program)
+        : Optional.empty();
+  }
+}

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -139,7 +140,12 @@ public final class ValidatorApi {
 
   public CompletableFuture<Published> published(Name name) {
     return json(Call.get(Subject.name(name).path()))
-        .thenApply(json -> new Published(json.get("deployment").hash(), typeOf(json.get("type"))));
+        .thenApply(
+            json ->
+                new Published(
+                    json.get("deployment").hash(),
+                    typeOf(json.get("type")),
+                    json.find("code").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY)));
   }
 
   /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */

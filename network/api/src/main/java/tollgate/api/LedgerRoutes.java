@@ -151,13 +151,22 @@ final class LedgerRoutes {
 
   private static Object toJson(Name name, PublishedName found, Reading<?> reading) {
     return Json.object(
-        "publisher", name.publisher(),
-        "label", name.label(),
-        "height", reading.certified().checkpoint().height(),
-        "deployment", found.deployment(),
-        "messages", Interfaces.of(found.type()),
-        "type", base64(found.type()),
-        "program", Interfaces.of(found.program()));
+        "publisher",
+        name.publisher(),
+        "label",
+        name.label(),
+        "height",
+        reading.certified().checkpoint().height(),
+        "deployment",
+        found.deployment(),
+        "messages",
+        Interfaces.of(found.type()),
+        "type",
+        base64(found.type()),
+        "program",
+        Interfaces.of(found.program()),
+        "code",
+        Shapes.base64(found.program().bytes()));
   }
 
   private void typeOf(

@@ -33,7 +33,14 @@ public record Draft(
   }
 
   /** A label, and the index of the parameter that ends it or {@code NO_SUFFIX}. */
-  public record Label(String text, int suffixParameter) {}
+  public record Label(String text, int suffixParameter) {
+    /** Whether a publication with this label may be what an import of that text means. */
+    public boolean names(String imported) {
+      return suffixParameter == Header.Publication.NO_SUFFIX
+          ? imported.equals(text)
+          : imported.startsWith(text);
+    }
+  }
 
   public record Import(int variable, Label label, @Nullable String file) {}
 

@@ -108,6 +108,23 @@ public final class Terms {
     return new Proc.Match(at, notBoolean, List.of(new Proc.Case(Pattern.WILDCARD, Proc.NIL)));
   }
 
+  public static boolean isUnreachable(Proc proc) {
+    return proc instanceof Proc.Match match
+        && match.target() instanceof Expr.Apply test
+        && test.op() == Op.NOT
+        && test.operands().getFirst().equals(new Expr.Const(Data.NIL));
+  }
+
+  /** Visits a process and those inside it that run in the same activation. */
+  public static void forEachInActivation(Proc proc, Consumer<Proc> visitor) {
+    visitor.accept(proc);
+    List<Proc> inside =
+        proc instanceof Proc.Receive
+            ? List.of()
+            : proc instanceof Proc.Fund fund ? List.of(fund.otherwise()) : children(proc);
+    inside.forEach(child -> forEachInActivation(child, visitor));
+  }
+
   /** Visits an expression's parts, the innermost first. It does not enter quotes. */
   public static void forEachPart(Expr expr, Consumer<Expr> visitor) {
     if (expr instanceof Expr.Apply apply) {
@@ -194,5 +211,16 @@ public final class Terms {
       return all;
     }
     return pattern instanceof Pattern.Bind bind ? List.of(bind.slot()) : List.of();
+  }
+
+  /** The variables that a process binds to whole values or stacks. */
+  public static List<Integer> bound(Proc proc) {
+    return proc instanceof Proc.Split split
+        ? List.of(split.slot(), split.slot() + 1)
+        : patterns(proc).stream().flatMap(it -> wholeBinders(it).stream()).toList();
+  }
+
+  public static boolean matchesAll(Pattern pattern) {
+    return pattern instanceof Pattern.Wildcard || pattern instanceof Pattern.Bind;
   }
 }

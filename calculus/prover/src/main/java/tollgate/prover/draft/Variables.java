@@ -13,8 +13,8 @@ public final class Variables {
 
   private final List<Variable> all = new ArrayList<>();
   private final Map<Integer, Sort> declared = new HashMap<>();
-
   private final BitSet countdowns = new BitSet();
+  private final Map<Integer, Long> offers = new HashMap<>();
 
   /** A variable that the source does not have, for the turns that a loop has left. */
   public int addCountdown(int at) {
@@ -47,6 +47,15 @@ public final class Variables {
   /** Records a sort that the author stated, or that a use implies. The first one stays. */
   public void declare(int variable, Sort sort) {
     declared.putIfAbsent(variable, sort);
+  }
+
+  /** Records the toll that the author offers on a name from elsewhere, as in {@code Name<200>}. */
+  public void offer(int variable, long toll) {
+    offers.put(variable, toll);
+  }
+
+  public long offer(int variable) {
+    return offers.getOrDefault(variable, 0L);
   }
 
   public Sort declared(int variable) {

@@ -1,7 +1,10 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
@@ -46,6 +50,7 @@ public final class Flow {
   /** What other deployments may get hold of. */
   final Set<Value> escaped = new LinkedHashSet<>();
 
+  private final Set<Proc> tried = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Agenda agenda = new Agenda();
   private final Store store;
   private final Matching matching;
@@ -103,6 +108,7 @@ public final class Flow {
     switch (proc) {
       case Proc.New fresh -> name(fresh.slot());
       case Proc.Send send -> sends.add(send);
+      case Proc.Try attempt -> Terms.forEachInActivation(attempt.attempt(), tried::add);
       case Proc.Receive receive ->
           receive.binds().forEach(it -> listeners.add(new Listener(listeners.size(), receive, it)));
       default -> {}
@@ -330,22 +336,75 @@ public final class Flow {
     return quotes;
   }
 
-  /**
-   * The most that other deployments' code in an expression may cost: as declared, or by default.
-   */
-  public long declaredCost(Expr expr) {
-    long most = -1;
+  /** The bind that a value from another deployment came to, if it is known. */
+  @Nullable Listener listenerOf(Value value) {
+    return value instanceof Value.Foreign foreign && foreign.origin().site() >= 0
+        ? listeners.get(foreign.origin().site())
+        : null;
+  }
+
+  /** The variables whose statements hold for an expression: its own, and the fields it came in. */
+  private IntStream statedBy(Expr expr) {
+    List<Integer> found =
+        new ArrayList<>(expr instanceof Expr.Var own ? List.of(own.slot()) : List.of());
     for (Value value : values(expr)) {
-      if (value instanceof Value.Foreign foreign && foreign.isWhole()) {
-        Proc.Bind bind = listeners.get(foreign.origin().site()).bind();
-        for (int variable : Terms.wholeBinders(bind.patterns().get(foreign.origin().field()))) {
-          if (draft.variables().declared(variable) instanceof Sort.Code(long cost)) {
-            most = Math.max(most, cost);
-          }
-        }
+      Listener listener = listenerOf(value);
+      if (listener != null && value instanceof Value.Foreign foreign && foreign.isWhole()) {
+        found.addAll(Terms.wholeBinders(listener.bind().patterns().get(foreign.origin().field())));
       }
     }
-    return most >= 0 ? most : areStrangers(values(expr)) ? ALLOWANCE : 0;
+    return found.stream().mapToInt(Integer::intValue);
+  }
+
+  /** The most that other deployments' code in an expression is stated to cost, or -1. */
+  long statedCost(Expr expr) {
+    boolean isForeign =
+        values(expr).stream()
+            .anyMatch(it -> it instanceof Value.Foreign foreign && foreign.isWhole());
+    return statedBy(expr)
+        .mapToLong(
+            it ->
+                isForeign && draft.variables().declared(it) instanceof Sort.Code(long cost)
+                    ? cost
+                    : -1)
+        .max()
+        .orElse(-1);
+  }
+
+  /** The toll that the author offers on a channel. */
+  long offer(Expr channel) {
+    return statedBy(channel).mapToLong(draft.variables()::offer).max().orElse(0);
+  }
+
+  /** Whether an expression may be of a kind. Nothing is known of one that never has a value. */
+  boolean mayBe(Expr expr, Kind kind) {
+    return values(expr).isEmpty() || values(expr).stream().anyMatch(it -> it.mayBe(kind));
+  }
+
+  /** Whether a {@code try} would catch a process's fault. */
+  boolean isTried(Proc proc) {
+    return tried.contains(proc);
+  }
+
+  Set<Value> registered() {
+    return operations.registered;
+  }
+
+  /** The values of some expressions, and all that is inside those. */
+  Set<Value> within(List<Expr> exprs) {
+    return closure(exprs.stream().flatMap(it -> values(it).stream()).toList());
+  }
+
+  static Set<Value> closure(Collection<Value> outermost) {
+    Set<Value> all = new LinkedHashSet<>();
+    for (Deque<Value> due = new ArrayDeque<>(outermost); !due.isEmpty(); ) {
+      Value value = due.remove();
+      if (all.add(value) && value instanceof Value.Collection collection) {
+        due.addAll(collection.keys);
+        due.addAll(collection.items);
+      }
+    }
+    return all;
   }
 
   /** The literals that some expressions may be, or none if they may be anything else. */

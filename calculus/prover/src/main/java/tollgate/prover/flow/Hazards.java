@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -23,10 +25,14 @@ import tollgate.prover.draft.Terms;
 final class Hazards {
   record Hazard(int at, String how) {}
 
+  /** A fault that needs no caller's help, and whether a process in a value's place is why. */
+  record Certainty(int at, String how, boolean isProcess) {}
+
   private final Flow flow;
   private final Routes routes;
   private final Function<Route, Shape> shapes;
   private final List<Hazard> found = new ArrayList<>();
+  private final List<Certainty> certain = new ArrayList<>();
 
   Hazards(Flow flow, Routes routes, Function<Route, Shape> shapes) {
     this.flow = flow;
@@ -34,9 +40,16 @@ final class Hazards {
     this.shapes = shapes;
   }
 
+  /** What is wrong in what a process does itself, whatever values it gets. */
+  List<Certainty> certainIn(Proc proc) {
+    of(proc);
+    return List.copyOf(certain);
+  }
+
   /** The first hazard in what a process does itself. */
   Optional<Hazard> of(Proc proc) {
     found.clear();
+    certain.clear();
     Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::primitive));
     switch (proc) {
       case Proc.Send send -> send(send);
@@ -53,6 +66,7 @@ final class Hazards {
       case Proc.Deposit deposit -> expect(deposit.at(), deposit.address(), Kind.ADDRESS);
       case Proc.Emit emit -> {
         expect(emit.at(), emit.audience(), Kind.ADDRESS);
+        certain.removeIf(it -> it.at() == emit.at() && flow.mayBe(emit.audience(), Kind.NIL));
         if (mayHideName(flow.values(emit.value()), new HashSet<>())) {
           found.add(
               new Hazard(emit.at(), "the caller's value may hold a name, which no event can"));
@@ -144,6 +158,9 @@ final class Hazards {
     operands.forEach(operand -> expect(at, operand, Kind.INT));
     if (op == Op.DIVIDE || op == Op.REMAINDER) {
       never(at, operands.get(1), "may be 0");
+      if (flow.values(operands.get(1)).equals(Set.of(new Value.Constant(new Data.Int(0))))) {
+        certain.add(new Certainty(at, "it divides by 0", false));
+      }
     } else if (op == Op.ADD || op == Op.MULTIPLY) {
       operands.forEach(operand -> never(at, operand, "may make it overflow"));
     } else if (!(operands.getLast() instanceof Expr.Const)) {
@@ -167,6 +184,11 @@ final class Hazards {
 
   private void expect(int at, Expr operand, Kind... kinds) {
     String wanted = kinds[0].name().toLowerCase(Locale.ROOT);
+    if (Stream.of(kinds).noneMatch(kind -> flow.mayBe(operand, kind))) {
+      boolean isProcess = flow.values(operand).stream().anyMatch(Value.Code.class::isInstance);
+      String is = isProcess ? " is a process" : " is of the wrong type";
+      certain.add(new Certainty(at, name(operand) + is + " (" + wanted + " expected)", isProcess));
+    }
     check(
         at,
         operand,
@@ -180,11 +202,13 @@ final class Hazards {
 
   private void check(int at, Expr operand, String how, Predicate<Value> isSafe) {
     if (flow.values(operand).stream().anyMatch(it -> Flow.isFromCaller(it) && !isSafe.test(it))) {
-      String name =
-          operand instanceof Expr.Var variable
-              ? "`" + flow.draft.variables().name(variable.slot()) + "`"
-              : "a value";
-      found.add(new Hazard(at, name + " comes from the caller, and " + how));
+      found.add(new Hazard(at, name(operand) + " comes from the caller, and " + how));
     }
+  }
+
+  private String name(Expr operand) {
+    return operand instanceof Expr.Var variable
+        ? "`" + flow.draft.variables().name(variable.slot()) + "`"
+        : "a value";
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
@@ -26,6 +27,8 @@ public final class Routes {
   private final List<Route> all = new ArrayList<>();
   private final IdentityHashMap<Object, Route> bySite = new IdentityHashMap<>();
   private final Map<Value, List<Route>> byChannel = new LinkedHashMap<>();
+
+  @Nullable Strangers strangers;
 
   private Routes(Flow flow) {
     this.flow = flow;
@@ -203,6 +206,11 @@ public final class Routes {
     return route.channels.stream()
         .flatMap(it -> on(it).stream())
         .anyMatch(it -> it.arity() == arity);
+  }
+
+  /** They are known once the sorts are. */
+  public Strangers strangers() {
+    return Objects.requireNonNull(strangers);
   }
 
   public List<Route> all() {

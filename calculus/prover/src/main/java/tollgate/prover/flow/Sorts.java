@@ -45,13 +45,25 @@ public final class Sorts {
    * @param imports the type of each imported name's variable
    */
   public static void assign(
-      Flow flow, Routes routes, Map<Integer, ChannelType> imports, Settled settled) {
+      Flow flow,
+      Routes routes,
+      Map<Integer, ChannelType> imports,
+      Settled settled,
+      Strangers.Others others) {
     Sorts sorts = new Sorts(flow, routes);
     imports.forEach(sorts::adoptImport);
     sorts.adoptSettled(settled);
     routes.all().forEach(sorts::adoptDeclarations);
     sorts.findStacks();
     routes.all().forEach(sorts::infer);
+    Strangers strangers = new Strangers(flow, routes, others);
+    routes.strangers = strangers;
+    for (Route route : routes.all()) {
+      Shape price = strangers.price(route);
+      if (price != null) {
+        sorts.adopt(route, price);
+      }
+    }
   }
 
   private void adoptImport(int variable, ChannelType type) {

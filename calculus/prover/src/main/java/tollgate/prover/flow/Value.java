@@ -7,10 +7,20 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Proc;
 
 /** Stands for some of the values that a program may handle. Stacks are left out. */
 sealed interface Value {
   Kind kind();
+
+  /** A quote may turn out to be plain data, unless some part of it does more than name a value. */
+  default boolean mayBe(Kind wanted) {
+    return switch (this) {
+      case Constant _ -> kind().isWithin(wanted);
+      case Code code -> wanted == Kind.ANY || !code.isProcess();
+      default -> kind().overlaps(wanted);
+    };
+  }
 
   record Constant(Data data) implements Value {
     @Override
@@ -73,6 +83,16 @@ sealed interface Value {
 
     Code(Expr.Quote quote) {
       this.quote = quote;
+    }
+
+    boolean isProcess() {
+      return isProcess(quote.body().proc());
+    }
+
+    private static boolean isProcess(Proc part) {
+      return part instanceof Proc.Par par
+          ? par.parts().stream().anyMatch(Code::isProcess)
+          : !(part instanceof Proc.Eval);
     }
 
     @Override

@@ -28,7 +28,7 @@ final class Columns {
     List<Integer> tested = new ArrayList<>();
     for (int i = 0; i < row.operands().size(); i++) {
       int column = i;
-      if (match.cases().stream().anyMatch(each -> !matchesAll(cell(each, column)))) {
+      if (match.cases().stream().anyMatch(each -> !Terms.matchesAll(cell(each, column)))) {
         tested.add(column);
       }
     }
@@ -64,10 +64,6 @@ final class Columns {
     return each.pattern() instanceof Pattern.Compound cells
         ? cells.items().get(column)
         : Pattern.WILDCARD;
-  }
-
-  private static boolean matchesAll(Pattern pattern) {
-    return pattern instanceof Pattern.Wildcard || pattern instanceof Pattern.Bind;
   }
 
   private static boolean binds(Pattern pattern) {

@@ -60,7 +60,7 @@ final class Inputs {
       throw invalid(
           at,
           "there is no sort `" + name.name() + "`",
-          "The sorts are " + all + " and Proc<cost>.");
+          "The sorts are " + all + ", and for a field Proc<cost> and Name<toll>.");
     }
     return sort;
   }

@@ -98,7 +98,11 @@ final class Patterns {
         inner instanceof Pattern.Bind bind
             ? bind
             : new Pattern.Bind(lowering.variables.add("_", at(sorted)));
-    lowering.variables.declare(whole.slot(), Inputs.sort(sorted.sort(), at(sorted)));
+    if (sorted.sort().name().equals("Name")) {
+      lowering.variables.offer(whole.slot(), sorted.sort().cost());
+    } else {
+      lowering.variables.declare(whole.slot(), Inputs.sort(sorted.sort(), at(sorted)));
+    }
     boolean isAll = inner instanceof Pattern.Bind || inner instanceof Pattern.Wildcard;
     return isAll ? whole : new Pattern.And(inner, whole);
   }

@@ -127,7 +127,7 @@ final class Billing {
         case Proc.Fund fund -> fund(fund);
         case Proc.Eval eval -> {
           step(eval.at(), Steps.EVAL);
-          Charge.Run run = new Charge.Run(eval, new ArrayList<>(), flow.declaredCost(eval.code()));
+          Charge.Run run = new Charge.Run(eval, new ArrayList<>(), routes.strangers().price(eval));
           activation.runs.add(run);
           charges.add(run);
         }

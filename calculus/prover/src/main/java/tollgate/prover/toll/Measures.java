@@ -233,9 +233,9 @@ final class Measures {
   private void wantProduct(Activation activation, int message, Span span, Span factor) {
     if (message < 0) {
       multiply(activation.measures, span, factor);
-    } else if (ofRoutes.containsKey(activation.messages.get(message).route())) {
+    } else {
       multiply(
-          ofRoutes.get(activation.messages.get(message).route()),
+          ofRoutes.getOrDefault(activation.messages.get(message).route(), Map.of()),
           overFields(span),
           overFields(factor));
     }

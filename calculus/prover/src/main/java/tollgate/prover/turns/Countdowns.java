@@ -162,7 +162,14 @@ public final class Countdowns {
     edits.count(survey.takings.stream().filter(it -> it.route.equals(taking.route)).toList());
     edits.takeTurn(guard, taking, turns);
     keeps.forEach(edits::keep);
-    starts.forEach((sending, start) -> edits.start(sending, turns(start, stride)));
+    // A `for` that waits may be woken by a run that began a little earlier, and see that run's
+    // time.
+    boolean mayLag =
+        rank.coefficient(taking.clock) < 0
+            && turns.stream().anyMatch(it -> !it.place().takings().getLast().equals(taking));
+    starts.forEach(
+        (sending, start) ->
+            edits.start(sending, turns(start.plus(mayLag ? 1 : 0, stride), stride)));
     return true;
   }
 

@@ -9,13 +9,14 @@ public final class ProofOptions {
   @Option(
       names = "--allow-faults",
       description =
-          "Accept a published contract that a caller can make fault while it holds state.")
-  boolean allowsFaults;
+          "Accept code that may fault while it holds state or tokens, or may not pay a toll.")
+  public boolean allowsFaults;
 
   @Option(names = "--no-source", description = "Leave the source text out of the program.")
   boolean leavesSourceOut;
 
+  /** A command that spends real tokens must look at the proof's markup. */
   public Options with(Imports imports) {
-    return new Options(imports, allowsFaults, !leavesSourceOut);
+    return new Options(imports, allowsFaults, !leavesSourceOut, true);
   }
 }

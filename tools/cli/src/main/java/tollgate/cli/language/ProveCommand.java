@@ -26,11 +26,14 @@ import tollgate.kernel.Header;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
 import tollgate.kernel.Sort;
+import tollgate.kernel.Steps;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
 import tollgate.prover.Proof;
+import tollgate.prover.flow.Lockups.Lockup;
 import tollgate.prover.toll.Explanation;
 import tollgate.schema.Json;
 
@@ -58,6 +61,13 @@ final class ProveCommand implements Action {
     Program program = verified.program();
     Header header = program.header();
     Instance instance = instantiate(verified);
+    long unwrapping =
+        instance == null ? Steps.unwrap(verified.bytes().length) : instance.unwrapSteps();
+    long bound = instance == null ? program.fuel().constant() + unwrapping : instance.bound();
+    List<Lockup> lockups =
+        instance == null || given.size() < header.parameters().size()
+            ? Inspection.lockups(verified)
+            : Inspection.lockups(instance);
     String fuel = Notation.of(program.fuel(), header);
     Map<String, String> parameters = new LinkedHashMap<>();
     header.parameters().forEach(it -> parameters.put(it.name(), Notation.of(it.sort())));
@@ -66,9 +76,8 @@ final class ProveCommand implements Action {
 
     List<String> lines = new ArrayList<>(explains ? explain(source, proof) : List.of());
     boolean isLeast = given.size() < parameters.size() && !program.fuel().terms().isEmpty();
-    lines.add(
-        "proved: bound " + count(instance.bound()) + (isLeast ? ", with empty arguments" : ""));
-    lines.add(row("fuel", fuel + ", and " + instance.unwrapSteps() + " to unwrap"));
+    lines.add("proved: bound " + count(bound) + (isLeast ? ", with empty arguments" : ""));
+    lines.add(row("fuel", fuel + ", and " + unwrapping + " to unwrap"));
     lines.add(row("program", verified.hash() + ", " + count(verified.bytes().length) + " bytes"));
     parameters.forEach((name, sort) -> lines.add(row("parameter", name + ": " + sort)));
     lines.add(row("purses", String.join(", ", header.purses())));
@@ -76,11 +85,12 @@ final class ProveCommand implements Action {
         .imports()
         .forEach(it -> lines.add(row("imports", it.name() + " " + Notation.of(it.type()))));
     publishes.forEach((label, type) -> lines.add(row("publishes", label + " " + type)));
+    lines.addAll(LockupText.of(lockups));
 
     Map<String, @Nullable Object> json =
         Json.object(
             "bound",
-            instance.bound(),
+            bound,
             "fuel",
             fuel,
             "program",
@@ -95,6 +105,8 @@ final class ProveCommand implements Action {
             proof.imports().stream().map(it -> it.name()).toList(),
             "publishes",
             publishes,
+            "canHold",
+            lockups,
             "explanation",
             explains ? proof.explanation() : null);
     console.result(json, String.join("\n", lines));
@@ -108,7 +120,8 @@ final class ProveCommand implements Action {
         : publication.label() + "<" + header.parameters().get(suffix).name() + ">";
   }
 
-  private Instance instantiate(VerifiedProgram program) throws IOException {
+  /** Null if a formula has no value while arguments are missing, as when it divides by one. */
+  private @Nullable Instance instantiate(VerifiedProgram program) throws IOException {
     Header header = program.program().header();
     List<Data> values = new ArrayList<>();
     Map<String, String> unused = new LinkedHashMap<>(given);
@@ -122,8 +135,11 @@ final class ProveCommand implements Action {
       throw Failure.usage(file + " has no parameter named " + unused.keySet());
     }
     return switch (program.instantiate(
-        values, Collections.nCopies(header.purses().size(), Hash.ZERO))) {
+        values,
+        Collections.nCopies(header.purses().size(), Hash.ZERO),
+        System.currentTimeMillis())) {
       case Instance instance -> instance;
+      case Refusal _ when !header.formulas().isEmpty() && given.size() < values.size() -> null;
       case Refusal refusal -> throw Failure.of(refusal.code(), refusal.message());
     };
   }

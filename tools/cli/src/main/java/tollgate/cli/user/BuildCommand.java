@@ -46,6 +46,7 @@ final class BuildCommand implements Action {
     }
     try (var _ = target) {
       BuiltProgram built = linking.load(file, target, null);
+      linking.fuel.check(built.program().program(), built.markup());
       Files.writeString(out, Json.toIndentedText(built.toJson()));
       Map<String, @Nullable Object> json = Interfaces.of(built.program());
       json.remove("source");

@@ -12,14 +12,19 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.ImportSpec;
+import tollgate.prover.Markup;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
 
-/** A proved program, and the labels of its imports, which its bytes do not hold. */
-record BuiltProgram(VerifiedProgram program, List<Label> imports) {
+/**
+ * A proved program, and the labels of its imports, which its bytes do not hold.
+ *
+ * @param markup what a network has just added to its cost. A file has none, since its build agreed
+ */
+record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Markup markup) {
   static final String EXTENSION = ".json";
 
   private static final String FORMAT = "tollgate-program";
@@ -54,7 +59,9 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports) {
     List<String> parameters =
         proof.program().program().header().parameters().stream().map(each -> each.name()).toList();
     return new BuiltProgram(
-        proof.program(), proof.imports().stream().map(spec -> Label.of(spec, parameters)).toList());
+        proof.program(),
+        proof.imports().stream().map(spec -> Label.of(spec, parameters)).toList(),
+        proof.markup().orElse(null));
   }
 
   static boolean isIn(Path file) throws IOException {
@@ -81,7 +88,7 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports) {
     JsonValue bytes = json.checkFormat(FORMAT, VERSION).get("program");
     return switch (Checker.check(bytes.base64())) {
       case VerifiedProgram program ->
-          new BuiltProgram(program, json.get("imports").list(Label::fromJson));
+          new BuiltProgram(program, json.get("imports").list(Label::fromJson), null);
       case Refusal refusal -> throw bytes.complaint("does not check: " + refusal);
     };
   }

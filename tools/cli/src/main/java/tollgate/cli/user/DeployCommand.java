@@ -10,7 +10,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.language.LockupText;
 import tollgate.client.Draft;
+import tollgate.protocol.Call;
+import tollgate.protocol.Deployment;
+import tollgate.prover.Inspection;
 
 @Command(
     name = "deploy",
@@ -37,7 +41,16 @@ final class DeployCommand implements Action {
       BuiltProgram built = linking.load(file, target, party.caller());
       Draft draft = signing.draft(built.program(), party);
       linking.addTo(draft, built, target, party.caller(), signing.recipients);
-      return signing.finish(draft, console);
+      Deployment deployment = draft.build();
+      Call call = Call.of(deployment.intent(), built.program()).orThrow();
+      linking.fuel.check(call, built.markup());
+      if (signing.out == null) {
+        if (!linking.proving.allowsFaults && !signing.sending.isDryRun) {
+          TollProbe.check(deployment, built.program(), target.session());
+        }
+        LockupText.of(Inspection.lockups(call.instance())).forEach(console::progress);
+      }
+      return signing.finish(deployment, console);
     }
   }
 }

@@ -16,8 +16,8 @@ import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.cli.language.ProofOptions;
 import tollgate.client.Draft;
+import tollgate.client.Published;
 import tollgate.codec.Hash;
-import tollgate.kernel.ChannelType;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
@@ -46,11 +46,16 @@ final class Linking {
 
   @Mixin ProofOptions proving;
 
+  @Mixin FuelLimit fuel;
+
   /** With no network, open names are taken to be unused, and each import must name its source. */
   BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
+    Function<ImportSpec, Optional<Published>> published =
+        once(spec -> lookUp(spec, file, target, caller));
     Imports onNetwork =
         Imports.NONE
-            .orLookup(once(spec -> typeOf(spec, file, target, caller)))
+            .orLookup(spec -> published.apply(spec).map(Published::type))
+            .withPublishers(spec -> published.apply(spec).flatMap(Published::program))
             .withOpenNames(once(name -> target.session().read(each -> each.openName(name))))
             .withRegistry(once(uri -> target.session().read(each -> each.registered(uri))));
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
@@ -97,7 +102,7 @@ final class Linking {
     return new Name(publisher, label.label() + (suffix == null ? "" : arguments.text(suffix)));
   }
 
-  private Optional<ChannelType> typeOf(
+  private Optional<Published> lookUp(
       ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
     if (spec.file() != null) {
       return Optional.empty();
@@ -107,17 +112,17 @@ final class Linking {
             .map(Source.Parameter::name)
             .toList();
     Name name = nameOf(BuiltProgram.Label.of(spec, parameters), caller);
-    return Optional.of(target.session().read(validator -> validator.published(name)).type());
+    return Optional.of(target.session().read(validator -> validator.published(name)));
   }
 
-  private interface Lookup<K> {
-    Optional<ChannelType> find(K key) throws IOException;
+  private interface Lookup<K, V> {
+    Optional<V> find(K key) throws IOException;
   }
 
   /** The prover asks again at each pass, and must hear the same. */
-  private static <K> Function<K, Optional<ChannelType>> once(Lookup<K> lookup) {
-    Map<K, Optional<ChannelType>> found = new HashMap<>();
-    Function<K, Optional<ChannelType>> unchecked =
+  private static <K, V> Function<K, Optional<V>> once(Lookup<K, V> lookup) {
+    Map<K, Optional<V>> found = new HashMap<>();
+    Function<K, Optional<V>> unchecked =
         key -> {
           try {
             return lookup.find(key);

@@ -104,8 +104,7 @@ final class Signing {
     return draft;
   }
 
-  int finish(Draft draft, Console console) throws IOException {
-    Deployment deployment = draft.build();
+  int finish(Deployment deployment, Console console) throws IOException {
     for (Purse purse : deployment.intent().purses()) {
       int missing = purse.policy().signersMissing(deployment.intent().signers());
       if (missing > 0) {

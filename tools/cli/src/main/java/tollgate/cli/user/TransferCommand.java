@@ -50,7 +50,7 @@ final class TransferCommand implements Action {
               .draft(Example.TRANSFER.program(), party)
               .argument("to", recipient)
               .argument("amount", tokens);
-      return signing.finish(draft, console);
+      return signing.finish(draft.build(), console);
     }
   }
 }

@@ -1,0 +1,27 @@
+package tollgate.prover;
+
+import java.util.List;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.flow.Handouts;
+import tollgate.prover.flow.Lockups;
+
+/** What a signer should know of a program, read from its bytes and not from its source. */
+public final class Inspection {
+  private Inspection() {}
+
+  /** The tokens that a deployment can hold with no deadline. */
+  public static List<Lockups.Lockup> lockups(Instance deployment) {
+    return DeepStack.call(() -> Lockups.of(deployment.program(), deployment));
+  }
+
+  /** The same, whatever the arguments. */
+  public static List<Lockups.Lockup> lockups(VerifiedProgram program) {
+    return DeepStack.call(() -> Lockups.of(program, null));
+  }
+
+  /** Whether it trades names or code with other deployments, at prices that no type shows. */
+  public static boolean mayBeUnderpaid(VerifiedProgram program) {
+    return DeepStack.call(() -> new Handouts(program).mayBeUnderpaid());
+  }
+}

@@ -1,0 +1,107 @@
+package tollgate.prover;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Header;
+import tollgate.kernel.Header.Amount;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Notation;
+import tollgate.kernel.Position;
+import tollgate.kernel.Shape;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+
+/**
+ * What a ledger's types have added to a program's cost. Anyone can set the toll of an open name,
+ * and a validator can lie about any type, so a signer has to agree to much more than {@code prove}
+ * shows.
+ *
+ * @param linked the program as it was proved against the ledger
+ * @param own the same source proved by itself, if it has a proof so
+ * @param toll the dearest shape that the ledger settled, or null if that is none
+ * @param name what the source calls the name that has that shape
+ * @param at where the source uses it
+ */
+public record Markup(
+    VerifiedProgram linked,
+    @Nullable VerifiedProgram own,
+    @Nullable Shape toll,
+    String name,
+    int at) {
+  /** A cost may double, or else rise by this much: room for calls on a few ordinary contracts. */
+  public static final long UNASKED_MAX = 500;
+
+  /** Whether it needs no agreement, whatever the arguments. */
+  public boolean isModest() {
+    List<Linear> forms = fuels(linked);
+    List<Linear> ownForms = own == null ? List.of() : fuels(own);
+    return dearestToll() <= UNASKED_MAX
+        && IntStream.range(0, forms.size())
+            .allMatch(
+                i ->
+                    allowed(i < ownForms.size() ? ownForms.get(i) : Linear.ZERO)
+                        .covers(forms.get(i)));
+  }
+
+  /** Whether it needs no agreement in one call. */
+  public boolean isModest(Instance call, long startMs) {
+    return dearestToll() <= UNASKED_MAX && call.bound() <= allowed(ownBound(call, startMs));
+  }
+
+  /** The bound that the source has by itself, for the same arguments. */
+  public long ownBound(Instance call, long startMs) {
+    return own != null
+            && own.instantiate(call.arguments(), call.purses(), startMs) instanceof Instance alone
+        ? alone.bound()
+        : call.unwrapSteps();
+  }
+
+  /** A contract's callers, or a funding slot's stack, may pay it without the bound showing it. */
+  public long dearestToll() {
+    return toll == null ? 0 : toll.toll().constant();
+  }
+
+  /** Such as {@code the ledger gives `@"orders"` a toll of 900}. */
+  public String cause() {
+    return toll == null
+        ? "the programs on the ledger ask for more"
+        : "the ledger gives `" + name + "` a toll of " + Notation.tollOf(toll);
+  }
+
+  Unproved refusal() {
+    return new Unproved(
+        "toll-raised",
+        cause() + ", so this costs far more than its source shows",
+        Math.max(1, Position.line(at)),
+        Math.max(1, Position.column(at)),
+        "Use a name from `new`, or name an import's source with `from`. To agree to the cost, give --fuel-max.");
+  }
+
+  private static List<Linear> fuels(VerifiedProgram verified) {
+    List<Linear> forms = new ArrayList<>(List.of(verified.program().fuel()));
+    for (Header.Draw draw : verified.program().header().draws()) {
+      if (draw.amount() instanceof Amount.Fuel(Linear form)) {
+        forms.add(form);
+      }
+    }
+    return forms;
+  }
+
+  private static Linear allowed(Linear form) {
+    return new Linear(
+        allowed(form.constant()),
+        form.terms().stream()
+            .map(it -> new Linear.Term(twice(it.coefficient()), it.measure()))
+            .toList());
+  }
+
+  private static long allowed(long tokens) {
+    return tokens < UNASKED_MAX ? tokens + UNASKED_MAX : twice(tokens);
+  }
+
+  private static long twice(long tokens) {
+    return tokens > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * tokens;
+  }
+}

@@ -1,0 +1,52 @@
+package tollgate.prover.flow;
+
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.function.Function;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
+
+/**
+ * Objects to code that faults whenever it runs, in a program that handles tokens: it would leave
+ * them with code that can never release them. A fault at the root takes the whole deployment back,
+ * so only a process that is used as a value is worth a refusal there.
+ */
+public final class CertainFaults {
+  private CertainFaults() {}
+
+  public static void check(Flow flow, Routes routes, Function<Route, Shape> shapes) {
+    boolean handlesTokens =
+        flow.draft.draws().stream().anyMatch(it -> it.amount() != null)
+            || routes.all().stream().anyMatch(it -> it.sorts.contains(Sort.Basic.STACK));
+    if (!handlesTokens) {
+      return;
+    }
+    Set<Proc> running = flow.running(false);
+    Set<Proc> atRoot = Collections.newSetFromMap(new IdentityHashMap<>());
+    Terms.forEachInActivation(flow.draft.body(), atRoot::add);
+    Hazards hazards = new Hazards(flow, routes, shapes);
+    for (Proc proc : flow.procs) {
+      if (running.contains(proc) && !flow.isTried(proc) && !Terms.isUnreachable(proc)) {
+        for (Hazards.Certainty fault : hazards.certainIn(proc)) {
+          if (fault.isProcess() || !atRoot.contains(proc)) {
+            throw new Objection(
+                "always-faults",
+                fault.at(),
+                "this always faults, in a program that holds tokens: " + fault.how(),
+                advice(fault));
+          }
+        }
+      }
+    }
+  }
+
+  private static String advice(Hazards.Certainty fault) {
+    return fault.isProcess()
+        ? "An `if` or a `match` is a process, and never a value. Look the value up, as in `{true: 1, false: 2}.get(cheap)`, or put what uses it in each branch."
+        : "Correct it, or put it under `try { ... } else { ... }`.";
+  }
+}
