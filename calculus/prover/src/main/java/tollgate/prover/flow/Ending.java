@@ -36,9 +36,7 @@ final class Ending {
 
   /** What is left on names that never escaped a run goes home when the run ends. */
   private boolean isOverInOneRun() {
-    return routes.all().stream().allMatch(routes::isClosed)
-        && flow.sends.stream().allMatch(it -> it.timeMs() == null)
-        && flow.listeners.stream().allMatch(it -> it.receive().deadline() == null);
+    return routes.all().stream().allMatch(routes::isClosed) && !flow.hasTimers();
   }
 
   /**

@@ -386,6 +386,11 @@ public final class Flow {
     return tried.contains(proc);
   }
 
+  boolean hasTimers() {
+    return sends.stream().anyMatch(it -> it.timeMs() != null)
+        || listeners.stream().anyMatch(it -> it.receive().deadline() != null);
+  }
+
   Set<Value> registered() {
     return operations.registered;
   }

@@ -107,6 +107,11 @@ public final class Strangers {
         && (sources.isEmpty() || sources.stream().anyMatch(it -> it.relays));
   }
 
+  /** A dry run shows whether an offer is enough, unless it is made later or for a caller. */
+  private boolean dryRunTells() {
+    return flow.published.isEmpty() && !flow.hasTimers();
+  }
+
   /** The shape that pays for any name which a route's channel may be, if its own does not. */
   @Nullable Shape price(Route route) {
     route.sends.forEach(
@@ -116,7 +121,7 @@ public final class Strangers {
     }
     Predicate<Handouts> hasOne = it -> it.shapes.stream().anyMatch(shape -> fits(route, shape));
     List<Handouts> sources = sources(route.channels, hasOne);
-    if (isUnknown(route.channels, sources, hasOne)) {
+    if (isUnknown(route.channels, sources, hasOne) && (route.allowance == 0 || !dryRunTells())) {
       unpriced.addAll(route.sends);
     }
     List<Shape> shapes =
@@ -175,7 +180,7 @@ public final class Strangers {
     }
     Predicate<Handouts> hasOne = it -> it.codeCost >= 0;
     List<Handouts> sources = sources(values, hasOne);
-    if (isUnknown(values, sources, hasOne)) {
+    if (isUnknown(values, sources, hasOne) && !dryRunTells()) {
       unpriced.add(eval);
     }
     return sources.stream().mapToLong(it -> it.codeCost).reduce(Flow.ALLOWANCE, Math::max);

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.cli.Console;
+import tollgate.cli.language.LockupText;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
@@ -20,6 +21,8 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
+import tollgate.prover.Inspection;
+import tollgate.prover.flow.Lockups.Lockup;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
@@ -61,26 +64,39 @@ final class DeploymentFile {
     Call call = callOf(deployment);
     Intent intent = deployment.intent();
     List<PublicKey> awaited = deployment.awaitedSigners();
+    List<Lockup> lockups = Inspection.lockups(call.instance());
     Object json =
         Json.object(
-            "id", deployment.id(),
-            "networkId", intent.domain().networkId(),
-            "program", intent.program(),
-            "window", intent.window(),
-            "arguments", arguments(call),
-            "purses", call.parties().purses(),
-            "imports", intent.imports(),
-            "demand", call.demand(),
-            "signers", intent.signers(),
-            "awaited", awaited);
+            "id",
+            deployment.id(),
+            "networkId",
+            intent.domain().networkId(),
+            "program",
+            intent.program(),
+            "window",
+            intent.window(),
+            "arguments",
+            arguments(call),
+            "purses",
+            call.parties().purses(),
+            "imports",
+            intent.imports(),
+            "demand",
+            call.demand(),
+            "canHold",
+            lockups,
+            "signers",
+            intent.signers(),
+            "awaited",
+            awaited);
     String next =
         awaited.isEmpty()
             ? "All have signed. Next: tollgate submit " + file
             : "Each signer who is awaited runs: tollgate sign " + file + " --key KEY";
-    console.result(json, String.join("\n", describe(call, awaited)) + "\n" + next);
+    console.result(json, String.join("\n", describe(call, lockups, awaited)) + "\n" + next);
   }
 
-  private static List<String> describe(Call call, List<PublicKey> awaited) {
+  private static List<String> describe(Call call, List<Lockup> lockups, List<PublicKey> awaited) {
     Intent intent = call.intent();
     List<String> lines = new ArrayList<>(List.of("deployment " + call.id()));
     lines.add(row("network", intent.domain().networkId()));
@@ -115,6 +131,7 @@ final class DeploymentFile {
                   + " from "
                   + TextForm.ADDRESS.format(amount.purse())));
     }
+    lines.addAll(LockupText.of(lockups));
     intent
         .signers()
         .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));

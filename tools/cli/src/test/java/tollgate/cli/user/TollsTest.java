@@ -1,0 +1,154 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.node.launch.Devnet;
+import tollgate.node.launch.Lease;
+import tollgate.schema.JsonValue;
+
+/** What others' tolls may cost a signer, against four real validators. */
+@Timeout(300)
+class TollsTest {
+  private static final String BURN = "contract burn(@n) = { if (n > 0) burn!(n - 1) }";
+
+  @TempDir static Path folder;
+  private static Desk desk;
+  private static Lease lease;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    lease = devnet.lease();
+    devnet.up(_ -> {});
+  }
+
+  @AfterAll
+  static void stop() {
+    lease.close();
+  }
+
+  @Test
+  void aStrangersTollOnAnOpenNameIsSignedOnlyByAgreement() throws IOException {
+    runs("squat", "new burn in { contract @\"orders\"(_) = { burn!(2000) } | " + BURN + " }", "");
+    Call refused = deploy("order", "@\"orders\"!(\"pizza\")", "");
+
+    assertThat(refused.errorCode()).isEqualTo("toll-raised");
+    assertThat(refused.json().get("error").get("bound").nat()).isEqualTo(10_007);
+    assertThat(desk.run("deploy order.rho --out order.json --json").errorCode())
+        .isEqualTo("toll-raised");
+    assertThat(desk.run("build order.rho --out built.json --json").errorCode())
+        .isEqualTo("toll-raised");
+    assertThat(desk.run("deploy order.rho --fuel-max 10006 --json").errorCode())
+        .isEqualTo("toll-raised");
+    assertThat(desk.run("deploy order.rho --fuel-max 10007 --json").exitCode()).isZero();
+    // The callers of this one would pay, so its own bound shows nothing.
+    assertThat(
+            deploy("relay", "new r in { publish r | contract r() = { @\"orders\"!(1) } }", "")
+                .errorCode())
+        .isEqualTo("toll-raised");
+  }
+
+  @Test
+  void soIsATollInTheRegistry() throws IOException {
+    String uri =
+        runs(
+                "insert",
+                "new insert(`rho:registry:insertArbitrary`), out(`rho:io:stdout`), burn, dear in { insert!(*dear, *out) | contract dear() = { burn!(2000) } | "
+                    + BURN
+                    + " }",
+                "")
+            .getFirst();
+
+    assertThat(
+            deploy(
+                    "find",
+                    "new lookup(`rho:registry:lookup`), r in { lookup!("
+                        + uri
+                        + ", *r) | for (it <- r) { it!() } }",
+                    "")
+                .errorCode())
+        .isEqualTo("toll-raised");
+  }
+
+  @Test
+  void anImportWithNoSourceIsJudgedAtItsArguments() throws IOException {
+    runs("burner", "new burn in { publish burn | " + BURN.replace("@n", "@n: Nat") + " }", "");
+    String call = "param n: Nat import burn %s burn!(n)";
+
+    runs("little", call.formatted(""), " --arg n=20");
+    assertThat(deploy("much", call.formatted(""), " --arg n=2000").errorCode())
+        .isEqualTo("toll-raised");
+    runs("known", call.formatted("from \"burner.rho\""), " --arg n=2000");
+    assertThat(desk.run("deploy known.rho --arg n=2000 --fuel-max 99 --json").errorCode())
+        .isEqualTo("over-fuel-max");
+  }
+
+  @Test
+  void aNameThatAnImportHandsBackIsPaidForWithoutItsSource() throws IOException {
+    runs(
+        "shop",
+        """
+        new open, burn, out(`rho:io:stdout`) in { publish open | %s |
+          contract open(ret) = { new till in { ret!(*till) | contract till(@s: Stack) = { burn!(40) | out!(count(s)) } } } }"""
+            .formatted(BURN),
+        "");
+
+    assertThat(
+            runs(
+                "buy",
+                "import open new ret in { open!(*ret) | let @pay <- draw(payer, 9) in for (till <- ret) { till!(pay) } }",
+                ""))
+        .containsExactly("9");
+  }
+
+  @Test
+  void aNameThatIsFoundOnAnOpenNameIsTriedBeforeAnythingIsSent() throws IOException {
+    runs(
+        "advert",
+        "new it, out(`rho:io:stdout`) in { @\"adverts\"!!(*it) | contract it(@x) = { out!(x) } }",
+        "");
+
+    assertThat(deploy("blind", "for (it <- @\"adverts\") { it!(1) }", "").errorCode())
+        .isEqualTo("toll-unknown");
+    assertThat(runs("offer", "for (it: Name<20> <- @\"adverts\") { it!(1) }", ""))
+        .containsExactly("1");
+  }
+
+  @Test
+  void aSignerIsShownWhatCanBeHeldWithNoDeadline() throws IOException {
+    String escrow =
+        "new done in { publish done as \"%s\" | let @pay <- draw(payer, 700) in for (<- done) { deposit(pay, payer) | retire() } %s }";
+    String shown = "can hold    up to 700 from payer, with no deadline (line 1)";
+
+    assertThat(deploy("open", escrow.formatted("a", ""), "").err()).contains(shown);
+    assertThat(desk.run("prove open.rho").out()).contains(shown);
+    assertThat(desk.run("deploy open.rho --out open.json").out()).contains(shown);
+    assertThat(desk.run("sign open.json").out()).contains(shown);
+    assertThat(deploy("dated", escrow.formatted("b", "until 0 else { retire() }"), "").err())
+        .doesNotContain("can hold");
+  }
+
+  private static Call deploy(String name, String source, String options) throws IOException {
+    Files.writeString(folder.resolve(name + ".rho"), source);
+    return desk.run("deploy " + name + ".rho --json" + options);
+  }
+
+  /** Deploys a program that must not fault, and returns what it prints. */
+  private static List<String> runs(String name, String source, String options) throws IOException {
+    Call call = deploy(name, source, options);
+    assertThat(call.exitCode()).as(call.out()).isZero();
+    assertThat(call.json().get("faults").list(it -> it)).as(call.out()).isEmpty();
+    return call.json().get("output").list(JsonValue::text);
+  }
+}
