@@ -109,7 +109,10 @@ final class RunCommand implements Action {
         Imports.NONE
             .orLookup(
                 spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
-            .withRegistry(sandbox::registered);
+            .withPublishers(
+                spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::program))
+            .withRegistry(sandbox::registered)
+            .withEveryProgram(sandbox.programs());
     Imports settled =
         imports.withOpenNames(name -> foresight.openName(name, sandbox.openShapes(name)));
     try {

@@ -45,11 +45,12 @@ final class Sandbox {
 
   private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
 
-  /** A name that a deployment here has published, and its type. */
-  record Published(Import pinned, ChannelType type) {}
+  /** A name that a deployment here has published, with its type and its program. */
+  record Published(Import pinned, ChannelType type, VerifiedProgram program) {}
 
   private final Ledger ledger;
   private final List<Published> published = new ArrayList<>();
+  private final List<VerifiedProgram> programs = new ArrayList<>();
   private final List<Receipt> followUps = new ArrayList<>();
   private final List<Receipt> run = new ArrayList<>();
   private long timeMs;
@@ -74,6 +75,7 @@ final class Sandbox {
     }
     Authorized authorized = Authorized.check(deployment, DOMAIN).orThrow();
     Admitted.check(authorized, program).orThrow();
+    programs.add(program);
     run.clear();
     Optional<Receipt> receipt =
         cut(List.of(new Cut.Lane(0, List.of(new Cut.Entry(authorized, program)))));
@@ -87,7 +89,9 @@ final class Sandbox {
       ledger
           .published(name)
           .ifPresent(
-              it -> published.add(new Published(new Import(name, it.deployment()), it.type())));
+              it ->
+                  published.add(
+                      new Published(new Import(name, it.deployment()), it.type(), it.program())));
     }
     return new WholeRun(run);
   }
@@ -130,6 +134,10 @@ final class Sandbox {
   /** Newest first. Those that have been retired stay, so that a late caller gets its refusal. */
   List<Published> published() {
     return published.reversed();
+  }
+
+  List<VerifiedProgram> programs() {
+    return List.copyOf(programs);
   }
 
   List<Shape> openShapes(Data name) {
