@@ -11,7 +11,7 @@ import { parseAddress, toPublicKey } from "./text.js";
 const LIFETIME_MS = 60_000;
 /** How far a cut's time may be behind this machine's clock without it noticing. */
 const CLOCK_SLACK_MS = 10_000;
-/** These speak to the ledger. Left out they are 0, which asks for nothing and agrees to nothing. */
+/** Older programs booked room with these. The ledger ignores them, so they are optional. */
 const LEDGER_PARAMETERS = new Set(["roomBytes", "depositMax", "feeMax"]);
 
 const JOINT = " (*) ";
@@ -138,7 +138,7 @@ function declared<T>(
 ): Map<string, T> {
   for (const name of Object.keys(given)) {
     demand(
-      names.includes(name),
+      names.includes(name) || (kind === "parameter" && LEDGER_PARAMETERS.has(name)),
       `the program has no ${kind} ${name}. It has ${names.join(", ") || "none"}`,
     );
   }

@@ -35,14 +35,19 @@ def spent_is_reductions(evidence: Evidence) -> Iterator[Finding]:
 
 
 def paid_as_signed(evidence: Evidence) -> Iterator[Finding]:
-    """An accepted transfer never aborts, and moves its amount and its fuel and nothing else."""
+    """An accepted transfer never aborts, and moves its amount and its fuel and nothing else.
+
+    If it opens a purse, the deposit for that stays held until a follow-up returns it.
+    """
     for id_, payment in evidence.payments.items():
-        receipts = evidence.receipts.get(id_, [])
+        receipts = [r for r in evidence.receipts.get(id_, []) if r.status != Status.FOLLOW_UP]
         if receipts and receipts[-1].status not in (Status.REFUSED, Status.RUNNING):
+            last = receipts[-1]
             signed = Counter({bytes.fromhex(payment.to): payment.tokens})
             signed[bytes.fromhex(payment.source)] -= payment.tokens
-            signed[bytes.fromhex(payment.payer)] -= receipts[-1].reductions
-            is_right = receipts[-1].status == Status.EXECUTED and _net(receipts) == signed
+            held = min(last.charge[1], last.deposit)
+            signed[bytes.fromhex(payment.payer)] -= last.reductions + held
+            is_right = last.status == Status.EXECUTED and _net(receipts) == signed
             yield expect(is_right, f"{payment.id} did not pay what was signed")
 
 

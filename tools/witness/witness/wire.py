@@ -112,6 +112,7 @@ class Receipt:
     refusal: Refusal | None = None
     shortfall: tuple[bytes, int] | None = None
     """The purse that fell short, and the demand on it."""
+    deposit: int = 0
 
     def concerns(self, purse: bytes) -> bool:
         """Events aside."""
@@ -150,7 +151,7 @@ def read_receipt(r: Reader) -> Receipt:
     require(version in (1, 2), "a receipt of an unknown version")
     id_, status, height = r.hash(), Status(r.tag()), r.nat()
     _time, _program, _bound, reductions = r.nat(), r.hash(), r.nat(), r.nat()
-    _deposit, _fee = (r.nat(), r.nat()) if version == 2 else (0, 0)
+    deposit, _fee = (r.nat(), r.nat()) if version == 2 else (0, 0)
     charge = tuple(r.nat() for _ in range(4))
     debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
     _output, _error_output = r.many(r.sized), r.many(r.sized)
@@ -174,6 +175,7 @@ def read_receipt(r: Reader) -> Receipt:
         emitters,
         refusal,
         shortfall,
+        deposit,
     )
 
 

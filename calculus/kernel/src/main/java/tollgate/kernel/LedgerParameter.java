@@ -18,12 +18,21 @@ public enum LedgerParameter {
     if (parameter.sort() != Sort.Basic.NAT) {
       return Optional.empty();
     }
-    return switch (parameter.name()) {
+    return named(parameter.name());
+  }
+
+  private static Optional<LedgerParameter> named(String name) {
+    return switch (name) {
       case "roomBytes" -> Optional.of(ROOM_BYTES);
       case "feeMax" -> Optional.of(FEE_MAX);
       case "depositMax" -> Optional.of(DEPOSIT_MAX);
       default -> Optional.empty();
     };
+  }
+
+  /** Whether an argument of this name may be given to a program that no longer declares it. */
+  public static boolean isNamed(String name) {
+    return named(name).isPresent();
   }
 
   public static boolean is(Header.Parameter parameter) {

@@ -58,13 +58,7 @@ final class Measurements {
     Data proceeds = new Data.Blob(Bytes.wrap(Hash.ZERO.toBytes()));
     for (int lot = 0; lot < 500; lot++) {
       world.deploy(
-          "seller",
-          auction,
-          new Data.Text("" + lot),
-          proceeds,
-          number(1),
-          number(1L << 50),
-          number(0));
+          "seller", auction, new Data.Text("" + lot), proceeds, number(1), number(1L << 50));
     }
     world.settle();
     VerifiedProgram bid =

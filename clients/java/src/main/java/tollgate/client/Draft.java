@@ -68,9 +68,14 @@ public final class Draft {
     return this;
   }
 
-  /** A {@link LedgerParameter} that is left out is 0. Every other must be given. */
+  /**
+   * A {@link LedgerParameter} may be left out, or given though undeclared. Every other must be
+   * given.
+   */
   public Draft argument(String name, Data value) {
-    arguments.put(declared("parameter", name, parameterNames()), value);
+    arguments.put(
+        LedgerParameter.isNamed(name) ? name : declared("parameter", name, parameterNames()),
+        value);
     return this;
   }
 

@@ -162,14 +162,8 @@ final class Exchange {
     return new Cut.Entry(Authorized.check(deployment, NETWORK).orThrow(), program);
   }
 
-  /** It agrees to any deposit if the arguments stop short of a {@code depositMax}. */
   Cut.Entry deploy(int user, String source, Data... arguments) {
-    List<Data> all = new ArrayList<>(List.of(arguments));
-    programOf(source).program().header().parameters().stream()
-        .skip(arguments.length)
-        .filter(parameter -> parameter.name().equals("depositMax"))
-        .forEach(_ -> all.add(new Data.Int(Long.MAX_VALUE)));
-    return deploy(user, source, builder -> builder.arguments(all));
+    return deploy(user, source, builder -> builder.arguments(List.of(arguments)));
   }
 
   private VerifiedProgram programOf(String source) {
@@ -178,10 +172,6 @@ final class Exchange {
 
   Cut.Entry transfer(int from, int to, long amount) {
     return deploy(from, example("transfer.rho"), address(wallet(to)), new Data.Int(amount));
-  }
-
-  Cut.Entry openPurse(int user, int owner, long feeMax) {
-    return deploy(user, example("open-purse.rho"), address(wallet(owner)), new Data.Int(feeMax));
   }
 
   /** User 0 sells. */
@@ -202,31 +192,6 @@ final class Exchange {
   Cut.Entry bid(int user, String lot, Cut.Entry auction, long amount) {
     return call(
         user, example("bid.rho"), auction, "bid/" + lot, new Data.Text(lot), new Data.Int(amount));
-  }
-
-  /** User 1 opens it, for a minute. */
-  Cut.Entry lane(String lane, long roomBytes) {
-    return deploy(
-        1,
-        example("lane.rho"),
-        new Data.Text(lane),
-        new Data.Int(nowMs + 60_000),
-        new Data.Int(roomBytes));
-  }
-
-  Cut.Entry post(int user, Cut.Entry opening, String lane, String load, long price) {
-    Data[] arguments = {new Data.Text(lane), new Data.Text(load), new Data.Int(price)};
-    return call(user, example("post-load.rho"), opening, "post/" + lane, arguments);
-  }
-
-  Cut.Entry claim(int user, Cut.Entry opening, String lane, Purse carrier) {
-    return call(
-        user,
-        example("claim-load.rho"),
-        opening,
-        "claim/" + lane,
-        new Data.Text(lane),
-        address(carrier));
   }
 
   /** A call to a program that is not among the examples, proved against what it has published. */

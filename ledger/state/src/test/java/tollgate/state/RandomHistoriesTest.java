@@ -15,21 +15,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Receipt;
 
 /**
- * Random histories under low ceilings, with dry runs between cuts. Each cut also runs on a copy
- * from a snapshot, which has seen no dry run. {@code -Dtollgate.seeds=N} searches further.
+ * Random histories in a small ledger, with dry runs between cuts. Each cut also runs on a copy from
+ * a snapshot, which has seen no dry run. {@code -Dtollgate.seeds=N} searches further.
  */
 class RandomHistoriesTest {
-  private static final long ROOM_BYTES = 6 << 20;
+  private static final long CAPACITY_BYTES = 2 << 20;
   private static final long RICH = 2_000_000_000;
   private static final int CUTS = 60;
 
-  private final Set<Hash> bookedIds = new HashSet<>();
+  private final Set<Hash> honestIds = new HashSet<>();
   private Exchange exchange;
 
   static LongStream seeds() {
@@ -43,7 +44,7 @@ class RandomHistoriesTest {
     play(random, starved(random));
 
     Hash payout = Exchange.prove(Exchange.example("payout.rho")).hash();
-    assertThat(bookedExamples().filter(receipt -> receipt.program().equals(payout)))
+    assertThat(honestReceipts().filter(receipt -> receipt.program().equals(payout)))
         .flatMap(Exchange::faults)
         .doesNotContain("no-room");
   }
@@ -62,7 +63,7 @@ class RandomHistoriesTest {
   void noExampleThatWasAcceptedLacksRoom(long seed) {
     play(randomOf(seed), Budget.DEFAULT);
 
-    assertThat(bookedExamples()).isNotEmpty().flatMap(Exchange::faults).doesNotContain("no-room");
+    assertThat(honestReceipts()).isNotEmpty().flatMap(Exchange::faults).doesNotContain("no-room");
     assertThat(escrow()).containsOnly(0L);
   }
 
@@ -76,8 +77,8 @@ class RandomHistoriesTest {
     return new Budget(slice, 4 * slice, 0, 16 * slice, 3, 200);
   }
 
-  private Stream<Receipt> bookedExamples() {
-    return exchange.receipts.stream().filter(receipt -> bookedIds.contains(receipt.id()));
+  private Stream<Receipt> honestReceipts() {
+    return exchange.receipts.stream().filter(receipt -> honestIds.contains(receipt.id()));
   }
 
   private LongStream escrow() {
@@ -86,8 +87,8 @@ class RandomHistoriesTest {
   }
 
   private void play(Random random, Budget slices) {
-    exchange = new Exchange(slices, RICH);
-    RandomHistory history = new RandomHistory(exchange, random, ROOM_BYTES);
+    exchange = new Exchange(slices, RICH, new Tariff(random.nextInt(1, 1000), CAPACITY_BYTES));
+    RandomHistory history = new RandomHistory(exchange, random);
     for (int cut = 0; cut < CUTS; cut++) {
       List<Cut.Entry> entries = new ArrayList<>();
       for (int left = random.nextInt(20); left > 0; left--) {
@@ -95,14 +96,14 @@ class RandomHistoriesTest {
         Cut.Entry entry = isHonest ? history.honest() : history.odd();
         entries.add(random.nextInt(150) == 0 ? history.leave() : entry);
         if (isHonest) {
-          bookedIds.add(entry.authorized().id());
+          honestIds.add(entry.authorized().id());
         }
         if (random.nextInt(4) == 0) {
           exchange.dryRun(entry);
         }
       }
       exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
-      assertThat(exchange.ledger.keptBytes()).isEqualTo(exchange.restored().keptBytes());
+      assertThat(exchange.ledger.storageUse()).isEqualTo(exchange.restored().storageUse());
     }
     runOut();
   }

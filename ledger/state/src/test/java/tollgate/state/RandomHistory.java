@@ -58,15 +58,12 @@ final class RandomHistory {
               new keep, done, register(`rho:registry:insertArbitrary`) in {
                 keep!(x) | register!(*keep, *done) | for (_ <- done) { retire() }
               }""")
-          .map(
-              body ->
-                  "param to: Address, x, n: Nat, roomBytes: Nat, feeMax: Nat, depositMax: Nat\n"
-                      + body)
+          .map(body -> "param to: Address, x, n: Nat\n" + body)
           .toList();
 
-  private static final String UNBOOKED_ESCROW =
+  private static final String BYTES_ESCROW =
       """
-      param to: ByteArray, time: Int, depositMax: Nat
+      param to: ByteArray, time: Int
       purse wallet
       new kept, due in {
         kept!(draw(wallet, 3)) | due!() at time | for (<- due & @pay <- kept) { deposit(pay, to) }
@@ -76,27 +73,25 @@ final class RandomHistory {
 
   private final Exchange exchange;
   private final Random random;
-  private final long roomBytes;
   private final List<Opened> auctions = new ArrayList<>();
   private final List<Opened> lanes = new ArrayList<>();
   private final List<Opened> escrows = new ArrayList<>();
   private final List<Opened> sponsors = new ArrayList<>();
   private int names;
 
-  RandomHistory(Exchange exchange, Random random, long roomBytes) {
+  RandomHistory(Exchange exchange, Random random) {
     this.exchange = exchange;
     this.random = random;
-    this.roomBytes = roomBytes;
   }
 
   /**
-   * One of the examples, used as its comments say, or an escrow for an address that is not booked.
-   * Money comes from wallets alone.
+   * One of the examples, used as its comments say, or an escrow for an address that it gets as
+   * bytes. Money comes from wallets alone.
    */
   Cut.Entry honest() {
-    return switch (random.nextInt(15)) {
+    return switch (random.nextInt(14)) {
       case 0 -> open(auctions, "auction.rho", anyone(), number(1, 3), soon());
-      case 1 -> open(lanes, "lane.rho", soon(), new Data.Int(roomBytes / 32));
+      case 1 -> open(lanes, "lane.rho", soon());
       case 2 -> open(escrows, "escrow.rho", someUser(), anyone(), number(0, 20), soon());
       case 3 -> open(sponsors, "sponsor.rho", number(0, 100), number(10, 50), soon());
       case 4, 5 -> call(auctions, "bid.rho", "bid/", number(0, 30));
@@ -105,29 +100,25 @@ final class RandomHistory {
       case 8 -> call(lanes, "claim-load.rho", "claim/", address(wallet(user())));
       case 9 -> call(escrows, "confirm.rho", "confirm/");
       case 10 -> call(sponsors, "quote.rho", "quote/", listOf(8, () -> number(0, 9)));
-      case 11 -> exchange.openPurse(user(), random.nextInt(ADDRESSES), random.nextInt(100_000));
       case 12 -> exchange.deploy(user(), example("payout.rho"), rows());
-      case 13 -> exchange.deploy(user(), UNBOOKED_ESCROW, anyone(), soon());
+      case 11 -> exchange.deploy(user(), BYTES_ESCROW, anyone(), soon());
       default -> transfer();
     };
   }
 
-  /** One that hoards, loops, or pays addresses that it did not book. It uses no wallet. */
+  /** One that hoards, loops, or pays addresses that it computes. It uses no wallet. */
   Cut.Entry odd() {
     return exchange.deploy(
         user(),
         ODD.get(random.nextInt(ODD.size())),
         anyone(),
         new Data.Blob(Bytes.wrap(new byte[random.nextBoolean() ? 8 : random.nextInt(40, 12_000)])),
-        number(0, 20),
-        new Data.Int(random.nextInt(3) == 0 ? random.nextLong(roomBytes / 24) : 0),
-        number(0, 100_000));
+        number(0, 20));
   }
 
   /** Wakes and ends all that waits for it. */
   Cut.Entry leave() {
-    return exchange.deploy(
-        user(), "param depositMax: Nat\n@\"leave\"!(0) | for (_ <- @\"leave\") { Nil }");
+    return exchange.deploy(user(), "@\"leave\"!(0) | for (_ <- @\"leave\") { Nil }");
   }
 
   private Cut.Entry transfer() {

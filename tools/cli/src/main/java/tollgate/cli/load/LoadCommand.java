@@ -86,9 +86,11 @@ final class LoadCommand implements Action {
     return OK;
   }
 
-  private Request request(NetworkFile network) {
+  private Request request(NetworkFile network) throws IOException {
     try {
-      Plan plan = planOptions.plan(network);
+      Plan plan =
+          planOptions.plan(
+              network, startAtSeconds == null ? System.currentTimeMillis() : startAtSeconds * 1000);
       Share share = planOptions.share(network);
       if (startAtSeconds == null && !share.equals(Share.ALL)) {
         throw Failure.usage("a share calls auctions that others open, so all need one --start-at");

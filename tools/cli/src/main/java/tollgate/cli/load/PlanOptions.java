@@ -1,17 +1,21 @@
 package tollgate.cli.load;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.load.drive.Regions;
+import tollgate.load.plan.Fill;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
 import tollgate.load.record.Share;
+import tollgate.load.workload.Workload;
 import tollgate.schema.NetworkFile;
 
 /** What a run sends, and which share of that is this process's. */
@@ -23,8 +27,8 @@ final class PlanOptions {
       description = "Deployments a second, over all parts and regions together.")
   int rate;
 
-  @Option(names = "--seconds", required = true, paramLabel = "S", description = "For how long.")
-  int seconds;
+  @Option(names = "--seconds", paramLabel = "S", description = "For how long.")
+  @Nullable Integer seconds;
 
   @Option(names = "--seed", required = true, paramLabel = "N", description = "Fixes the workload.")
   long seed;
@@ -47,7 +51,19 @@ final class PlanOptions {
   @Option(names = "--region", paramLabel = "NAME", description = "Sends only for users there.")
   @Nullable String region;
 
+  @Mixin LongevityOptions longevity;
+
   Schedule schedule() {
+    if (longevity.fill != null) {
+      if (seconds != null || warmUpSeconds != 0 || !laterSteps.isEmpty()) {
+        throw Failure.usage(
+            "--fill goes at one rate until it is done: leave out --seconds, --warm-up and --then");
+      }
+      return Fill.schedule(longevity.fill, rate);
+    }
+    if (seconds == null) {
+      throw Failure.usage("say for how long: --seconds S");
+    }
     List<Schedule.Step> steps = new ArrayList<>();
     if (warmUpSeconds != 0) {
       steps.add(new Schedule.Step(rate, warmUpSeconds));
@@ -60,12 +76,15 @@ final class PlanOptions {
     return new Schedule(steps);
   }
 
-  Plan plan(NetworkFile network) {
+  Plan plan(NetworkFile network, long startMs) throws IOException {
     int purses = network.funding().developmentPurses();
     if (purses == 0) {
       throw Failure.of("no-development-purses", "the workload needs a network that has some");
     }
-    return new Plan(seed, schedule(), new Population(purses, Regions.of(network).names().size()));
+    Schedule schedule = schedule();
+    long endMs = startMs + 1000L * schedule.seconds() + Workload.LIFETIME_MS;
+    Population population = new Population(purses, Regions.of(network).names().size());
+    return new Plan(seed, schedule, population, longevity.longevity(network, endMs));
   }
 
   Share share(NetworkFile network) {

@@ -41,7 +41,7 @@ final class ArgumentOptions {
     Map<String, String> given = given();
     List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
     for (String name : given.keySet()) {
-      if (!declared.contains(name)) {
+      if (!declared.contains(name) && !LedgerParameter.isNamed(name)) {
         throw Failure.usage("there is no parameter " + name + ". " + list(header));
       }
     }

@@ -2,8 +2,11 @@ package tollgate.load.audit;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import tollgate.codec.Hash;
 import tollgate.load.workload.Example;
@@ -13,7 +16,7 @@ import tollgate.protocol.Receipt;
 
 /** The money that went through one auction or lane, from the receipts of all who called it. */
 final class Escrow {
-  private static final Pattern LAST_WORD = Pattern.compile("\\(\"(sold|unsold|closed)\"");
+  private static final Pattern LAST_WORD = Pattern.compile("\\(\"(sold|unsold|closed|returned)\"");
   private static final Pattern OPENING_LABEL = Pattern.compile("(bid|post)/");
   private static final long OPEN = Long.MAX_VALUE;
 
@@ -90,6 +93,34 @@ final class Escrow {
    * order.
    */
   boolean paidRightfulWinner(Hash seller, long reserve) {
+    return isBestBid(reserve, bid -> List.of(new Amount(seller, bid.tokens())));
+  }
+
+  /** Whether an auction that is still open holds its best bid, and has given back all others. */
+  boolean holdsBestBid(long reserve) {
+    return isBestBid(reserve, _ -> List.of());
+  }
+
+  /**
+   * The same for one that opened before these receipts. It may have had a leader, who either still
+   * leads or got back less than the best bid.
+   */
+  boolean holdsBestBidOrEarlier() {
+    long best = offers.stream().mapToLong(offer -> offer.amount().tokens()).max().orElse(0);
+    return money.changes().isEmpty()
+        || offers.stream()
+            .map(Offer::amount)
+            .filter(bid -> bid.tokens() == best)
+            .anyMatch(
+                bid -> {
+                  Map<Hash, Long> rest = new HashMap<>(money.changes());
+                  rest.merge(bid.purse(), best, (a, b) -> a + b == 0 ? null : a + b);
+                  return rest.size() <= 1
+                      && rest.values().stream().allMatch(it -> it > 0 && it < best);
+                });
+  }
+
+  private boolean isBestBid(long reserve, Function<Amount, List<Amount>> credits) {
     Comparator<Offer> better =
         Comparator.comparingLong((Offer offer) -> offer.amount().tokens())
             .thenComparingLong(offer -> -offer.height());
@@ -103,7 +134,7 @@ final class Escrow {
         .filter(offer -> offer.height() <= closedAtHeight)
         .filter(offer -> bestInTime.stream().allMatch(best -> better.compare(offer, best) >= 0))
         .map(Offer::amount)
-        .map(bid -> new Net().move(List.of(bid), List.of(new Amount(seller, bid.tokens()))))
+        .map(bid -> new Net().move(List.of(bid), credits.apply(bid)))
         .anyMatch(money::equals);
   }
 }

@@ -2,6 +2,7 @@ package tollgate.load.audit;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,11 @@ final class EscrowCheck implements Check {
 
   @Override
   public void finish() {
+    Set<Escrow> judgedOld = new HashSet<>();
     for (Line.Sent sent : subject.run().sent()) {
-      if (sent.planned().action() instanceof Action.Opening opening) {
+      if (sent.planned().action() instanceof Action.OldBid) {
+        judgeOld(sent, judgedOld);
+      } else if (sent.planned().action() instanceof Action.Opening opening) {
         Escrow escrow = byDeployment.get(sent.id());
         if (escrow != null) {
           if (!escrow.neverOpened()) {
@@ -81,6 +85,27 @@ final class EscrowCheck implements Check {
             && !refused.contains(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
         }
+      }
+    }
+  }
+
+  private boolean holdsWhatItShould(Action.Opening opening, Escrow escrow) {
+    return switch (opening) {
+      case Action.OpenAuction auction -> escrow.holdsBestBid(auction.reserve());
+      case Action.OpenEscrow it ->
+          escrow.money().equals(new Net().move(subject.addressed(it.draws()), List.of()));
+      case Action.OpenLane _ -> true;
+    };
+  }
+
+  private void judgeOld(Line.Sent bid, Set<Escrow> judged) {
+    Escrow auction = byDeployment.get(bid.id());
+    if (auction != null && !auction.isClosed() && judged.add(auction)) {
+      findings.checked("oldAuctions", 1);
+      if (!auction.holdsBestBidOrEarlier()) {
+        findings.broke(
+            Promise.RIGHT_WINNER,
+            "the auction of " + subject.describe(bid.id()) + " has moved " + auction.money());
       }
     }
   }
@@ -122,6 +147,8 @@ final class EscrowCheck implements Check {
       findings.checked("stillOpen", 1);
       if (timeMs > dueMs + OVERDUE_MS) {
         findings.broke(Promise.RIGHT_WINNER, name + " has not closed");
+      } else if (!holdsWhatItShould(opening, escrow)) {
+        findings.broke(Promise.RIGHT_WINNER, name + " is open, and has moved " + escrow.money());
       }
     } else if (escrow.closedUnaskedBefore(dueMs)) {
       findings.broke(Promise.RIGHT_WINNER, name + " closed early");
@@ -132,8 +159,10 @@ final class EscrowCheck implements Check {
             Promise.RIGHT_WINNER, name + " did not go to its best bid: it moved " + escrow.money());
       }
     } else {
-      findings.checked("lanes", 1);
-      if (escrow.money().total() != 0) {
+      findings.checked(opening instanceof Action.OpenLane ? "lanes" : "escrows", 1);
+      if (opening instanceof Action.OpenLane
+          ? escrow.money().total() != 0
+          : !escrow.money().changes().isEmpty()) {
         findings.broke(
             Promise.BALANCES_MATCH, name + " closed with " + -escrow.money().total() + " unpaid");
       }

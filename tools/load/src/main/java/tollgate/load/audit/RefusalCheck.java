@@ -3,6 +3,7 @@ package tollgate.load.audit;
 import java.util.List;
 import java.util.OptionalLong;
 import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.Movements;
@@ -63,7 +64,8 @@ final class RefusalCheck implements Check {
       case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut));
       case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
       case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
-      case Refusal.ImportMissing it -> !escrows.isOpen(it.wanted().pin());
+      case Refusal.ImportMissing it ->
+          !escrows.isOpen(it.wanted().pin()) && !(sent.planned().action() instanceof Action.OldBid);
       case Refusal.NoRoom _ -> {
         findings.checked("refusedForRoom", 1);
         findings.couldNotCheck("that the validators had no room, which receipts do not show");

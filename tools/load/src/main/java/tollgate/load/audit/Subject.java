@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
+import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.record.Line;
 import tollgate.load.record.Run;
@@ -29,12 +30,14 @@ final class Subject {
     this.run = run;
     population = run.header().plan().population();
     answered = run.sent().stream().filter(sent -> sent.answer() != null).toList();
+    long endMs = 1000L * run.header().plan().schedule().seconds() + Plan.GRACE_MS;
     for (Line.Sent sent : run.sent()) {
       sentById.put(sent.id(), sent);
       if (sent.answer() != null) {
         lastAnswerHeight = Math.max(lastAnswerHeight, sent.answer().height());
       }
-      if (sent.planned().action() instanceof Action.Opening opening) {
+      if (sent.planned().action() instanceof Action.Opening opening
+          && opening.closesAtMs() <= endMs) {
         lastTimerMs = Math.max(lastTimerMs, run.header().startMs() + opening.closesAtMs());
       }
     }
@@ -65,7 +68,9 @@ final class Subject {
     return new Subject(new Run(run.header(), run.openings(), kept));
   }
 
-  /** Whether all answers lie at or below a checkpoint, and all timers were due by then. */
+  /**
+   * Whether all answers lie at or below a checkpoint, and the run's own timers were due by then.
+   */
   boolean isOverAt(Checkpoint checkpoint) {
     return checkpoint.height() >= lastAnswerHeight && checkpoint.timeMs() >= lastTimerMs;
   }

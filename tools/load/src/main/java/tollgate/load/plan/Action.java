@@ -16,6 +16,8 @@ import java.util.List;
   @JsonSubTypes.Type(Action.Settle.class),
   @JsonSubTypes.Type(Action.OpenAuction.class),
   @JsonSubTypes.Type(Action.Bid.class),
+  @JsonSubTypes.Type(Action.OldBid.class),
+  @JsonSubTypes.Type(Action.OpenEscrow.class),
   @JsonSubTypes.Type(Action.Close.class),
   @JsonSubTypes.Type(Action.OpenLane.class),
   @JsonSubTypes.Type(Action.Post.class),
@@ -109,6 +111,22 @@ public sealed interface Action {
     @Override
     public List<Sum> draws() {
       return List.of(new Sum(bidder, amount));
+    }
+  }
+
+  /** A bid on the auction that an earlier {@link Fill} opened under a sequence number. */
+  record OldBid(long lot, int bidder, long amount) implements Action {
+    @Override
+    public List<Sum> draws() {
+      return List.of(new Sum(bidder, amount));
+    }
+  }
+
+  /** No one confirms the delivery, so the pay goes back when it closes. */
+  record OpenEscrow(int shipper, int carrier, long amount, long closesAtMs) implements Opening {
+    @Override
+    public List<Sum> draws() {
+      return List.of(new Sum(shipper, amount));
     }
   }
 

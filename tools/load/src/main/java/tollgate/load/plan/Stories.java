@@ -21,7 +21,7 @@ final class Stories {
   static final int SPENDERS = 8;
 
   private static final long LAST_BID_MS = 250;
-  private static final long GRACE_MS = 2_000;
+  private static final long OLD_BID_MAX = 100_000;
 
   record Step(long dueMs, int user, int region, Action action) {}
 
@@ -51,6 +51,7 @@ final class Stories {
 
   private final Schedule schedule;
   private final Population population;
+  private final Longevity longevity;
   private final SplittableRandom random;
   private final long endMs;
   private final Skew users;
@@ -63,6 +64,7 @@ final class Stories {
   Stories(Plan plan, SplittableRandom random) {
     this.schedule = plan.schedule();
     this.population = plan.population();
+    this.longevity = plan.longevityOrNone();
     this.random = random;
     endMs = schedule.seconds() * 1000L;
     laneCount = Math.clamp(schedule.rateAt(0) / 25, 1, LANES_MAX);
@@ -76,7 +78,7 @@ final class Stories {
     int user = users.draw(random);
     if (sequence < laneCount) {
       lanesKnownAtMs = nowMs + NEWS_MS;
-      return List.of(step(nowMs, user, new Action.OpenLane(endMs + GRACE_MS)));
+      return List.of(step(nowMs, user, new Action.OpenLane(endMs + Plan.GRACE_MS)));
     }
     return switch (Story.draw(random)) {
       case AUCTION ->
@@ -91,19 +93,22 @@ final class Stories {
   }
 
   private List<Step> auction(long sequence, long nowMs, int seller) {
-    long endsAtMs = Math.min(endMs, nowMs + random.nextLong(AUCTION_MS_MIN, AUCTION_MS_MAX));
-    boolean sellerCloses = random.nextBoolean();
+    long endsAtMs =
+        longevity.lastsSeconds() > 0
+            ? nowMs + 1000L * longevity.lastsSeconds()
+            : Math.min(endMs, nowMs + random.nextLong(AUCTION_MS_MIN, AUCTION_MS_MAX));
+    boolean sellerCloses = random.nextBoolean() && endsAtMs <= endMs;
     long reserve = random.nextLong(100, 1_000);
-    long timerMs = sellerCloses ? endsAtMs + GRACE_MS : endsAtMs;
+    long timerMs = sellerCloses ? endsAtMs + Plan.GRACE_MS : endsAtMs;
     List<Step> story = new ArrayList<>();
     story.add(step(nowMs, seller, new Action.OpenAuction(purseOf(seller), reserve, timerMs)));
     long price = reserve;
-    for (long dueMs : bidTimesMs(nowMs + NEWS_MS, endsAtMs - LAST_BID_MS)) {
+    for (long dueMs : bidTimesMs(nowMs + NEWS_MS, endsAtMs)) {
       // Bidders act on old news, so some offer less than the bid that leads.
       long amount = price + random.nextLong(-10, 30);
       price = Math.max(price, amount);
       int bidder = users.draw(random);
-      story.add(step(dueMs, bidder, new Action.Bid(sequence, purseOf(bidder), amount)));
+      story.add(step(dueMs, bidder, bid(sequence, purseOf(bidder), amount)));
     }
     if (sellerCloses) {
       story.add(step(endsAtMs, seller, new Action.Close(sequence)));
@@ -111,8 +116,24 @@ final class Stories {
     return story;
   }
 
-  /** A heavy-tailed number of bids, half of which come in the last eighth of the time. */
-  private long[] bidTimesMs(long firstMs, long lastMs) {
+  /** Some go to old auctions instead, with amounts that often lead and sometimes do not. */
+  private Action bid(long auction, int bidder, long amount) {
+    Longevity.Old old = longevity.old();
+    if (old == null || random.nextInt(100) >= old.percent()) {
+      return new Action.Bid(auction, bidder, amount);
+    }
+    long lot = new Fill(old.plan()).anyAuction(random);
+    return new Action.OldBid(lot, bidder, random.nextLong(Fill.RESERVE_MAX, OLD_BID_MAX));
+  }
+
+  /**
+   * A heavy-tailed number of bids, half of which come in the last eighth of the time. An auction
+   * that outlasts the run gets them early, so that the run's mix stays as it is.
+   */
+  private long[] bidTimesMs(long firstMs, long endsAtMs) {
+    long lastMs =
+        (endsAtMs <= endMs ? endsAtMs : Math.min(endMs, firstMs + AUCTION_MS_MAX / 2))
+            - LAST_BID_MS;
     int most = Math.clamp(schedule.rateAt(firstMs / 1000) / 2, 4, BIDS_MAX);
     double pareto = 4 / StrictMath.pow(1 - random.nextDouble(), 1 / 1.4) - 3;
     return random

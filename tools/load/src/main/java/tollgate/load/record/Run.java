@@ -44,8 +44,12 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
     return merged;
   }
 
-  private static Run read(Path file) throws IOException {
-    List<Line> lines = linesOf(file);
+  /** Reads only the first line of a record. */
+  public static Line.Header readHeader(Path file) throws IOException {
+    return headerOf(file, linesOf(file, 1));
+  }
+
+  private static Line.Header headerOf(Path file, List<Line> lines) {
     if (lines.isEmpty() || !(lines.getFirst() instanceof Line.Header header)) {
       throw new MalformedException(file + " is not the record of a run: it has no header");
     }
@@ -54,6 +58,12 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
           "%s has version %d, but this release reads version %d"
               .formatted(file, header.version(), Line.VERSION));
     }
+    return header;
+  }
+
+  private static Run read(Path file) throws IOException {
+    List<Line> lines = linesOf(file, Integer.MAX_VALUE);
+    Line.Header header = headerOf(file, lines);
     List<Line.Sent> sent = all(Line.Sent.class, lines);
     if (!lines.getLast().equals(new Line.End(sent.size()))) {
       throw new MalformedException(file + " lacks lines: its run was cut short, or it was edited");
@@ -66,10 +76,12 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
     return new Run(header, all(Line.Opening.class, lines), sent);
   }
 
-  private static List<Line> linesOf(Path file) throws IOException {
+  private static List<Line> linesOf(Path file, int countMax) throws IOException {
     List<Line> lines = new ArrayList<>();
     try (BufferedReader in = Files.newBufferedReader(file)) {
-      for (String text = in.readLine(); text != null; text = in.readLine()) {
+      for (String text = in.readLine();
+          text != null && lines.size() < countMax;
+          text = in.readLine()) {
         boolean marked = lines.isEmpty() && text.startsWith(BYTE_ORDER_MARK);
         if (!text.isBlank()) {
           Line line = RecordJson.READER.readValue(marked ? text.substring(1) : text);

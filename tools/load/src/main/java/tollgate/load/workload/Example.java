@@ -31,7 +31,6 @@ public enum Example {
   SETTLEMENT,
   PAYOUT,
   TRANSFER,
-  OPEN_PURSE,
   SPONSOR,
   QUOTE,
 

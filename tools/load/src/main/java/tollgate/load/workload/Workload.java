@@ -7,10 +7,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.load.plan.Action;
+import tollgate.load.plan.Fill;
+import tollgate.load.plan.Longevity;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Planned;
 import tollgate.load.plan.Population;
@@ -27,15 +30,6 @@ public final class Workload implements Iterable<Order> {
   /** How long after its scheduled moment a deployment may still be accepted. */
   public static final long LIFETIME_MS = 30_000;
 
-  /** The room that each lane books: some 150 loads. */
-  private static final long LANE_ROOM_BYTES = 512 * 1024;
-
-  /**
-   * A user's main purse holds only fuel, and what it opens closes within the run. So it would
-   * rather have all of that purse held than be refused.
-   */
-  private static final long DEPOSIT_MAX = DevelopmentPurses.BALANCE;
-
   /** The programs that it deploys. */
   public static final List<Example> PROGRAMS =
       List.of(
@@ -45,6 +39,7 @@ public final class Workload implements Iterable<Order> {
           Example.AUCTION,
           Example.BID,
           Example.CLOSE,
+          Example.ESCROW,
           Example.BOARD,
           Example.BOARD_POST_LOAD,
           Example.BOARD_CLAIM_LOAD,
@@ -55,6 +50,7 @@ public final class Workload implements Iterable<Order> {
   private final Domain domain;
   private final long startMs;
   private final long runTag;
+  private final @Nullable Workload old;
 
   public Workload(Plan plan, Domain domain, long startMs) {
     this.plan = plan;
@@ -62,6 +58,8 @@ public final class Workload implements Iterable<Order> {
     this.domain = domain;
     this.startMs = startMs;
     runTag = new Encoder().signed(plan.seed()).nat(startMs).digest().w0() >>> 16;
+    Longevity.Old filled = plan.longevityOrNone().old();
+    old = filled == null ? null : new Workload(filled.plan(), domain, filled.startMs());
   }
 
   public static Window window(long atMs) {
@@ -104,11 +102,22 @@ public final class Workload implements Iterable<Order> {
     Order.Callee callee =
         planned.action() instanceof Action.Call call ? opened.get(call.opening()) : null;
     Order order = new Order(planned, startMs + planned.atMs(), callee);
-    if (planned.action() instanceof Action.Opening) {
-      Hash publisher = address(population.fuelPurse(planned.user()));
-      opened.put(planned.sequence(), new Order.Callee(publisher, intent(order).id()));
+    if (planned.action() instanceof Action.Opening && !plan.longevityOrNone().fills()) {
+      opened.put(planned.sequence(), calleeOf(order));
     }
     return order;
+  }
+
+  private Order.Callee calleeOf(Order opening) {
+    Hash publisher = address(population.fuelPurse(opening.planned().user()));
+    return new Order.Callee(publisher, intent(opening).id());
+  }
+
+  /** The name that takes bids for one of this fill's auctions. */
+  private Import bidsFor(long lot) {
+    Planned planned = new Fill(plan).at(lot);
+    Order.Callee callee = calleeOf(new Order(planned, startMs + planned.atMs(), null));
+    return new Import(callee.publisher(), "bid/" + name(lot), callee.deployment());
   }
 
   private Invocation invocation(Order order) {
@@ -120,22 +129,33 @@ public final class Workload implements Iterable<Order> {
               .arguments(
                   it.deposits().stream()
                       .map(row -> Invocation.tuple(address(row.purse()), row.tokens()))
-                      .toList(),
-                  DEPOSIT_MAX);
+                      .toList());
       case Action.Settle it ->
           signFor(it.broker(), run(Example.SETTLEMENT, order))
               .arguments(it.freight(), it.commission(), address(it.broker()));
       case Action.OpenAuction it ->
           run(Example.AUCTION, order)
-              .arguments(
-                  own, address(it.seller()), it.reserve(), startMs + it.closesAtMs(), DEPOSIT_MAX);
+              .arguments(own, address(it.seller()), it.reserve(), startMs + it.closesAtMs());
       case Action.Bid it ->
           call(Example.BID, "bid/", order, it).arguments(name(it.opening()), it.amount());
+      case Action.OldBid it -> {
+        Workload fill = Objects.requireNonNull(old);
+        yield run(Example.BID, order)
+            .importing(fill.bidsFor(it.lot()))
+            .arguments(fill.name(it.lot()), it.amount());
+      }
+      case Action.OpenEscrow it ->
+          run(Example.ESCROW, order)
+              .arguments(
+                  own,
+                  address(population.fuelPurse(order.planned().user())),
+                  address(it.carrier()),
+                  it.amount(),
+                  startMs + it.closesAtMs());
       case Action.Close it ->
           call(Example.CLOSE, "close/", order, it).arguments(name(it.opening()));
       case Action.OpenLane it ->
-          run(Example.BOARD, order)
-              .arguments(own, startMs + it.closesAtMs(), LANE_ROOM_BYTES, DEPOSIT_MAX);
+          run(Example.BOARD, order).arguments(own, startMs + it.closesAtMs());
       case Action.Post it ->
           call(Example.BOARD_POST_LOAD, "post/", order, it)
               .arguments(name(it.opening()), own, it.price());

@@ -64,7 +64,8 @@ class AuditTest {
 
   @Test
   void aValidatorThatIsDownOrBehindBreaksNoPromise() throws IOException {
-    Rehearsed behind = new Rehearsed(TRUE.planned(), TRUE.cuts().subList(0, 9), TRUE.closing());
+    Rehearsed behind =
+        new Rehearsed(TRUE.start(), TRUE.planned(), TRUE.cuts().subList(0, 9), TRUE.closing());
     Witness down = answering("height", () -> raise(new IOException("refused")));
     AuditResult result = audit(RECORD, down, TRUE, behind, TRUE);
     assertThat(result.violations()).isEmpty();
@@ -348,7 +349,7 @@ class AuditTest {
         receipt.movements().credits().stream().map(it -> new Amount(THIEF, it.tokens())).toList());
   }
 
-  private static Receipt crediting(Receipt receipt, List<Amount> credits) {
+  static Receipt crediting(Receipt receipt, List<Amount> credits) {
     return with(receipt, "movements", with(receipt.movements(), "credits", credits));
   }
 

@@ -33,7 +33,8 @@ import tollgate.state.Applied;
  *
  * @param cuts from height 0
  */
-record Rehearsed(Map<Hash, Planned> planned, List<Witness.Cut> cuts, Map<Hash, Long> closing)
+record Rehearsed(
+    Start start, Map<Hash, Planned> planned, List<Witness.Cut> cuts, Map<Hash, Long> closing)
     implements Witness {
   static final Population POPULATION = new Population(Desk.PURSES, 4);
   private static final Plan PLAN = new Plan(3, Schedule.steady(250, 8), POPULATION);
@@ -42,13 +43,28 @@ record Rehearsed(Map<Hash, Planned> planned, List<Witness.Cut> cuts, Map<Hash, L
   private static final List<Integer> PURSES =
       IntStream.range(0, POPULATION.purses().size()).boxed().toList();
 
+  /** What was run, and how the network stood before. */
+  record Start(Plan plan, long atMs, long height, List<Long> balances) {}
+
   static Rehearsed workload() {
+    return of(PLAN);
+  }
+
+  /** Runs plans 20 s apart, from {@link Desk#START_MS}. Its record is that of the last. */
+  static Rehearsed of(Plan... plans) {
     Desk desk = new Desk();
-    Workload workload = new Workload(PLAN, Desk.DOMAIN, Desk.START_MS);
+    List<Cut> cuts = new ArrayList<>(List.of(new Cut(desk.ledger().checkpoint(), List.of())));
+    return Stream.of(plans).map(plan -> run(plan, desk, cuts)).toList().getLast();
+  }
+
+  private static Rehearsed run(Plan plan, Desk desk, List<Cut> cuts) {
+    List<Long> balances =
+        PURSES.stream().map(it -> desk.ledger().balance(POPULATION.purse(it).address())).toList();
+    Start start = new Start(plan, desk.nowMs(), desk.ledger().checkpoint().height(), balances);
+    Workload workload = new Workload(plan, Desk.DOMAIN, start.atMs());
     List<Order> orders = new ArrayList<>(workload.orders().toList());
     Map<Hash, Planned> planned = new HashMap<>();
-    List<Cut> cuts = new ArrayList<>(List.of(new Cut(desk.ledger().checkpoint(), List.of())));
-    while (desk.nowMs() < Desk.START_MS + 20_000) {
+    while (desk.nowMs() < start.atMs() + 20_000) {
       List<Deployment> arrived = new ArrayList<>();
       while (!orders.isEmpty() && orders.getFirst().atMs() + TRAVEL_MS < desk.nowMs() + CUT_MS) {
         arrived.add(workload.sign(orders.getFirst()));
@@ -61,25 +77,29 @@ record Rehearsed(Map<Hash, Planned> planned, List<Witness.Cut> cuts, Map<Hash, L
     PURSES.stream()
         .map(purse -> POPULATION.purse(purse).address())
         .forEach(address -> closing.put(address, desk.ledger().balance(address)));
-    return new Rehearsed(planned, cuts, closing);
+    return new Rehearsed(start, planned, cuts, closing);
   }
 
   /** What a process that sent one share would have recorded. */
   Run record(Share share) {
     Map<Hash, Line.Sent> sent = new HashMap<>();
     receipts()
-        .filter(receipt -> receipt.status().isFinal() && share.holds(planned.get(receipt.id())))
+        .filter(
+            receipt ->
+                receipt.status().isFinal()
+                    && receipt.height() > start.height()
+                    && share.holds(planned.get(receipt.id())))
         .forEach(
             receipt -> {
               Answer answer = Answer.of(receipt, TRAVEL_MS, 0, 1);
               Hash id = receipt.id();
               sent.putIfAbsent(id, new Line.Sent(id, planned.get(id), 0, answer, null));
             });
-    var genesis = POPULATION.purses().balances().stream().map(amount -> amount.tokens()).toList();
     List<String> regions = List.of("a", "b", "c", "d");
     return new Run(
-        new Line.Header(Line.VERSION, Hash.ZERO, PLAN, Desk.START_MS, 0, 0, regions, share),
-        List.of(new Line.Opening(0, PURSES, genesis)),
+        new Line.Header(
+            Line.VERSION, Hash.ZERO, start.plan(), start.atMs(), start.height(), 0, regions, share),
+        List.of(new Line.Opening(start.height(), PURSES, start.balances())),
         List.copyOf(sent.values()));
   }
 
@@ -107,7 +127,7 @@ record Rehearsed(Map<Hash, Planned> planned, List<Witness.Cut> cuts, Map<Hash, L
               own.supply());
       changed.add(new Cut(linked, cut.receipts()));
     }
-    return new Rehearsed(planned, changed, closing);
+    return new Rehearsed(start, planned, changed, closing);
   }
 
   Rehearsed replacing(Receipt old, Receipt... instead) {

@@ -25,7 +25,7 @@ class AuctionTest {
   private final Receipt auction =
       exchange.run(
           by(SELLER, Example.AUCTION)
-              .arguments("7", wallet(SELLER).address(), 100, exchange.inMs(10_000), 0));
+              .arguments("7", wallet(SELLER).address(), 100, exchange.inMs(10_000)));
 
   @Test
   void closesByItselfAndTheHighestBidPays() {

@@ -24,12 +24,7 @@ class EscrowTest {
       exchange.run(
           by(SHIPPER, Example.ESCROW)
               .arguments(
-                  "9",
-                  identity(CONSIGNEE),
-                  wallet(CARRIER).address(),
-                  800,
-                  exchange.inMs(10_000),
-                  0)
+                  "9", identity(CONSIGNEE), wallet(CARRIER).address(), 800, exchange.inMs(10_000))
               .purse(wallet(SHIPPER)));
 
   @Test

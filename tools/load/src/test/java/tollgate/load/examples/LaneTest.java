@@ -20,7 +20,7 @@ class LaneTest {
 
   private final Exchange exchange = new Exchange();
   private final Receipt lane =
-      exchange.run(by(0, Example.LANE).arguments("A1", exchange.inMs(10_000), 0, 0));
+      exchange.run(by(0, Example.LANE).arguments("A1", exchange.inMs(10_000)));
 
   @Test
   void carriersTakeTheOldestLoadFirst() {

@@ -102,6 +102,6 @@ class PaymentsTest {
   }
 
   private static Invocation payout(List<?> rows) {
-    return by(0, Example.PAYOUT).arguments(rows, 0).purse(wallet(0));
+    return by(0, Example.PAYOUT).arguments(rows).purse(wallet(0));
   }
 }

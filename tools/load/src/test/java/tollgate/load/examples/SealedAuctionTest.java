@@ -25,12 +25,7 @@ class SealedAuctionTest {
       exchange.run(
           by(SELLER, Example.SEALED_AUCTION)
               .arguments(
-                  "7",
-                  wallet(SELLER).address(),
-                  exchange.inMs(5_000),
-                  exchange.inMs(10_000),
-                  6_000_000,
-                  0));
+                  "7", wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(10_000)));
 
   @Test
   void theHighestOpenedBidPaysAndOneThatIsNotOpenedForfeitsATenth() {

@@ -21,7 +21,7 @@ class SponsorTest {
   private final Receipt service =
       exchange.run(
           by(SPONSOR, Example.SPONSOR)
-              .arguments("miles", 3_000, 1_000, exchange.inMs(10_000), 0)
+              .arguments("miles", 3_000, 1_000, exchange.inMs(10_000))
               .purse(wallet(SPONSOR)));
 
   @Test

@@ -9,7 +9,6 @@ import tollgate.load.Desk;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
-import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 
@@ -17,14 +16,10 @@ class WorkloadTest {
   private static final Plan PLAN =
       new Plan(3, Schedule.steady(250, 4), new Population(Desk.PURSES, 4));
 
-  private static final long SQUAT_BYTES = 10 << 20;
-  private static final long CROWDED_BYTES = 180 << 20;
-
   private final Desk desk = new Desk();
 
   @Test
-  void inACrowdedRoomItPaysDepositsAndIsNotRefused() {
-    crowd();
+  void itPaysDepositsAndIsNotRefusedRoom() {
     Workload workload = new Workload(PLAN, Desk.DOMAIN, desk.nowMs());
     List<Receipt> receipts = new ArrayList<>();
     for (Order order : workload) {
@@ -38,14 +33,5 @@ class WorkloadTest {
             Example.AUCTION.program().hash(),
             Example.BOARD.program().hash(),
             Example.PAYOUT.program().hash());
-  }
-
-  private void crowd() {
-    for (int user = 0; user < CROWDED_BYTES / SQUAT_BYTES; user++) {
-      Invocation idleLane =
-          new Invocation(Example.BOARD.program(), DevelopmentPurses.key(user))
-              .arguments("idle", Long.MAX_VALUE, SQUAT_BYTES, Long.MAX_VALUE);
-      desk.cut(1, List.of(idleLane.sign(Desk.DOMAIN, Workload.window(desk.nowMs()), 0)));
-    }
   }
 }
