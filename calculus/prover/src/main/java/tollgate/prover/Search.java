@@ -25,6 +25,7 @@ import tollgate.kernel.check.Verdict;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.flow.Boxes;
 import tollgate.prover.flow.CallerFaults;
 import tollgate.prover.flow.CertainFaults;
 import tollgate.prover.flow.Flow;
@@ -67,6 +68,7 @@ final class Search {
   private final Linker linker;
   private Rewrites rewrites = new Rewrites();
   private Set<Tactic> tactics = Set.of();
+  private boolean usesBoxes;
   private Flow flow;
 
   /** Of the last flow whose tolls were sought. */
@@ -82,7 +84,7 @@ final class Search {
   }
 
   Proof run() {
-    Found found = find();
+    Found found = findWithBoxesIfNeeded();
     if (!options.allowsFaults()) {
       Tolls.Solution solution = found.solution();
       CertainFaults.check(found.flow(), found.routes(), solution::shape);
@@ -103,6 +105,23 @@ final class Search {
       Linear fuel = solution.fuel();
       long unwrapping = Steps.unwrap(proof.program().bytes().length);
       return new Linear(Math.addExact(fuel.constant(), unwrapping), fuel.terms());
+    }
+  }
+
+  private Found findWithBoxesIfNeeded() {
+    try {
+      return find();
+    } catch (Objection objection) {
+      if (!Boxes.mayHelp(objection)) {
+        throw objection;
+      }
+      usesBoxes = true;
+      rewrites = new Rewrites();
+      flow = lower();
+      if (!flow.draft().variables().hasBoxes()) {
+        throw objection;
+      }
+      return find();
     }
   }
 
@@ -189,7 +208,8 @@ final class Search {
         }
       }
       if (!hasNews) {
-        return tactics.contains(COUNTDOWNS) ? withCountdowns(found) : found;
+        Flow boxed = usesBoxes ? Boxes.add(found, linker.types) : found;
+        return tactics.contains(COUNTDOWNS) ? withCountdowns(boxed) : boxed;
       }
     }
   }
@@ -262,8 +282,9 @@ final class Search {
 
   /** A program has the first version that can hold it, so that more networks take it. */
   private VerifiedProgram check(Program program) {
-    boolean hasFormulas = !program.header().formulas().isEmpty();
-    Verdict verdict = hasFormulas ? null : Checker.check(encode(program));
+    // Under the rules that the first version may run on, a box that is out of reach stays full.
+    boolean needsSecond = usesBoxes || !program.header().formulas().isEmpty();
+    Verdict verdict = needsSecond ? null : Checker.check(encode(program));
     if (verdict == null
         || (verdict instanceof Refusal first && first.cause() == Refusal.Cause.MALFORMED)) {
       verdict =
@@ -300,9 +321,7 @@ final class Search {
               "stack-misuse",
               refusal.at(),
               refusal.message(),
-              refusal.message().contains("plain value")
-                  ? "A collection cannot hold a stack. Keep one message for each entry, with its key first: `escrows!(id, s)`. Take one out with `for (@=id, @s <- escrows) { ... } until now() else { ... }`, which costs the same however many there are."
-                  : "A stack is used at most once on a path, travels only as a whole field of a message, and reaches a contract only in a message.");
+              "A stack is used at most once on a path, is no plain value to compare or print, and reaches a contract only in a message.");
       case MALFORMED, LIMIT, OVERFLOW ->
           new Objection(
               "too-large",

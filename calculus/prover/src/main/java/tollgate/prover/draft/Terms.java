@@ -203,6 +203,12 @@ public final class Terms {
     };
   }
 
+  public static List<Integer> binders(Pattern pattern) {
+    return pattern instanceof Pattern.Bind bind
+        ? List.of(bind.slot())
+        : children(pattern).stream().flatMap(it -> binders(it).stream()).toList();
+  }
+
   /** The variables that a pattern binds to the whole value. */
   public static List<Integer> wholeBinders(Pattern pattern) {
     if (pattern instanceof Pattern.And both) {

@@ -14,12 +14,31 @@ public final class Variables {
   private final List<Variable> all = new ArrayList<>();
   private final Map<Integer, Sort> declared = new HashMap<>();
   private final BitSet countdowns = new BitSet();
+  private final BitSet boxes = new BitSet();
   private final Map<Integer, Long> offers = new HashMap<>();
 
   /** A variable that the source does not have, for the turns that a loop has left. */
   public int addCountdown(int at) {
     countdowns.set(count());
     return add("turns left", at);
+  }
+
+  /** A variable that the source does not have, for a name that keeps a collection's stack. */
+  public int addBox(int at) {
+    boxes.set(count());
+    return add("a stack in a collection", at);
+  }
+
+  public boolean isBox(int variable) {
+    return boxes.get(variable);
+  }
+
+  public boolean hasBoxes() {
+    return !boxes.isEmpty();
+  }
+
+  public void forgetStack(int variable) {
+    declared.remove(variable, Sort.Basic.STACK);
   }
 
   public boolean isCountdown(int variable) {

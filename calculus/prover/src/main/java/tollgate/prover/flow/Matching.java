@@ -21,6 +21,7 @@ final class Matching {
   /** Those of the values that may match, as far as the top of the pattern tells. */
   Set<Value> admitted(Pattern pattern, Set<Value> values) {
     return switch (pattern) {
+      case Pattern.Bind bind when variables.isBox(bind.slot()) -> boxes(values);
       case Pattern.Bind bind -> Store.narrow(values, Kind.of(variables.declared(bind.slot())));
       case Pattern.Type type -> Store.narrow(values, Kind.valueOf(type.name()));
       case Pattern.And both -> admitted(both.right(), admitted(both.left(), values));
@@ -41,6 +42,13 @@ final class Matching {
       }
       default -> values;
     };
+  }
+
+  /** Opening anything else as a box faults. */
+  private Set<Value> boxes(Set<Value> values) {
+    Set<Value> boxes = new LinkedHashSet<>(values);
+    boxes.removeIf(it -> !(it instanceof Value.Name name && variables.isBox(name.variable())));
+    return boxes;
   }
 
   private boolean fits(Pattern.Compound pattern, Value value) {

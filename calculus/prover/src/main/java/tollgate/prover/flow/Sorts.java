@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -32,6 +33,7 @@ public final class Sorts {
   private final Routes routes;
   private final Variables variables;
   private final BitSet stacks = new BitSet();
+  private boolean isStrict = true;
 
   private Sorts(Flow flow, Routes routes) {
     this.flow = flow;
@@ -64,6 +66,16 @@ public final class Sorts {
         sorts.adopt(route, price);
       }
     }
+  }
+
+  /** Which expressions are stacks, in a draft whose stack fields may yet be sent other things. */
+  static Predicate<Expr> stacks(Flow flow, Routes routes, Map<Integer, ChannelType> imports) {
+    Sorts sorts = new Sorts(flow, routes);
+    sorts.isStrict = false;
+    imports.forEach(sorts::adoptImport);
+    routes.all().forEach(sorts::adoptDeclarations);
+    sorts.findStacks();
+    return sorts::isStack;
   }
 
   private void adoptImport(int variable, ChannelType type) {
@@ -178,7 +190,7 @@ public final class Sorts {
         for (Proc.Bind bind : route.binds()) {
           Terms.wholeBinders(bind.patterns().get(i)).forEach(stacks::set);
         }
-        for (Proc.Send send : route.sends) {
+        for (Proc.Send send : isStrict ? route.sends : List.<Proc.Send>of()) {
           requireStack(route, send, i);
         }
       } else {

@@ -67,8 +67,7 @@ final class Columns {
   }
 
   private static boolean binds(Pattern pattern) {
-    return pattern instanceof Pattern.Bind
-        || Terms.children(pattern).stream().anyMatch(Columns::binds);
+    return !Terms.binders(pattern).isEmpty();
   }
 
   private static Pattern withoutBinders(Pattern pattern) {
