@@ -10,6 +10,7 @@ import { ApiError } from "./problem.js";
 import { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
+import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
 import { Sweep } from "./sweep.js";
 import { toAddress } from "./text.js";
 
@@ -192,6 +193,17 @@ export class Client {
         .hash();
       return { publisher: toAddress(name.publisher), label: name.label, pin };
     });
+  }
+
+  /** A page of the state of the contract that publishes a name, by one validator's word. */
+  async state(name: Name, query: StateQuery = {}): Promise<ContractState> {
+    const request = {
+      path: `${pathOf(name)}/state?${queryText(query)}`,
+      accept: "application/json",
+    };
+    return this.#read(async (peer, signal) =>
+      readState(parseJson(await peer.fetch(request, signal))),
+    );
   }
 
   /**

@@ -15,6 +15,7 @@ export { ApiError, type ErrorCode } from "./problem.js";
 export { type Call, Program, type Sort } from "./program.js";
 export { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
 export { hasEarlier, type Run } from "./run.js";
+export type { ContractState, Field, StateQuery } from "./state.js";
 export { Purse } from "./purse.js";
 export {
   type Amount,

@@ -53,6 +53,26 @@ export class Json {
     return number;
   }
 
+  /** The first field's name, if this is an object. */
+  tag(): string | undefined {
+    const { value } = this;
+    return typeof value === "object" && value !== null && !Array.isArray(value)
+      ? Object.keys(value)[0]
+      : undefined;
+  }
+
+  /** Null, a boolean or text as it is, or else a list. */
+  plain<T>(readItem: (item: Json) => T): null | boolean | string | T[] {
+    const { value } = this;
+    return value === null || typeof value === "boolean" || typeof value === "string"
+      ? value
+      : this.list().map(readItem);
+  }
+
+  bigint(): bigint {
+    return this.#textAs("a whole number in digits", BigInt);
+  }
+
   hash(): Hash {
     return this.#textAs("a hash", checkHash);
   }

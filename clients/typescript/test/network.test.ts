@@ -202,6 +202,38 @@ test("a user's text forges no field of an event, and no kind passes for another"
   assert.deepEqual(output, ['("L1", 900000, "x\\", 10, 10, , [], `a`b`, -9223372036854775808)']);
 });
 
+test("a contract's state is read as data, by key and in pages, and by the command line", async () => {
+  const source = `param key: Any
+    new take, rows in { publish take as "rows" | rows!(key, draw(payer, 9)) | rows!("other", ()) |
+      contract take() = { for (@_, @stack <- rows) { Nil } until now() else { Nil } } }`;
+  const table = await net.build("rows", net.write("rows.rho", source));
+  const key = {
+    tuple: [2n ** 60n + 1n, "a+b &", Uint8Array.of(1), { map: [[null, [true]]] }],
+  } as const;
+  const { id, height: minHeight } = await net.deploy(table, { signers: [bob], arguments: { key } });
+  const name = { publisher: addressOf(bob), label: "rows" };
+
+  const found = await net.client.state(name, { channel: "rows", key, minHeight });
+  assert.equal(found.deployment, id);
+  assert.deepEqual(found.messages, [{ channel: "rows", fields: [key, { tokens: 9n }] }]);
+  const { cursor } = await net.client.state(name, { limit: 1, minHeight });
+  const rest = await net.client.state(name, { cursor, minHeight });
+  assert.deepEqual(
+    [rest.messages.map(({ fields }) => fields[0]), rest.cursor],
+    [["other"], undefined],
+  );
+  const printed = await net.run(
+    "state",
+    "dev:1",
+    "rows",
+    "--key",
+    '"other"',
+    "--min-height",
+    String(minHeight),
+  );
+  assert.match(printed, /rows +"other", 0 tokens/);
+});
+
 test("every movement and event of a run over several cuts is found from its receipt", async () => {
   const source = `param n: Nat
     new c in { emit("first") | c!(n) | contract c(@i) = { if (i > 0) { c!(i - 1) } else { emit("last") } } }`;

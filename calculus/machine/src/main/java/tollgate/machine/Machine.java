@@ -184,6 +184,12 @@ public final class Machine {
     return Holding.find(purse, held(purse), countMax, state);
   }
 
+  /** A page of the state of the deployment that publishes a name, if one does. */
+  public Optional<Contents> contents(Hash publisher, String label, Contents.Query query) {
+    return Optional.ofNullable(state.directory().published(publisher, label))
+        .map(found -> new Inspection(state.space(), found.name(), query).read());
+  }
+
   public Outcome.Totals totals() {
     Counters counters = state.counters();
     return new Outcome.Totals(state.heldTokens(), counters.spent(), counters.reductions());

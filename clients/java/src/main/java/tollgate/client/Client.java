@@ -16,6 +16,7 @@ import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
+import tollgate.schema.ContractState;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
 
@@ -112,6 +113,11 @@ public final class Client implements AutoCloseable {
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */
   public CompletableFuture<CertifiedBalance> balance(Hash address, long minHeight) {
     return read(validator -> validator.balance(address, minHeight));
+  }
+
+  /** See {@link ValidatorApi#state}. Pass a receipt's height to see its effects. */
+  public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
+    return read(validator -> validator.state(query, minHeight));
   }
 
   /** See {@link ValidatorApi#news}. */

@@ -24,6 +24,7 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Balances;
+import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
@@ -146,6 +147,11 @@ public final class ValidatorApi {
                     json.get("deployment").hash(),
                     typeOf(json.get("type")),
                     json.find("code").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY)));
+  }
+
+  /** A page of a contract's state, by this validator's word. */
+  public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
+    return json(Call.get(query.target(minHeight))).thenApply(ContractState::fromJson);
   }
 
   /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */

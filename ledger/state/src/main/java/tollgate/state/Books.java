@@ -12,6 +12,7 @@ import tollgate.kernel.Tariff;
 import tollgate.machine.Accepted;
 import tollgate.machine.Budget;
 import tollgate.machine.Census;
+import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
@@ -77,6 +78,11 @@ record Books(
   public Optional<PublishedName> publishedName(Name name) {
     return published(name)
         .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+  }
+
+  @Override
+  public Optional<Contents> contents(Name name, Contents.Query query) {
+    return machine.contents(name.publisher(), name.label(), query);
   }
 
   @Override

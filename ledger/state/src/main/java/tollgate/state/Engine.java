@@ -8,6 +8,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.machine.Census;
+import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -41,6 +42,11 @@ public interface Engine {
   Census census();
 
   long keptBytes();
+
+  /** Rules 3 shows none. */
+  default Optional<Contents> contents(Name name, Contents.Query query) {
+    return Optional.empty();
+  }
 
   /** Rules 3 had no one price. */
   default Optional<StorageUse> storageUse() {

@@ -12,6 +12,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Census;
+import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
@@ -164,6 +165,11 @@ public final class Ledger {
 
   public Optional<PublishedName> published(Name name) {
     return engine().publishedName(name);
+  }
+
+  /** A page of the state of the deployment that publishes a name. */
+  public Optional<Contents> contents(Name name, Contents.Query query) {
+    return engine().contents(name, query);
   }
 
   /** The tokens in terms whose home is this purse. */

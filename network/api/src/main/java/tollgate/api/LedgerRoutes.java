@@ -14,15 +14,18 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.Domain;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.CertifiedBalance;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Name;
@@ -33,6 +36,7 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.Interfaces;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
@@ -47,6 +51,7 @@ import tollgate.validator.answer.Reading;
 final class LedgerRoutes {
   private static final int HOLDINGS_MAX = 100;
   private static final long LOOKUP_MICROS = 10;
+  private static final long STATE_MICROS = 500;
   private static final long DRY_RUN_MICROS = 5_000;
 
   private record Purse(BalanceProof proof, long held, List<Holding> holdings) {}
@@ -70,6 +75,7 @@ final class LedgerRoutes {
         .get("/v1/purses/{address}", this::purse)
         .post("/v1/balances", this::balances)
         .get("/v1/names/{publisher}/{label}", this::published)
+        .get("/v1/names/{publisher}/{label}/state", this::state)
         .post("/v1/open-names", (in, out) -> typeOf(in, out, LedgerRoutes::openType))
         .post("/v1/registry", (in, out) -> typeOf(in, out, LedgerRoutes::registeredType))
         .get("/v1/programs/{hash}", this::program)
@@ -142,11 +148,7 @@ final class LedgerRoutes {
                 .value()
                 .ifPresentOrElse(
                     found -> exchange.replyJson(toJson(name, found, reading)),
-                    () ->
-                        exchange.fail(
-                            ErrorCode.UNKNOWN,
-                            "\"%s\" is not published under %s, or has been retired"
-                                .formatted(name.label(), name.publisher()))));
+                    () -> exchange.fail(ErrorCode.UNKNOWN, notPublished(name))));
   }
 
   private static Object toJson(Name name, PublishedName found, Reading<?> reading) {
@@ -167,6 +169,37 @@ final class LedgerRoutes {
         Interfaces.of(found.program()),
         "code",
         Shapes.base64(found.program().bytes()));
+  }
+
+  private void state(Request request, Exchange exchange) {
+    Name name = name(request);
+    Contents.Query query = StatePages.query(request);
+    read(
+        request,
+        exchange,
+        STATE_MICROS,
+        ledger -> ledger.contents(name, query),
+        reading -> {
+          Checkpoint at = reading.certified().checkpoint();
+          reading
+              .value()
+              .ifPresentOrElse(
+                  found ->
+                      exchange.replyOffLoop(
+                          MediaType.JSON,
+                          () -> Json.toBytes(StatePages.of(found, at.height()).toJson())),
+                  () ->
+                      exchange.fail(
+                          ErrorCode.UNKNOWN,
+                          at.rules() < 4
+                              ? "a contract's state is shown once the network runs rules 4"
+                              : notPublished(name)));
+        });
+  }
+
+  private static String notPublished(Name name) {
+    return "\"%s\" is not published under %s, or has been retired"
+        .formatted(name.label(), TextForm.ADDRESS.format(name.publisher()));
   }
 
   private void typeOf(

@@ -182,6 +182,13 @@ class ApiTest {
     assertThat(name.get("program").get("source").text()).isEqualTo(PUBLISH);
     assertThat(api.get("/v1/programs/" + deployment.programHash()).json().plain())
         .isEqualTo(name.get("program").plain());
+    assertThat(
+            api.get(path + "/state?channel=bid&key=null&limit=1&cursor=0")
+                .json()
+                .get("deployment")
+                .hash())
+        .isEqualTo(deployment.id());
+    assertThat(api.get(path + "/state?key=5").error()).isEqualTo("400 bad-request");
     assertThat(idsIn(api.get(path + "/history").json())).containsExactly(deployment.id());
     assertThat(events.next().get("id").hash()).isEqualTo(deployment.id());
   }

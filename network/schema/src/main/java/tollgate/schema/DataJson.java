@@ -33,6 +33,38 @@ public final class DataJson {
     };
   }
 
+  public static Data parse(JsonValue json) {
+    return switch (json.plain()) {
+      case null -> Data.NIL;
+      case Boolean flag -> new Data.Bool(flag);
+      case String text -> new Data.Text(text);
+      case List<?> _ -> new Data.ListOf(json.list(DataJson::parse));
+      case Map<?, ?> map when map.size() == 1 -> parse(json.fields().entrySet().iterator().next());
+      default -> throw json.complaint("is not data. An Int is written {\"int\": \"5\"}");
+    };
+  }
+
+  private static Data parse(Map.Entry<String, JsonValue> tagged) {
+    JsonValue json = tagged.getValue();
+    return switch (tagged.getKey()) {
+      case "int" -> new Data.Int(json.textAs(Long::parseLong));
+      case "uri" -> new Data.Uri(json.text());
+      case "bytes" -> new Data.Blob(json.hex());
+      case "tuple" -> new Data.Tuple(json.list(DataJson::parse));
+      case "set" -> new Data.SetOf(json.list(DataJson::parse));
+      case "map" -> new Data.MapOf(json.list(DataJson::parseEntry));
+      default -> throw json.complaint("is not a kind of data");
+    };
+  }
+
+  private static Data.Entry parseEntry(JsonValue json) {
+    List<Data> pair = json.list(DataJson::parse);
+    if (pair.size() != 2) {
+      throw json.complaint("must be a key and its value");
+    }
+    return new Data.Entry(pair.getFirst(), pair.getLast());
+  }
+
   /** A value that may not be data, and then is only its text. */
   public static @Nullable Object of(Optional<Data> data, String text) {
     return data.isPresent() ? of(data.get()) : Map.of("printed", text);

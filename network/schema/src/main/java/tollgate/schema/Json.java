@@ -54,7 +54,7 @@ public final class Json {
   }
 
   /** One line. */
-  public static String toText(Object value) {
+  public static String toText(@Nullable Object value) {
     return new String(render(value, false), StandardCharsets.UTF_8);
   }
 
@@ -68,7 +68,7 @@ public final class Json {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private static byte[] render(Object value, boolean indented) {
+  private static byte[] render(@Nullable Object value, boolean indented) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
     try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
       if (indented) {

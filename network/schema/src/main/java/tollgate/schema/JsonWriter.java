@@ -36,7 +36,7 @@ final class JsonWriter {
     this.out = out;
   }
 
-  void writeDocument(Object document) throws IOException {
+  void writeDocument(@Nullable Object document) throws IOException {
     Object value =
         document instanceof Record record && !isText(record) ? fieldsOf(record) : document;
     if (!(value instanceof Map<?, ?> fields)) {

@@ -38,7 +38,7 @@ public final class Channel {
   }
 
   /** A number that equal values share, and that is the same on every JVM. */
-  static long keyOf(Value value) {
+  public static long keyOf(Value value) {
     if (value.bytes() > KEYED_BYTES_MAX) {
       return NO_KEY;
     }

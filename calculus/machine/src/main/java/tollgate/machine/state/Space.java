@@ -34,6 +34,13 @@ public final class Space {
     return owned == null ? null : owned.firstEntry().getValue();
   }
 
+  /** The oldest of those from a serial on. */
+  public @Nullable Term firstOwnedBy(long author, long fromSerial) {
+    NavigableMap<Long, Term> owned = byOwner.get(author);
+    Map.Entry<Long, Term> first = owned == null ? null : owned.ceilingEntry(fromSerial);
+    return first == null ? null : first.getValue();
+  }
+
   /** Whether a deployment has a receive waiting that may retire it. */
   public boolean hasExit(long author) {
     return !exits.of(author).isEmpty();

@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -33,7 +34,17 @@ public final class Code extends Shared {
     Header header = program.program().header();
     header.opens().forEach(open -> declaredOpens.put(constant(open.name()), open.type()));
     header.publications().forEach(publication -> addType(publication.type()));
-    program.sites().forEach(site -> addTypes(bodyOf(site)));
+    forEachProc(
+        proc -> {
+          if (proc instanceof Proc.New fresh) {
+            fresh.types().forEach(this::addType);
+          }
+        });
+  }
+
+  /** Visits every process in the program, site by site. */
+  public void forEachProc(Consumer<Proc> visitor) {
+    program.sites().forEach(site -> visit(bodyOf(site), visitor));
   }
 
   public VerifiedProgram program() {
@@ -95,15 +106,13 @@ public final class Code extends Shared {
     }
   }
 
-  /** Adds the types of the names that one site makes, and leaves other sites for their own turn. */
-  private void addTypes(Proc proc) {
+  /** Visits what one site runs, and leaves other sites for their own turn. */
+  private static void visit(Proc proc, Consumer<Proc> visitor) {
+    visitor.accept(proc);
     List<Proc> inside =
         switch (proc) {
           case Proc.Par par -> par.parts();
-          case Proc.New fresh -> {
-            fresh.types().forEach(this::addType);
-            yield List.of(fresh.body());
-          }
+          case Proc.New fresh -> List.of(fresh.body());
           case Proc.Receive receive ->
               receive.deadline() == null ? List.of() : List.of(receive.deadline().otherwise());
           case Proc.If branch -> List.of(branch.then(), branch.otherwise());
@@ -114,7 +123,7 @@ public final class Code extends Shared {
           case Proc.Send _, Proc.Eval _, Proc.Deposit _, Proc.Emit _, Proc.Retire _ -> List.of();
         };
     for (Proc part : inside) {
-      addTypes(part);
+      visit(part, visitor);
     }
   }
 }

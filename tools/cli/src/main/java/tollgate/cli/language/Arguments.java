@@ -61,7 +61,7 @@ public final class Arguments {
       return new Data.Blob(Bytes.wrap(addresses.of(text).toBytes()));
     }
     try {
-      Data value = Literals.parse(withAddressLiterals(text));
+      Data value = literal(text);
       if (parameter.sort().admits(value)) {
         return value;
       }
@@ -71,6 +71,11 @@ public final class Arguments {
     } catch (MalformedException e) {
       throw Failure.of("bad-argument", "--arg " + parameter.name() + ": " + e.getMessage());
     }
+  }
+
+  /** A Rholang literal. Throws a {@link MalformedException}. */
+  public static Data literal(String text) {
+    return Literals.parse(withAddressLiterals(text));
   }
 
   /** In an argument, tg1… is an address as it is pasted, with quotes or without. */

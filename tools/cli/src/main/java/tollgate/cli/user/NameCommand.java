@@ -6,31 +6,25 @@ import java.io.IOException;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.Subject;
 import tollgate.client.http.Call;
 import tollgate.codec.TextForm;
-import tollgate.protocol.Name;
 import tollgate.schema.JsonValue;
 
 @Command(name = "name", description = "Shows a published name's interface and source.")
 final class NameCommand implements Action {
-  @Parameters(index = "0", paramLabel = "PUBLISHER", description = References.ADDRESS_HELP)
-  String publisher;
-
-  @Parameters(index = "1", paramLabel = "LABEL", description = "Such as bid/lot-7.")
-  String label;
+  @Mixin PublishedName published;
 
   @Mixin Target target;
 
   @Override
   public int run(Console console) throws IOException {
-    Call call = Call.get(Subject.name(new Name(References.address(publisher), label)).path());
+    Call call = Call.get(Subject.name(published.name()).path());
     try (var _ = target) {
       JsonValue name = target.session().read(validator -> validator.json(call));
-      StringJoiner lines = new StringJoiner("\n").add(label);
+      StringJoiner lines = new StringJoiner("\n").add(published.label);
       lines.add(row("publisher", TextForm.ADDRESS.format(name.get("publisher").hash())));
       lines.add(row("deployment", name.get("deployment").text()));
       lines.add(row("program", name.get("program").get("hash").text()));

@@ -1,0 +1,81 @@
+import { hex } from "@scure/base";
+import { type Hash, MalformedError } from "./codec.js";
+import type { Data } from "./data.js";
+import type { Json } from "./json.js";
+
+/** Data, a stack of tokens, or the text of a value with a name or a process in it. */
+export type Field = Data | { readonly tokens: bigint } | { readonly printed: string };
+
+export interface StateQuery {
+  /** As the contract's source spells it, in its outermost `new`. */
+  readonly channel?: string;
+  /** Only the messages whose first field is this. */
+  readonly key?: Data;
+  /** That of the page before. */
+  readonly cursor?: string;
+  /** Up to 200. */
+  readonly limit?: number;
+  /** A receipt's height, to see its effects. */
+  readonly minHeight?: number;
+}
+
+/** A page of the messages that wait on a contract's names, oldest first, by one validator's word. */
+export interface ContractState {
+  readonly height: number;
+  /** The one that publishes the name now. */
+  readonly deployment: Hash;
+  readonly messages: readonly { readonly channel: string; readonly fields: readonly Field[] }[];
+  /** Absent on the last page. */
+  readonly cursor?: string;
+}
+
+export function queryText({ key, ...plain }: StateQuery): string {
+  const given = { ...plain, key: key === undefined ? key : JSON.stringify(toJson(key)) };
+  return Object.entries(given)
+    .flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`))
+    .join("&");
+}
+
+export function readState(json: Json): ContractState {
+  return {
+    height: json.get("height").nat(),
+    deployment: json.get("deployment").hash(),
+    messages: json
+      .get("messages")
+      .list()
+      .map((message) => ({
+        channel: message.get("channel").text(),
+        fields: message.get("fields").list().map(readField),
+      })),
+    cursor: json.find("cursor")?.text(),
+  };
+}
+
+function toJson(data: Data): unknown {
+  if (typeof data === "bigint") return { int: String(data) };
+  if (data === null || typeof data !== "object" || "uri" in data) return data;
+  if (data instanceof Uint8Array) return { bytes: hex.encode(data) };
+  if ("length" in data) return data.map(toJson);
+  if ("tuple" in data) return { tuple: toJson(data.tuple) };
+  if ("set" in data) return { set: toJson(data.set) };
+  return { map: toJson(data.map) };
+}
+
+function readField(json: Json): Field {
+  if (json.tag() === "tokens") return { tokens: json.get("tokens").bigint() };
+  return json.tag() === "printed" ? { printed: json.get("printed").text() } : readData(json);
+}
+
+function readData(json: Json): Data {
+  const tag = json.tag();
+  if (tag === undefined) return json.plain(readData);
+  const inner = json.get(tag);
+  if (tag === "int") return inner.bigint();
+  if (tag === "uri") return { uri: inner.text() };
+  if (tag === "bytes") return inner.hex();
+  if (tag === "tuple") return { tuple: inner.list().map(readData) };
+  if (tag === "set") return { set: inner.list().map(readData) };
+  if (tag !== "map") throw new MalformedError(`${tag} is not a kind of data`);
+  const pairs = inner.list().map((pair) => pair.list().map(readData));
+  return { map: pairs.map(([key = null, value = null]) => [key, value] as const) };
+}
