@@ -41,11 +41,7 @@ class UpgradeTest {
   @MethodSource("switches")
   void allThatWasOpenGoesOnAndFinishes(String name, int height) {
     ReleasedHistory history = ReleasedHistory.read(name);
-    rulebook = Rulebook.of(history.rules(), Rules4.STANDARD);
-    ledger = Ledger.create(history.genesis(), rulebook);
-    history.cuts().subList(0, height).forEach(cut -> note(ledger.apply(cut)));
-    assertThat(ledger.checkpoint().rules()).isEqualTo(3);
-
+    runUnderRules3(history, height);
     switchWith(history.cuts().get(height));
     Ledger restored = ReplayTest.restored(ledger, rulebook);
     for (Cut cut : history.cuts().subList(height + 1, history.cuts().size())) {
@@ -64,6 +60,33 @@ class UpgradeTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("switches")
+  void leftAloneEveryWalletEndsAsItWouldHaveUnderTheOldRules(String name, int height) {
+    ReleasedHistory history = ReleasedHistory.read(name);
+    runUnderRules3(history, height);
+    Ledger unswitched = ReplayTest.restored(ledger, rulebook);
+    switchWith(emptyCutAt(ledger.checkpoint().timeMs()));
+    finish();
+    List<Long> switched = wallets(history).map(ledger::balance).toList();
+
+    ledger = unswitched;
+    finish();
+    assertThat(switched).isEqualTo(wallets(history).map(ledger::balance).toList());
+  }
+
+  private void runUnderRules3(ReleasedHistory history, int height) {
+    rulebook = Rulebook.of(history.rules(), Rules4.STANDARD);
+    ledger = Ledger.create(history.genesis(), rulebook);
+    history.cuts().subList(0, height).forEach(cut -> note(ledger.apply(cut)));
+    assertThat(ledger.checkpoint().rules()).isEqualTo(3);
+  }
+
+  private Cut emptyCutAt(long timeMs) {
+    long height = ledger.checkpoint().height() + 1;
+    return new Cut(height, Hash.ofText("cut " + height), timeMs, List.of());
+  }
+
   /** A validator that has run all along, and one that has just loaded a snapshot, agree. */
   private void switchWith(Cut cut) {
     Applied again = ReplayTest.restored(ledger, rulebook).switchRulesAndApply(cut, Helper.NONE);
@@ -74,9 +97,8 @@ class UpgradeTest {
   private void finish() {
     for (int cuts = 0; isBusy(); cuts++) {
       assertThat(cuts).as("cuts taken to finish").isLessThan(CUTS_TO_FINISH_MAX);
-      long height = ledger.checkpoint().height() + 1;
       long timeMs = Math.max(ledger.checkpoint().timeMs() + 50, ledger.nextTimerMs().orElse(0));
-      note(ledger.apply(new Cut(height, Hash.ofText("cut " + height), timeMs, List.of())));
+      note(ledger.apply(emptyCutAt(timeMs)));
     }
   }
 

@@ -5,8 +5,10 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.crypto.FakeSignatures;
@@ -148,6 +150,27 @@ class SwitchingRulesTest {
     assertRules(4, 0, 4);
     rig.members().forEach(member -> rig.member(member).losePower());
     rig.members().forEach(rig::start);
+    assertAllAreSound();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPowerCutAtAnyMomentOfTheSwitchLosesNothing(long seed) {
+    int size = seed % 2 == 0 ? 4 : 7;
+    rig = new Rig(seed, size, OLD);
+    upgrade(0, size - 1);
+    rig.member(size - 1).restartWith(NEW);
+    rig.await("the last announces", () -> rig.at(0).status().rules().awaited().isEmpty());
+    rig.world.runFor(rig.world.random().nextLong(SECOND / 2));
+    rig.members().forEach(member -> rig.member(member).losePower());
+    rig.members().forEach(rig::start);
+    rig.members().forEach(rig::awaitReady);
+    rig.payFor(10);
+    assertRules(4, 0, size);
     assertAllAreSound();
   }
 
