@@ -16,5 +16,11 @@
       <artifactId>tollgate-state</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-prover</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -36,6 +36,11 @@ public final class Invocation {
     return this;
   }
 
+  public Invocation paidBy(Purse payer) {
+    purses.set(0, payer);
+    return this;
+  }
+
   /** Supplies the program's next purse. */
   public Invocation purse(Purse purse) {
     purses.add(purse);
