@@ -64,6 +64,12 @@ The first version treated every published name as reachable. Our own test progra
 a join that had fired for someone else, and a payment to a name that others held only to send on. Tracking sending and
 receiving apart mended both, and removed a special case for joins.
 
+A third program lost its state in a private contract, and the next caller waited for it with 500 tokens. The published contract still held
+the name, so the search called it reachable. The code shows that only a holder of that state can send it, and the collector now asks that too.
+
+All of this took a bid from 11,574 to 12,528 bytes allocated (`Measurements bids`, before the two rights were told apart). Its time, 16 to 20 µs on a
+shared machine, showed no difference that we could tell from the noise.
+
 ## Faults
 
 - **Before `retire()`.** Always retiring is wrong: `contract settle() = { for (@winner, @pot <- state) { deposit(pot, winner) | retire() } }`
@@ -75,8 +81,8 @@ receiving apart mended both, and removed a special case for joins.
 
 ## What is left
 
-- State that a program passes to a private contract is lost if that faults. Its tokens go home, but later callers wait for it with theirs
-  until the program retires. Showing that no one can send it again needs a search with conjunctions.
+- State that a program passes to a private contract is lost if that faults, and its tokens go home. Later callers are refunded only where
+  the name is plainly a lock (`flow/Lock`). In general, showing that no one can send it again needs a search with conjunctions.
 - A body that faults on every call keeps what it guards. The machine cannot tell that from a body that has only faulted so far.
 - A cycle through a quote or a large collection is not collected.
 - In a program proved by 0.3.0, a join inside a contract whose published name is not its first bind gives that contract's caller. The choice is in its bytes.

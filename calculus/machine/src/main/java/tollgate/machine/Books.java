@@ -157,11 +157,16 @@ final class Books {
     note(reportOf(message.cause()), Notice.Kind.BOUNCE, why, program, at);
   }
 
+  /** Tells the deployment behind a receive that it was dropped. */
+  void dropped(Continuation parked, Fault why) {
+    Hash program = parked.author().code().program().hash();
+    note(reportOf(parked.cause()), Notice.Kind.DROP, why, program, parked.receive().at());
+  }
+
   /** Bounces a message or drops a continuation that is not in the state. Its tokens go home. */
   void turnAway(Term term, Fault why) {
     if (term instanceof Continuation parked) {
-      Hash program = parked.author().code().program().hash();
-      note(reportOf(parked.cause()), Notice.Kind.DROP, why, program, parked.receive().at());
+      dropped(parked, why);
     } else if (term instanceof Message message) {
       bounced(message, why, message.sender().program(), message.sender().at());
     }

@@ -45,6 +45,9 @@ final class Collector {
 
   private static final int RUN_TICKS = 1024;
 
+  private static final Fault NEVER_SENT =
+      new Fault(Fault.Reason.NO_CONTRACT, "nothing can send what this waits for any more");
+
   private static final Fault UNREACHABLE =
       new Fault(Fault.Reason.NO_CONTRACT, "nothing can receive on this name any more");
 
@@ -103,6 +106,16 @@ final class Collector {
     if (visitsLeft <= 0 || dropsLeft <= 0) {
       return false;
     }
+    for (Mention newest : references.termsWith(name).reversed()) {
+      if (!state.isRemoved(newest.term())) {
+        if (!(newest.term() instanceof Continuation parked && waitsForLostState(parked))) {
+          break;
+        }
+        if (!drop(parked)) {
+          return false;
+        }
+      }
+    }
     for (Rights right : List.of(Rights.SEND, Rights.RECEIVE)) {
       if (isUsable(new Ability(name, right))) {
         continue;
@@ -115,6 +128,24 @@ final class Collector {
       }
     }
     return true;
+  }
+
+  /** A live contract may hold the name of a program's state, and yet be unable to send it again. */
+  private boolean waitsForLostState(Continuation parked) {
+    if (parked.hasDeadline() || state.agenda().tasksOf(parked.author().serial()) > 0) {
+      return false;
+    }
+    for (int bind = 0; bind < parked.ports().size(); bind++) {
+      if (lacksMessage(parked.ports().get(bind)) && parked.site().takesLock(bind)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean lacksMessage(Port port) {
+    Channel channel = state.space().channel(port.id());
+    return channel == null || !channel.hasMessages();
   }
 
   /** Whether a term that could be woken has an ability. If none has, all that have it are dead. */
@@ -173,9 +204,7 @@ final class Collector {
       }
       List<Ability> senders = abilitiesFor(port, Rights.SEND);
       all.addAll(senders);
-      Channel channel = state.space().channel(port.id());
-      boolean lacksMessage = channel == null || !channel.hasMessages();
-      if (lacksMessage && (lacking == null || senders.contains(sought))) {
+      if (lacksMessage(port) && (lacking == null || senders.contains(sought))) {
         lacking = senders;
       }
     }
@@ -205,6 +234,9 @@ final class Collector {
         && message.port().anchor() instanceof Name name
         && name.owner().serial() != message.sender().author()) {
       books.bounced(message, UNREACHABLE, message.sender().program(), message.sender().at());
+    }
+    if (term instanceof Continuation parked && parked.values().tokens() > 0) {
+      books.dropped(parked, NEVER_SENT);
     }
     leftovers.dropUnreachable(term);
     leftovers.end(run);

@@ -56,6 +56,20 @@ public final class Site {
         || captures.stream().anyMatch(captured -> captured.callerOf != null);
   }
 
+  /** Whether one of its binds is on a {@link Lock}. */
+  public boolean takesLock(int bind) {
+    Lock lock = channels.get(bind).lock;
+    return lock != null && lock.holds();
+  }
+
+  boolean isRoot() {
+    return outer == null;
+  }
+
+  boolean isRootsContract() {
+    return isContract && outer != null && outer.isRoot();
+  }
+
   /** Whether it sends on the name of one of its own binds, as code does that puts state back. */
   public boolean refills(int bind) {
     return refilled.get(bind);

@@ -51,7 +51,9 @@ final class Tracer {
           case Proc.Split split -> split(split);
           case Proc.New fresh -> {
             for (int i = 0; i < fresh.types().size(); i++) {
-              set(fresh.slot() + i, Variable.newName());
+              Variable name = Variable.newName();
+              name.lock = site.isRoot() ? new Lock(name) : null;
+              set(fresh.slot() + i, name);
             }
             yield walk(fresh.body());
           }
@@ -139,6 +141,9 @@ final class Tracer {
       }
     }
     int arity = send.arguments().size();
+    if (channel.lock != null) {
+      channel.lock.noteSend(site, arity, send.timeMs() != null);
+    }
     for (int i = 0; i < arity; i++) {
       value(send.arguments().get(i)).flowsInto(channel.field(arity, i));
     }

@@ -18,6 +18,9 @@ final class Variable {
   /** The body whose {@code caller()} it is, if it is one. */
   @Nullable Site callerOf;
 
+  /** Present if it is a name that the root makes. */
+  @Nullable Lock lock;
+
   boolean isDeposited;
 
   private final List<Variable> dependents = new ArrayList<>(0);
@@ -39,6 +42,10 @@ final class Variable {
 
   Origin origin() {
     return origin;
+  }
+
+  boolean isPassedOn() {
+    return isPassedOn;
   }
 
   /** Whether it is put in a message or another value, and not paid out. */

@@ -1,10 +1,10 @@
 package tollgate.machine.state;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -64,9 +64,9 @@ public final class References {
   References() {}
 
   /** The terms that hold a name or wait on it, oldest first. */
-  public Collection<Mention> termsWith(Key name) {
+  public SequencedCollection<Mention> termsWith(Key name) {
     Uses found = uses.get(name);
-    return found == null ? List.of() : found.terms.values();
+    return found == null ? List.of() : found.terms.sequencedValues();
   }
 
   /** Whether a quote or a large collection holds a name. Who holds those is not indexed. */
