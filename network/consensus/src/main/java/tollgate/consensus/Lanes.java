@@ -11,7 +11,7 @@ final class Lanes {
   private final Context context;
   private final Order order;
   private final Rosters rosters;
-  private final Fetcher fetcher;
+  private final Gaps gaps;
   private final Bundler bundler;
   private final OwnLane ownLane;
   private final Picker picker;
@@ -21,7 +21,7 @@ final class Lanes {
     this.context = context;
     this.order = order;
     rosters = new Rosters(context.groups(), order.chain().tip().cut());
-    fetcher = new Fetcher(context, order.chain(), order.blocks(), delivery);
+    gaps = new Gaps(context, order.chain(), order.blocks(), delivery);
     bundler =
         new Bundler(
             context,
@@ -35,8 +35,8 @@ final class Lanes {
     return rosters;
   }
 
-  Fetcher fetcher() {
-    return fetcher;
+  Gaps gaps() {
+    return gaps;
   }
 
   Picker picker() {
@@ -85,7 +85,7 @@ final class Lanes {
 
   void onTick() {
     ownLane.onTick(picker.mayHoldBack(context.self()));
-    fetcher.onTick(order.certificates().currentView());
+    gaps.onTick(order.certificates().currentView());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();
       order.blocks().sweep(order.chain().delivered(), order.chain().undelivered());
@@ -94,7 +94,7 @@ final class Lanes {
 
   private boolean isWelcome(Block block) {
     return block.lane() < context.committee().size()
-        && (fetcher.wants(block.id())
+        && (gaps.wants(block.id())
             || (block.id().sequence() > order.chain().delivered().sequences().of(block.lane())
                 && order.blocks().hasRoomFor(block)));
   }

@@ -94,7 +94,7 @@ final class Run implements Recovery.Progress {
         advance();
       }
       case Message.Cuts cuts -> {
-        lanes.fetcher().onCuts(peer, cuts);
+        lanes.gaps().onCuts(peer, cuts);
         advance();
       }
     }
@@ -204,7 +204,7 @@ final class Run implements Recovery.Progress {
     agreement.onTick();
     lanes.onTick();
     clockWatch.onTick(recovery.mayVote());
-    if (lanes.fetcher().isHistoryGone()
+    if (lanes.gaps().isHistoryGone()
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();
       application.onHistoryGone();

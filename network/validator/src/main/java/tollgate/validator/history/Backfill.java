@@ -5,8 +5,6 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +17,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
+import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.metrics.Count;
@@ -43,11 +42,6 @@ public final class Backfill {
   private static final int BATCH_ITEMS_MAX = 2 << 20;
 
   private static final long TIMEOUT_MICROS = 2_000_000;
-  private static final int SERVERS_IN_TURN = 8;
-
-  /** A server that sends this fast wastes no time: about a batch in the longest round trip. */
-  private static final int PROMPT_BYTES_PER_MICRO = 2;
-
   private static final long LIAR_REST_MICROS = 600_000_000;
 
   private static final long LACKER_REST_MICROS = 10_000_000;
@@ -56,9 +50,13 @@ public final class Backfill {
   /** A gap is not given up until each linked peer has denied its top, or failed this often. */
   private static final int FAILURES_MAX = 2;
 
-  /** A batch on its way. Its top record has the hash {@code wanted}, if we know the one above. */
-  private record Fetch(
-      int server, long top, @Nullable Hash wanted, Encoder received, long startMicros) {}
+  /**
+   * A batch from a height down. Its top record has the hash {@code wanted}, if we know the one
+   * above.
+   *
+   * @param isProbe whether it is asked of anyone, and only once
+   */
+  private record Batch(long top, @Nullable Hash wanted, boolean isProbe) {}
 
   private final Loop loop;
   private final History history;
@@ -74,16 +72,12 @@ public final class Backfill {
 
   private final int[] failures;
 
-  /** When each peer is to be asked again. */
-  private final long[] restedMicros;
-
+  private final Fetcher<Batch> fetcher;
+  private Encoder received = new Encoder();
   private long soughtHeight = -1;
   private long nextProbeMicros = Long.MIN_VALUE;
-  private @Nullable Fetch fetch;
-  private long deadlineMicros;
   private boolean mayAsk;
   private boolean isStoring;
-  private int turn;
 
   public Backfill(Host host, History history, Peers peers, Metrics metrics) {
     this.loop = host.loop();
@@ -92,8 +86,7 @@ public final class Backfill {
     this.history = history;
     this.peers = peers;
     this.metrics = metrics;
-    this.restedMicros = new long[peers.committee().size()];
-    Arrays.fill(restedMicros, Long.MIN_VALUE);
+    this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
   }
 
   /** Whether history is as long as the retention asks for, or as peers can make it. */
@@ -104,38 +97,31 @@ public final class Backfill {
   /** Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. */
   public void tick(boolean mayAsk) {
     this.mayAsk = mayAsk;
-    Fetch asked = fetch;
-    if (asked != null && loop.nowMicros() >= deadlineMicros) {
-      fetch = null;
-      failures[asked.server()]++;
-      rest(asked, 0);
-    }
+    fetcher.advance(0, 0);
     askIfIdle();
   }
 
   public void onSlice(int peer, Message.HistorySlice slice) {
-    Fetch asked = fetch;
-    if (asked == null
-        || asked.server() != peer
-        || asked.top() != slice.top()
-        || asked.received().size() != slice.offset()) {
+    Batch batch = fetcher.oldestOwedBy(peer).orElse(null);
+    if (batch == null || batch.top() != slice.top() || received.size() != slice.offset()) {
       return;
     }
-    fetch = null;
-    int size = asked.received().raw(slice.bytes().array()).size();
+    int size = received.raw(slice.bytes().array()).size();
     if (slice.length() == 0) {
       lacking.set(peer);
-      rest(asked, 0);
-      restedMicros[peer] += LACKER_REST_MICROS;
+      fetcher.onAnswer(batch, 0);
+      fetcher.rest(peer, LACKER_REST_MICROS);
       askIfIdle();
     } else if (size >= slice.length()) {
-      rest(asked, size);
-      store(asked);
+      fetcher.onAnswer(batch, size);
+      store(peer, batch, received.toArray());
     } else if (slice.length() <= BATCH_BYTES_MAX
         && slice.bytes().length() == HistoryServer.SLICE_BYTES_MAX) {
-      askForSlice(asked);
+      fetcher.onProgress(batch);
+      peers.send(peer, new Message.HistoryRequest(batch.top(), size));
     } else {
-      drop(asked);
+      fetcher.onAnswer(batch, 0);
+      onLie(peer);
     }
   }
 
@@ -149,7 +135,7 @@ public final class Backfill {
   }
 
   private void askIfIdle() {
-    if (fetch != null || isStoring) {
+    if (fetcher.owedCount() > 0 || isStoring) {
       return;
     }
     givenUp.removeIf(top -> history.coverage().gapAt(top).isEmpty());
@@ -162,17 +148,22 @@ public final class Backfill {
       lacking.clear();
       Arrays.fill(failures, 0);
     }
-    boolean isDenied = lacking.cardinality() >= peers.committee().quorum() - 1;
-    List<Integer> servers =
-        peers.linked().stream()
-            .filter(peer -> !lacking.get(peer) && !(isDenied && failures[peer] >= FAILURES_MAX))
-            .toList();
-    if (!servers.isEmpty()) {
-      ask(nextOf(servers), soughtHeight, span.below());
-    } else if (isDenied) {
+    if (!undenying().isEmpty()) {
+      ask(new Batch(soughtHeight, span.below(), false));
+    } else if (isDenied()) {
       givenUp.add(soughtHeight);
       soughtHeight = -1;
     }
+  }
+
+  private boolean isDenied() {
+    return lacking.cardinality() >= peers.committee().quorum() - 1;
+  }
+
+  private List<Integer> undenying() {
+    return peers.linked().stream()
+        .filter(peer -> !lacking.get(peer) && !(isDenied() && failures[peer] >= FAILURES_MAX))
+        .toList();
   }
 
   /** Heights near a gap's bottom are tried most, since a peer that has a part mostly has those. */
@@ -185,11 +176,11 @@ public final class Backfill {
     Span above = anyOf(spans);
     Gap gap = history.coverage().gapUnder(above);
     if (random.nextBoolean()) {
-      ask(anyOf(peers.linked()), gap.toHeight(), above.below());
+      ask(new Batch(gap.toHeight(), above.below(), true));
     } else {
       double length = gap.toHeight() - gap.fromHeight() + 1.0;
       long offset = (long) StrictMath.pow(length, random.nextDouble()) - 1;
-      ask(anyOf(peers.linked()), gap.fromHeight() + offset, null);
+      ask(new Batch(gap.fromHeight() + offset, null, true));
     }
   }
 
@@ -197,49 +188,22 @@ public final class Backfill {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private void ask(int server, long top, @Nullable Hash wanted) {
+  private void ask(Batch batch) {
     if (mayAsk) {
-      askForSlice(new Fetch(server, top, wanted, new Encoder(), loop.nowMicros()));
+      fetcher.wantOnly(Set.of(batch));
+      fetcher.advance(1, 1);
     }
   }
 
-  /** The nearest that are rested take turns. If none is, it is the one that will be first. */
-  private int nextOf(List<Integer> servers) {
-    List<Integer> rested =
-        servers.stream()
-            .filter(peer -> restedMicros[peer] <= loop.nowMicros())
-            .limit(SERVERS_IN_TURN)
-            .toList();
-    return rested.isEmpty()
-        ? Collections.min(servers, Comparator.comparingLong(peer -> restedMicros[peer]))
-        : rested.get(Math.floorMod(turn++, rested.size()));
-  }
-
-  private void askForSlice(Fetch batch) {
-    fetch = batch;
-    deadlineMicros = loop.nowMicros() + TIMEOUT_MICROS;
-    peers.send(batch.server(), new Message.HistoryRequest(batch.top(), batch.received().size()));
-  }
-
-  /**
-   * Passes over a server for the time that it wasted, once for each member. So however slow or
-   * silent it is, it takes no more than one member's share of our time.
-   */
-  private void rest(Fetch ended, int usefulBytes) {
-    long wastedMicros =
-        loop.nowMicros() - ended.startMicros() - usefulBytes / PROMPT_BYTES_PER_MICRO;
-    restedMicros[ended.server()] = loop.nowMicros() + wastedMicros * peers.committee().size();
-  }
-
-  private void store(Fetch whole) {
+  private void store(int server, Batch batch, byte[] bytes) {
     isStoring = true;
     loop.work(
         Loop.Worker.BULK,
-        () -> check(whole.received().toArray(), whole.wanted(), peers.committee()),
+        () -> check(bytes, batch.wanted(), peers.committee()),
         checked -> {
           if (checked.isEmpty()) {
             isStoring = false;
-            drop(whole);
+            onLie(server);
             return;
           }
           metrics.count(Count.HEIGHTS_BACKFILLED, checked.get().size());
@@ -252,13 +216,11 @@ public final class Backfill {
     askIfIdle();
   }
 
-  private void drop(Fetch lie) {
-    int server = lie.server();
+  private void onLie(int server) {
     LOG.log(WARNING, "validator {0} served history that does not match its checkpoints", server);
     metrics.count(Count.BAD_SERVERS);
     failures[server]++;
-    rest(lie, 0);
-    restedMicros[server] += LIAR_REST_MICROS;
+    fetcher.rest(server, LIAR_REST_MICROS);
   }
 
   /**
@@ -295,5 +257,28 @@ public final class Backfill {
   private static boolean certifies(Votes votes, CutRecord record, Committee committee) {
     return votes.ballot().equals(record.checkpoint().ballot())
         && committee.certify(votes).isPresent();
+  }
+
+  private final class Requests implements Fetcher.Kind<Batch> {
+    @Override
+    public List<Integer> servers(Batch batch, int attempt) {
+      return batch.isProbe() ? List.of(anyOf(peers.linked())) : undenying();
+    }
+
+    @Override
+    public long timeoutMicros(Batch batch, int attempt) {
+      return TIMEOUT_MICROS;
+    }
+
+    @Override
+    public void ask(int server, List<Batch> one) {
+      received = new Encoder();
+      peers.send(server, new Message.HistoryRequest(one.getFirst().top(), 0));
+    }
+
+    @Override
+    public void onSilence(int server, Batch batch) {
+      failures[server]++;
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Votes;
+import tollgate.host.Fetcher;
 import tollgate.host.Loop;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.peers.Message;
@@ -16,24 +17,21 @@ import tollgate.validator.peers.Peers;
  * long replay would hold all its results in memory, and prove each receipt by a long chain.
  */
 public final class OldCertificates {
-  private static final int SERVERS_IN_TURN = 8;
+  private static final long TIMEOUT_MICROS = 2_000_000;
+  private static final int OWED_MAX = 64;
 
   private final Loop loop;
   private final History history;
   private final Peers peers;
   private final Consumer<Certificate> onFound;
-
-  /** A check is dear, so a peer gets one for each request and no more. */
-  private final int[] repliesOwed;
-
-  private int turn;
+  private final Fetcher<Long> fetcher;
 
   public OldCertificates(Loop loop, History history, Peers peers, Consumer<Certificate> onFound) {
     this.loop = loop;
     this.history = history;
     this.peers = peers;
     this.onFound = onFound;
-    this.repliesOwed = new int[peers.committee().size()];
+    this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
   }
 
   /** Looks for one at or a little above a height. Nothing depends on finding it. */
@@ -48,22 +46,45 @@ public final class OldCertificates {
           });
       return;
     }
-    List<Integer> linked = peers.linked();
-    if (!linked.isEmpty()) {
-      int peer = linked.get(Math.floorMod(turn++, Math.min(linked.size(), SERVERS_IN_TURN)));
-      repliesOwed[peer]++;
-      peers.send(peer, new Message.CertificateRequest(height));
+    fetcher.want(height);
+    fetcher.advance(OWED_MAX, OWED_MAX);
+    if (fetcher.waitingCount() > 0) {
+      fetcher.cancel(height);
     }
   }
 
+  /** A check is dear, so a peer gets one for each request and no more. */
   public void onReply(int peer, Message.CertificateReply reply) {
-    if (repliesOwed[peer] > 0 && reply.votes().ballot().kind() == Ballot.Kind.CHECKPOINT) {
-      repliesOwed[peer]--;
+    Optional<Long> asked = fetcher.oldestOwedBy(peer);
+    if (asked.isPresent() && reply.votes().ballot().kind() == Ballot.Kind.CHECKPOINT) {
+      fetcher.onAnswer(asked.get(), 0);
       loop.work(Loop.Worker.BULK, () -> certify(reply.votes()), found -> found.ifPresent(onFound));
     }
   }
 
   private Optional<Certificate> certify(Votes votes) {
     return peers.committee().certify(votes);
+  }
+
+  private final class Requests implements Fetcher.Kind<Long> {
+    @Override
+    public List<Integer> servers(Long height, int attempt) {
+      return peers.linked();
+    }
+
+    @Override
+    public long timeoutMicros(Long height, int attempt) {
+      return TIMEOUT_MICROS;
+    }
+
+    @Override
+    public void ask(int server, List<Long> heights) {
+      heights.forEach(height -> peers.send(server, new Message.CertificateRequest(height)));
+    }
+
+    @Override
+    public void onSilence(int server, Long height) {
+      fetcher.cancel(height);
+    }
   }
 }

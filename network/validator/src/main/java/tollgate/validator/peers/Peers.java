@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
+import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.pace.Allowance;
@@ -54,6 +55,8 @@ public final class Peers {
     Collections.shuffle(others, host.random());
     String home = committee.members().get(self).region();
     others.sort(Comparator.comparing(peer -> !committee.members().get(peer).region().equals(home)));
+    int near = Math.min(others.size(), Fetcher.SERVERS_IN_TURN);
+    Collections.shuffle(others.subList(near, others.size()), host.random());
     this.nearestFirst = List.copyOf(others);
   }
 
@@ -61,7 +64,7 @@ public final class Peers {
     return committee;
   }
 
-  /** The peers whose links seem up, those of our own region first. */
+  /** The peers whose links seem up, a few of our own region first. */
   public List<Integer> linked() {
     return nearestFirst.stream().filter(host.network()::isLinked).toList();
   }

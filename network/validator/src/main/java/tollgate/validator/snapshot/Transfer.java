@@ -2,20 +2,19 @@ package tollgate.validator.snapshot;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
+import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.state.Restorer;
@@ -35,16 +34,14 @@ public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
 
   private static final int PIECES_IN_FLIGHT_MAX = 16;
+  private static final int PIECES_EACH_MAX = 4;
   private static final long HEAD_TIMEOUT_MICROS = 1_000_000;
   private static final long CHUNK_TIMEOUT_MICROS = 4_000_000;
-
-  /** A chunk takes nearly this long from the farthest region, over a link that has been quiet. */
-  private static final long SLOW_MICROS = 2_000_000;
 
   /** The pace: about 5 MB a second, counting only the time in which we have nothing to check. */
   private static final long IDLE_MICROS_PER_PIECE = 60_000;
 
-  private record Request(int server, long askedMicros, boolean isForChanges) {}
+  private record Request(int server, boolean isForChanges) {}
 
   /** What exists once the head has been checked. */
   private record Target(Head head, Restorer restorer, long sinceHeight) {}
@@ -55,13 +52,16 @@ public final class Transfer {
   private final Metrics metrics;
   private final long height;
   private final Consumer<Boolean> done;
-  private final Deque<Integer> wanted = new ArrayDeque<>(List.of(0));
-  private final Map<Integer, Request> requests = new TreeMap<>();
+  private final Fetcher<Integer> fetcher;
+
+  /** A peer stays once it is added, since it still serves what it no longer offers. */
+  private final SequencedSet<Integer> servers = new LinkedHashSet<>();
+
+  private final BitSet dropped = new BitSet();
 
   /** Pieces whose changes did not add up. That may be no lie, since dates in a tree are hints. */
   private final BitSet wantedWhole = new BitSet();
 
-  private final Servers servers;
   private final boolean isLive;
   private final long begunMicros;
   private long patienceMicros = CHUNK_TIMEOUT_MICROS;
@@ -85,10 +85,11 @@ public final class Transfer {
     this.metrics = metrics;
     this.height = height;
     this.done = done;
-    this.servers = new Servers(host.random());
+    this.fetcher = new Fetcher<>(host.loop(), peers.committee().size(), new Requests());
     this.isLive = height != snapshots.newestOffered();
     this.begunMicros = host.loop().nowMicros();
     this.tickedMicros = begunMicros;
+    fetcher.want(0);
   }
 
   /**
@@ -100,25 +101,13 @@ public final class Transfer {
     long now = host.loop().nowMicros();
     patienceMicros -= piecesInHand == 0 ? now - tickedMicros : 0;
     tickedMicros = now;
-    servers.add(snapshots.serversOf(height));
-    if (isLive) {
-      isGivenUp |= hasFallback && seemsLeftToLiars(now);
-    } else if (isBehindPace()) {
-      // All honest peers keep this one, so some other server may be quicker.
-      requests.values().stream().findFirst().map(Request::server).ifPresent(servers::relieve);
-    }
-    for (var owed : new TreeMap<>(requests).entrySet()) {
-      long timeoutMicros = owed.getKey() == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
-      if (isGivenUp || now - owed.getValue().askedMicros() >= timeoutMicros) {
-        drop(owed.getValue().server());
-      }
-    }
+    snapshots.serversOf(height).stream().filter(it -> !dropped.get(it)).forEach(servers::add);
+    isGivenUp |= isLive && hasFallback && seemsLeftToLiars(now);
     advance();
   }
 
   public void onPiece(int peer, Message.Piece piece) {
-    Request request = requests.get(piece.piece());
-    if (piece.height() != height || request == null || request.server() != peer) {
+    if (piece.height() != height || !fetcher.isOwed(peer, piece.piece())) {
       return;
     }
     byte[] bytes = piece.bytes().array();
@@ -127,10 +116,8 @@ public final class Transfer {
       advance();
       return;
     }
-    if (host.loop().nowMicros() - request.askedMicros() > SLOW_MICROS) {
-      servers.relieve(peer);
-    }
-    requests.remove(piece.piece());
+    fetcher.onAnswer(piece.piece(), bytes.length);
+    Request request = new Request(peer, sinceHeightOf(piece.piece()) > 0);
     piecesInHand++;
     patienceMicros += IDLE_MICROS_PER_PIECE;
     if (piece.piece() == 0) {
@@ -163,7 +150,7 @@ public final class Transfer {
                   .toList();
           return () -> {
             target = new Target(head, restorer, base.map(Snapshot::height).orElse(0L));
-            wanted.addAll(lacking);
+            lacking.forEach(fetcher::want);
           };
         });
   }
@@ -201,10 +188,10 @@ public final class Transfer {
   }
 
   private void onWrong(Request request, int piece, MalformedException lie) {
-    wanted.addFirst(piece);
+    fetcher.want(piece);
     if (request.isForChanges()) {
       wantedWhole.set(piece);
-      servers.relieve(request.server());
+      fetcher.rest(request.server(), CHUNK_TIMEOUT_MICROS);
       return;
     }
     LOG.log(
@@ -215,52 +202,36 @@ public final class Transfer {
 
   private void onDamagedBase(int piece, DamagedStateException damage) {
     snapshots.saved().onDamage(damage);
-    wanted.addFirst(piece);
+    fetcher.want(piece);
     isGivenUp = true;
   }
 
-  private boolean isBehindPace() {
-    return patienceMicros < 0 && piecesInHand == 0;
-  }
-
   private boolean seemsLeftToLiars(long nowMicros) {
-    return servers.count() <= peers.committee().faultsMax()
-        ? isBehindPace()
-        : nowMicros - begunMicros > LiveSnapshot.AGE_MICROS_MAX && !wanted.isEmpty();
+    return servers.size() <= peers.committee().faultsMax()
+        ? patienceMicros < 0 && piecesInHand == 0
+        : nowMicros - begunMicros > LiveSnapshot.AGE_MICROS_MAX && fetcher.waitingCount() > 0;
   }
 
+  private long sinceHeightOf(int piece) {
+    return target == null || wantedWhole.get(piece) ? 0 : target.sinceHeight();
+  }
+
+  /** It is not asked again. */
   private void drop(int server) {
-    servers.drop(server);
-    for (int piece : piecesOwedBy(server)) {
-      requests.remove(piece);
-      wanted.addFirst(piece);
-    }
-  }
-
-  private List<Integer> piecesOwedBy(int server) {
-    return requests.entrySet().stream()
-        .filter(owed -> owed.getValue().server() == server)
-        .map(Map.Entry::getKey)
-        .toList();
+    dropped.set(server);
+    servers.remove(server);
+    fetcher.takeBackFrom(server);
   }
 
   private void advance() {
     if (isOver) {
       return;
     }
-    while (!wanted.isEmpty()
-        && !isGivenUp
-        && requests.size() + piecesInHand < PIECES_IN_FLIGHT_MAX) {
-      Optional<Integer> server = servers.next(each -> piecesOwedBy(each).size());
-      if (server.isEmpty()) {
-        break;
-      }
-      int piece = wanted.remove();
-      long since = target == null || wantedWhole.get(piece) ? 0 : target.sinceHeight();
-      requests.put(piece, new Request(server.get(), host.loop().nowMicros(), since > 0));
-      peers.send(server.get(), new Message.PieceRequest(height, piece, since));
+    if (isGivenUp) {
+      List.copyOf(servers).forEach(this::drop);
     }
-    if (requests.isEmpty() && piecesInHand == 0) {
+    fetcher.advance(PIECES_IN_FLIGHT_MAX - piecesInHand, PIECES_EACH_MAX);
+    if (fetcher.owedCount() == 0 && piecesInHand == 0) {
       isOver = true;
       end();
     }
@@ -268,7 +239,7 @@ public final class Transfer {
 
   private void end() {
     Target into = target;
-    if (into == null || !wanted.isEmpty()) {
+    if (into == null || fetcher.waitingCount() > 0) {
       done.accept(false);
       return;
     }
@@ -280,5 +251,29 @@ public final class Transfer {
                 snapshots.add(
                     new Snapshot(into.head().anchor(), into.head().certified(), root, true),
                     () -> done.accept(true)));
+  }
+
+  private final class Requests implements Fetcher.Kind<Integer> {
+    @Override
+    public List<Integer> servers(Integer piece, int attempt) {
+      return List.copyOf(servers);
+    }
+
+    @Override
+    public long timeoutMicros(Integer piece, int attempt) {
+      return piece == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
+    }
+
+    @Override
+    public void ask(int server, List<Integer> pieces) {
+      for (int piece : pieces) {
+        peers.send(server, new Message.PieceRequest(height, piece, sinceHeightOf(piece)));
+      }
+    }
+
+    @Override
+    public void onSilence(int server, Integer piece) {
+      drop(server);
+    }
   }
 }

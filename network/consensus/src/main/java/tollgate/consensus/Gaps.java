@@ -1,0 +1,170 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import tollgate.consensus.Message.Cuts;
+import tollgate.consensus.Message.WantBlocks;
+import tollgate.consensus.Message.WantCuts;
+import tollgate.consensus.Message.Wanted;
+import tollgate.host.Fetcher;
+
+/** Finds the cuts and blocks that we lack, and says whom to ask for them. */
+final class Gaps {
+  /** A cut can overtake its blocks, and a certificate its cut, so the first request waits. */
+  private static final long GRACE_MICROS = 40_000;
+
+  private static final long NEARBY_RETRY_MICROS = 100_000;
+  private static final long RETRY_MICROS = 300_000;
+  private static final int BLOCKS_WANTED_MAX = 2048;
+  private static final int GONE_WITNESSES = 3;
+  private static final int RECENT_VIEWS = 16;
+
+  /** A cut that we lack, or whose blocks we lack. */
+  private record Gap(Cut.Link link, boolean isOfBlocks) {}
+
+  private final Context context;
+  private final Chain chain;
+  private final BlockStore blocks;
+  private final Delivery delivery;
+  private final BitSet sayHistoryIsGone = new BitSet();
+  private final Fetcher<Gap> fetcher;
+  private final Map<Gap, Wanted> missingBlocks = new HashMap<>();
+  private Map<Gap, Long> dueMicros = new LinkedHashMap<>();
+  private Set<Block.Id> wantedBlocks = new HashSet<>();
+  private long deliveredHeight;
+  private long currentView;
+
+  /** Drawn once a tick, so that its requests for blocks share frames. Cuts spread their luck. */
+  private int nearby;
+
+  private int any;
+
+  Gaps(Context context, Chain chain, BlockStore blocks, Delivery delivery) {
+    this.context = context;
+    this.chain = chain;
+    this.blocks = blocks;
+    this.delivery = delivery;
+    this.fetcher = new Fetcher<>(context.loop(), context.committee().size(), new Requests());
+  }
+
+  boolean wants(Block.Id block) {
+    return wantedBlocks.contains(block);
+  }
+
+  /** A false claim costs only a snapshot, so a few peers' word is enough. */
+  boolean isHistoryGone() {
+    int witnessesNeeded = Math.min(GONE_WITNESSES, context.committee().faultsMax() + 1);
+    return chain.isTooFarBehind() || sayHistoryIsGone.cardinality() >= witnessesNeeded;
+  }
+
+  void onCuts(int sender, Cuts message) {
+    if (!dueMicros.isEmpty() && message.lowestHeight() > chain.delivered().height() + 1) {
+      sayHistoryIsGone.set(sender);
+    }
+    Cut.Link expected = null;
+    for (Cut cut : message.cuts()) {
+      if (dueMicros.remove(new Gap(cut.link(), false)) == null && !cut.link().equals(expected)) {
+        break;
+      }
+      chain.add(cut);
+      expected = cut.parent();
+    }
+  }
+
+  void onTick(long view) {
+    if (deliveredHeight != chain.delivered().height()) {
+      deliveredHeight = chain.delivered().height();
+      sayHistoryIsGone.clear();
+    }
+    currentView = view;
+    nearby = context.peers().pickNearby();
+    any = context.peers().pickAny();
+    long now = context.nowMicros();
+    long graceMicros = chain.backlogCuts() > Chain.LOOKAHEAD_CUTS ? 0 : GRACE_MICROS;
+    Map<Gap, Long> earlier = dueMicros;
+    dueMicros = new LinkedHashMap<>();
+    SequencedSet<Gap> due = new LinkedHashSet<>();
+    for (Gap gap : find()) {
+      long dueAt = earlier.getOrDefault(gap, now + graceMicros);
+      dueMicros.put(gap, dueAt);
+      if (dueAt <= now) {
+        due.add(gap);
+      }
+    }
+    fetcher.wantOnly(due);
+    fetcher.advance(Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private List<Gap> find() {
+    List<Gap> gaps = new ArrayList<>();
+    chain.missingCuts().forEach(link -> gaps.add(new Gap(link, false)));
+    missingBlocks.clear();
+    wantedBlocks = new HashSet<>();
+    for (Cut cut : chain.upcoming().limit(2 * Chain.LOOKAHEAD_CUTS).toList()) {
+      List<Block.Id> missing = cut.blocks().stream().filter(id -> blocks.get(id) == null).toList();
+      boolean isOutOfReach =
+          cut.view() > context.terms().reachOf(currentView)
+              || (cut.view() > chain.tip().cut().view() && !blocks.hasRoomForProposals());
+      if (missing.isEmpty() || isOutOfReach || delivery.isArchived(cut.height())) {
+        continue;
+      }
+      gaps.add(new Gap(cut.link(), true));
+      missingBlocks.put(gaps.getLast(), new Wanted(cut.height(), missing));
+      wantedBlocks.addAll(missing);
+      if (wantedBlocks.size() >= BLOCKS_WANTED_MAX) {
+        break;
+      }
+    }
+    return gaps;
+  }
+
+  /** Attempts alternate between a neighbour, who is quick, and anyone. */
+  private final class Requests implements Fetcher.Kind<Gap> {
+    /**
+     * Until a cut is notarized, only its leader is sure to hold its blocks. For a little longer it
+     * is still the best guess, since a third of the others may just have gone silent.
+     */
+    @Override
+    public List<Integer> servers(Gap gap, int attempt) {
+      long view = gap.link().view();
+      int leader = context.terms().leaderOf(view);
+      boolean isBestGuess =
+          attempt == 1 && currentView - view <= RECENT_VIEWS && context.peers().isLinked(leader);
+      if (attempt % 2 == 0) {
+        return List.of(gap.isOfBlocks() ? nearby : context.peers().pickNearby());
+      }
+      boolean isLeaders = view >= currentView || isBestGuess;
+      return List.of(isLeaders ? leader : gap.isOfBlocks() ? any : context.peers().pickAny());
+    }
+
+    @Override
+    public long timeoutMicros(Gap gap, int attempt) {
+      return attempt == 0 ? GRACE_MICROS : attempt % 2 == 0 ? NEARBY_RETRY_MICROS : RETRY_MICROS;
+    }
+
+    @Override
+    public void ask(int server, List<Gap> gaps) {
+      List<Wanted> wanted = new ArrayList<>();
+      for (Gap gap : gaps) {
+        if (gap.isOfBlocks()) {
+          wanted.add(missingBlocks.get(gap));
+        } else {
+          context.counters().count("cut_fetches");
+          context.peers().send(server, new WantCuts(gap.link(), chain.tip().height()));
+        }
+      }
+      if (!wanted.isEmpty()) {
+        context.counters().count("block_fetches");
+        context.peers().send(server, new WantBlocks(wanted));
+      }
+    }
+  }
+}
