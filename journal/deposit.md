@@ -17,8 +17,8 @@ arithmetic on the bound.
 | | Bound | Worst case, 32 KiB a step | Flat, 256 bytes a step | **Read off the code** | Kept |
 |---|---|---|---|---|---|
 | Transfer to a purse | 3 | 384 | 3 | **0** | 0 |
-| Auction | 33 | 4,224 | 33 | **53** | 33 |
-| Bid | 24 | 3,072 | 24 | **15** | 0 or 1 |
+| Auction | 33 | 4,224 | 33 | **53** | 34 |
+| Bid | 24 | 3,072 | 24 | **15** | 0 |
 | Close | 11 | 1,408 | 11 | **9** | 0 |
 | Payout of 50 rows | 587 | 75,136 | 587 | **198** | up to 50 |
 | A loop of 100,000 turns | 500,009 | 64 million | 500,009 | **10** | 0 |
@@ -72,6 +72,8 @@ run has a running allowance within each cut, and carried tasks pay like terms.
 | Use whatever the run set free first | A seller's deposit pays for the order of the buyer who took its offer |
 | Settle once, from the difference that a cut made | A large entry that is rewritten in the same cut falls to the wrong caller |
 | **The same channel first, then the run's own, then the rest** | Chosen. Units of 256 bytes keep a term's depositors few |
+
+An empty stack counts as a filled one. Before that, an auction's first bidder had one unit held until the close, long after it was outbid.
 
 ## Purses
 

@@ -58,9 +58,8 @@ class DepositTest {
     for (int bid = 1; bid <= 6; bid++) {
       run(exchange.bid(1 + bid % 3, "lot", auction, bid));
     }
-    // The first bid adds a stack to the state. The others replace it.
     assertThat(deposits(0)).isEqualTo(deposit);
-    assertThat(deposits(1) + deposits(2) + deposits(3)).isLessThanOrEqualTo(2 * PRICE);
+    assertThat(deposits(1) + deposits(2) + deposits(3)).isZero();
 
     exchange.nowMs += 10_000;
     exchange.cut();

@@ -21,6 +21,9 @@ public final class Weight {
    */
   private static final int FOOTPRINT_BYTES_PER_BYTE = 3;
 
+  private static final int TOKENS_BYTES =
+      Math.ceilDiv(Footprint.RUN_OF_TOKENS, FOOTPRINT_BYTES_PER_BYTE);
+
   private Weight() {}
 
   public static long of(Value value) {
@@ -36,7 +39,14 @@ public final class Weight {
     return Tariff.units(2L * TERM_BYTES + program.bytes().length);
   }
 
+  /**
+   * An empty stack among the values counts as if it were filled, so that filling it costs nothing.
+   */
   public static long unitsOfTerm(Rope values, Stack fuel, int ports) {
-    return Tariff.units(TERM_BYTES + (long) PORT_BYTES * ports + of(values) + of(fuel));
+    long bytes = TERM_BYTES + (long) PORT_BYTES * ports + of(values) + of(fuel);
+    for (Value value : values) {
+      bytes += value instanceof Stack stack && stack.tokens() == 0 ? TOKENS_BYTES : 0;
+    }
+    return Tariff.units(bytes);
   }
 }

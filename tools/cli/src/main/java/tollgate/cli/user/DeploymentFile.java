@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tollgate.cli.Console;
 import tollgate.cli.language.LockupText;
 import tollgate.codec.Hash;
@@ -30,7 +31,8 @@ import tollgate.schema.TextFile;
 
 /**
  * A deployment on its way round its signers. The file is also a body that the API takes. It holds
- * the bytes and no description of them, so a signer is shown what will really be signed.
+ * the bytes and no description of them, so a signer is shown what will really be signed. Only the
+ * deposit, which depends on the network, is its writer's word.
  */
 final class DeploymentFile {
   private static final String FORMAT = "tollgate-deployment";
@@ -46,13 +48,13 @@ final class DeploymentFile {
                 .orThrow());
   }
 
-  static void create(Path file, Deployment deployment) throws IOException {
-    TextFile.create(file, textOf(deployment));
+  static void create(Path file, Deployment deployment, Optional<Long> deposit) throws IOException {
+    TextFile.create(file, textOf(deployment, deposit));
   }
 
   /** Replaces the file in one step, so that no signature can be lost. */
   static void replace(Path file, Deployment deployment) throws IOException {
-    TextFile.replace(file, textOf(deployment));
+    TextFile.replace(file, textOf(deployment, depositIn(file)));
   }
 
   /** Checks the proof, which is what makes the demand that is shown a true limit. */
@@ -60,8 +62,9 @@ final class DeploymentFile {
     return Admitted.program(deployment).then(code -> Call.of(deployment.intent(), code)).orThrow();
   }
 
-  static void show(Console console, Path file, Deployment deployment) {
+  static void show(Console console, Path file, Deployment deployment) throws IOException {
     Call call = callOf(deployment);
+    Optional<Long> deposit = depositIn(file);
     Intent intent = deployment.intent();
     List<PublicKey> awaited = deployment.awaitedSigners();
     List<Lockup> lockups = Inspection.lockups(call.instance());
@@ -83,6 +86,8 @@ final class DeploymentFile {
             intent.imports(),
             "demand",
             call.demand(),
+            "deposit",
+            deposit,
             "canHold",
             lockups,
             "signers",
@@ -93,10 +98,12 @@ final class DeploymentFile {
         awaited.isEmpty()
             ? "All have signed. Next: tollgate submit " + file
             : "Each signer who is awaited runs: tollgate sign " + file + " --key KEY";
-    console.result(json, String.join("\n", describe(call, lockups, awaited)) + "\n" + next);
+    console.result(
+        json, String.join("\n", describe(call, deposit, lockups, awaited)) + "\n" + next);
   }
 
-  private static List<String> describe(Call call, List<Lockup> lockups, List<PublicKey> awaited) {
+  private static List<String> describe(
+      Call call, Optional<Long> deposit, List<Lockup> lockups, List<PublicKey> awaited) {
     Intent intent = call.intent();
     List<String> lines = new ArrayList<>(List.of("deployment " + call.id()));
     lines.add(row("network", intent.domain().networkId()));
@@ -131,11 +138,20 @@ final class DeploymentFile {
                   + " from "
                   + TextForm.ADDRESS.format(amount.purse())));
     }
+    lines.add(DepositQuote.describe(deposit, call));
+    if (deposit.isPresent()) {
+      lines.add(
+          row("", "That is the file's word. To ask the network: tollgate submit FILE --dry-run"));
+    }
     lines.addAll(LockupText.of(lockups));
     intent
         .signers()
         .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));
     return lines;
+  }
+
+  private static Optional<Long> depositIn(Path file) throws IOException {
+    return JsonValue.read(file, json -> json.find("deposit").map(JsonValue::nat));
   }
 
   private static List<String> arguments(Call call) {
@@ -155,11 +171,16 @@ final class DeploymentFile {
         .replaceAll(literal -> TextForm.ADDRESS.format(Hash.fromHex(literal.group(1))));
   }
 
-  private static String textOf(Deployment deployment) {
+  private static String textOf(Deployment deployment, Optional<Long> deposit) {
     return Json.toIndentedText(
         Json.object(
-            "format", FORMAT,
-            "version", VERSION,
-            "deployment", Shapes.base64(deployment.toBytes())));
+            "format",
+            FORMAT,
+            "version",
+            VERSION,
+            "deployment",
+            Shapes.base64(deployment.toBytes()),
+            "deposit",
+            deposit));
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +21,7 @@ import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
@@ -119,10 +121,18 @@ final class Signing {
       }
     }
     recipients.check(sending.target);
-    if (out == null) {
+    if (out == null && sending.isDryRun) {
       return sending.send(deployment, console);
     }
-    DeploymentFile.create(out, deployment);
+    Call call = DeploymentFile.callOf(deployment);
+    Optional<Long> deposit = DepositQuote.of(deployment, call, sending.target);
+    if (out == null) {
+      if (deposit.isEmpty() || deposit.get() > 0) {
+        console.progress(DepositQuote.describe(deposit, call));
+      }
+      return sending.send(deployment, console);
+    }
+    DeploymentFile.create(out, deployment, deposit);
     DeploymentFile.show(console, out, deployment);
     return Action.OK;
   }

@@ -1,0 +1,58 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.count;
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import tollgate.cli.Failure;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Need;
+import tollgate.machine.value.Code;
+import tollgate.protocol.Call;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+
+/** Tells a signer the most that the payer will put up as a deposit. */
+final class DepositQuote {
+  /** A file can be written with no network in reach. */
+  private static final long WAIT_MS = 2_000;
+
+  private DepositQuote() {}
+
+  /**
+   * Takes every address that it pays to be new. It asks a validator only for what the network file
+   * does not say, and is empty if none can tell.
+   */
+  static Optional<Long> of(Deployment deployment, Call call, Target target) throws IOException {
+    Need need = Need.of(call.instance(), new Code(call.program()).profile());
+    Optional<Tariff> tariff = target.network().tariff();
+    if (tariff.isPresent() && call.intent().imports().isEmpty()) {
+      return Optional.of(need.deposit(tariff.get(), List.of(), _ -> true).tokens());
+    }
+    try {
+      Receipt foretold =
+          Session.await(target.session().client().read(it -> it.dryRun(deployment)), WAIT_MS);
+      long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);
+      return foretold.refusal() instanceof Refusal.ImportMissing
+          ? Optional.empty()
+          : Optional.of(foretold.surcharge().deposit() + forPayees);
+    } catch (Failure unanswered) {
+      return Optional.empty();
+    }
+  }
+
+  static String describe(Optional<Long> deposit, Call call) {
+    long fromPayer = call.demand().getFirst().tokens();
+    return row(
+        "deposit",
+        deposit
+            .map(
+                it ->
+                    "up to %s more from the payer, so %s in all. It comes back as what is kept goes"
+                        .formatted(count(it), count(fromPayer + it)))
+            .orElse("not known. To see it, add --dry-run to deploy or submit"));
+  }
+}
