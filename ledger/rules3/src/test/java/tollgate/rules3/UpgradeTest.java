@@ -8,10 +8,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
+import tollgate.machine.Holding;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Receipt;
 import tollgate.state.Applied;
@@ -85,6 +87,38 @@ class UpgradeTest {
   private Cut emptyCutAt(long timeMs) {
     long height = ledger.checkpoint().height() + 1;
     return new Cut(height, Hash.ofText("cut " + height), timeMs, List.of());
+  }
+
+  @Test
+  void depositsForRoomGoHomeInTheFirstCut() {
+    long returned = 0;
+    for (String name : ReleasedHistory.names().toList()) {
+      ReleasedHistory history = ReleasedHistory.read(name);
+      rulebook = Rulebook.of(history.rules(), Rules4.STANDARD);
+      ledger = Ledger.create(history.genesis(), rulebook);
+      history.cuts().forEach(ledger::apply);
+      List<Amount> due =
+          history.genesis().balances().stream()
+              .map(
+                  it -> new Amount(it.purse(), ledger.balance(it.purse()) + depositsOf(it.purse())))
+              .toList();
+      returned += due.stream().mapToLong(it -> depositsOf(it.purse())).sum();
+      long height = ledger.checkpoint().height() + 1;
+      switchWith(new Cut(height, Hash.ZERO, ledger.checkpoint().timeMs(), List.of()));
+
+      for (Amount each : due) {
+        assertThat(depositsOf(each.purse())).isZero();
+        assertThat(ledger.balance(each.purse())).isGreaterThanOrEqualTo(each.tokens());
+      }
+    }
+    assertThat(returned).isPositive();
+  }
+
+  private long depositsOf(Hash purse) {
+    return ledger.holdings(purse, 10_000).stream()
+        .filter(it -> it.kind() == Holding.Kind.DEPOSIT)
+        .mapToLong(Holding::amount)
+        .sum();
   }
 
   /** A validator that has run all along, and one that has just loaded a snapshot, agree. */
