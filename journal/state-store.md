@@ -1,5 +1,7 @@
 # The authenticated store
 
+The tree described here has since moved [to disk](state-on-disk.md), with the same hashes.
+
 ## The problem
 
 Every height gets a state root, 20 times a second, on a validator with one slow core, 2 million purses and a goal of 400 MiB. Collection pauses count toward the p99.
