@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,8 +16,11 @@ import tollgate.codec.MalformedException;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Linear;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.prover.toll.Explanation;
 
 class ProverTest {
@@ -164,5 +169,82 @@ class ProverTest {
     for (String bad : List.of("word", "[1", "now()", "@1!(2)", "draw(payer, 1)", "param x 1")) {
       assertThatThrownBy(() -> Literals.parse(bad)).as(bad).isInstanceOf(MalformedException.class);
     }
+  }
+
+  @Test
+  void aLedgersTollIsRefusedUnlessItIsModestOrAccepted() {
+    LongFunction<Options> tolled =
+        toll ->
+            Options.DEFAULT.withImports(
+                Imports.NONE.withOpenNames(
+                    _ ->
+                        Optional.of(
+                            ChannelType.of(new Shape(List.of(Sort.Basic.ANY), Linear.of(toll))))));
+    String source = "Nil |\n@\"orders\"!(1)";
+
+    assertThat(program(source, tolled.apply(Markup.UNASKED_MAX)).fuel())
+        .isEqualTo(Linear.of(Markup.UNASKED_MAX + 1));
+    assertThat(refusal(source, tolled.apply(Markup.UNASKED_MAX + 1)))
+        .extracting(Unproved::code, Unproved::line)
+        .containsExactly("toll-raised", 2);
+    assertThat(refusal(source + " | " + source, tolled.apply(Markup.UNASKED_MAX)).code())
+        .isEqualTo("toll-raised");
+    assertThat(
+            Prover.prove(source, tolled.apply(9000).acceptingTolls())
+                .orThrow()
+                .markup()
+                .orElseThrow()
+                .dearestToll())
+        .isEqualTo(9000);
+  }
+
+  @Test
+  void whatACallerBringsMustFitWhatThePublisherPays() {
+    Options options =
+        reading(
+            Map.of(
+                "a",
+                """
+        new run, ask in { publish run | publish ask | contract run(@job: Proc<3>) = { job } |
+          contract ask(@n: Nat, ret) = { if (n > 0) ret!(n) else ret!() } }"""));
+    String run = "import run from \"a\" run!(%s)";
+    String ask = "import ask from \"a\" new r in { ask!(1, *r) | %s { Nil } }";
+
+    assertThat(Prover.prove(run.formatted("emit(1)"), options)).isInstanceOf(Proof.class);
+    assertThat(refusal(run.formatted("emit(1) | emit(2) | emit(3) | emit(4)"), options).message())
+        .contains("costs 4");
+    assertThat(Prover.prove(ask.formatted("for (_ <- r)"), options)).isInstanceOf(Proof.class);
+    assertThat(refusal(ask.formatted("contract r(_) ="), options).code()).isEqualTo("toll-settled");
+  }
+
+  @Test
+  void onlyTokensThatMayWaitWithoutEndAreShownToASigner() {
+    String program = "new a, b, s in { publish a | let @pay <- draw(payer, 7) in { %s } }";
+    Function<String, List<String>> held =
+        body ->
+            Inspection.lockups(Prover.prove(program.formatted(body)).orThrow().program()).stream()
+                .filter(it -> !it.isFuel())
+                .map(it -> it.amount())
+                .toList();
+
+    assertThat(
+            List.of(
+                "deposit(pay, payer)",
+                "for (<- a) { deposit(pay, payer) } until 9 else { Nil }",
+                "b!(pay) at 9 | contract b(@it) = { deposit(it, payer) }",
+                "s!(pay) | b!() at 9 | for (<- b; @it <- s) { retire() }",
+                "s!(pay) | b!(3) | contract b(@n) = { if (n > 0) b!(n - 1) at now() + 9 else retire() }"))
+        .allMatch(body -> held.apply(body).isEmpty());
+    assertThat(
+            List.of(
+                "s!(pay)",
+                "for (<- a) { deposit(pay, payer) | retire() }",
+                "for (<- a) { Nil } until 9 else { s!(pay) }",
+                "s!(pay) | b!() at 9 | for (<- b) { if (now() > 9) retire() }",
+                "s!(pay) | contract a() = { for (@it <- s) { s!(it) | if (count(it) > 9) retire() } }",
+                "b!(pay) | contract b(@it) = { split it at 2 into part, rest { s!(rest) } else { Nil } }"))
+        .allMatch(body -> held.apply(body).equals(List.of("7")));
+    assertThat(held.apply("contract a(@in2: Stack) = { s!(in2) }"))
+        .containsExactly("what its callers pay in");
   }
 }

@@ -212,6 +212,13 @@ public final class Flow {
         && values.stream().allMatch(it -> Store.mayBeAnyName(it) && !isFromCaller(it));
   }
 
+  /** Without the Nil that a map gives for a missing key, unless that is all there is. */
+  static Set<Value> present(Set<Value> values) {
+    Set<Value> rest = new LinkedHashSet<>(values);
+    rest.remove(new Value.Constant(Data.NIL));
+    return rest.isEmpty() ? values : rest;
+  }
+
   /** Whether a channel is told from others by where it came from, and not by its contents. */
   static boolean hasIdentity(Value channel) {
     return channel.kind() == Kind.NAME || Store.mayBeAnyName(channel);

@@ -227,7 +227,8 @@ public final class Sorts {
 
   private void infer(Route route) {
     boolean isOpen =
-        route.channels.stream().anyMatch(it -> !Flow.hasIdentity(it)) || routes.mayPrint(route);
+        Flow.present(route.channels).stream().anyMatch(it -> !Flow.hasIdentity(it))
+            || routes.mayPrint(route);
     if (isOpen && route.sorts.contains(Sort.Basic.STACK)) {
       throw mismatch(
           route,

@@ -3,6 +3,7 @@ package tollgate.prover.flow;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,16 +117,22 @@ public final class Strangers {
   @Nullable Shape price(Route route) {
     route.sends.forEach(
         send -> route.allowance = Math.max(route.allowance, flow.offer(send.channel())));
-    if (route.given != null || !route.listeners.isEmpty() || !Flow.areStrangers(route.channels)) {
+    Set<Value> foreign = strangersIn(route.channels);
+    if (route.given != null || route.sends.isEmpty() || foreign.isEmpty()) {
       return null;
     }
     Predicate<Handouts> hasOne = it -> it.shapes.stream().anyMatch(shape -> fits(route, shape));
-    List<Handouts> sources = sources(route.channels, hasOne);
-    if (isUnknown(route.channels, sources, hasOne) && (route.allowance == 0 || !dryRunTells())) {
-      unpriced.addAll(route.sends);
-    }
+    List<Handouts> sources = sources(foreign, hasOne);
     List<Shape> shapes =
         sources.stream().flatMap(it -> it.shapes.stream()).filter(it -> fits(route, it)).toList();
+    if (!route.listeners.isEmpty() || !foreign.equals(Flow.present(route.channels))) {
+      // It may be one of this program's own names too, whose shape is not another's to settle.
+      shapes.forEach(it -> route.allowance = Math.max(route.allowance, it.toll().constant()));
+      return null;
+    }
+    if (isUnknown(foreign, sources, hasOne) && (route.allowance == 0 || !dryRunTells())) {
+      unpriced.addAll(route.sends);
+    }
     Shape own = new Shape(route.sorts, Linear.of(route.allowance));
     return shapes.stream().allMatch(it -> it.allowsSend(own))
         ? null
@@ -171,19 +178,28 @@ public final class Strangers {
   public long price(Proc.Eval eval) {
     Set<Value> values = flow.values(eval.code());
     long stated = flow.statedCost(eval.code());
-    if (stated >= 0 || !Flow.areStrangers(values)) {
-      if (stated < 0
-          && values.stream().anyMatch(it -> Store.mayBeAnyName(it) && Flow.isFromCaller(it))) {
-        unpriced.add(eval);
-      }
-      return Math.max(stated, 0);
+    if (stated >= 0) {
+      return stated;
     }
+    Set<Value> foreign = strangersIn(values);
     Predicate<Handouts> hasOne = it -> it.codeCost >= 0;
-    List<Handouts> sources = sources(values, hasOne);
-    if (isUnknown(values, sources, hasOne) && !dryRunTells()) {
+    List<Handouts> sources = sources(foreign, hasOne);
+    boolean isOffered = Flow.areStrangers(values);
+    if (values.stream().anyMatch(it -> Store.mayBeAnyName(it) && Flow.isFromCaller(it))
+        || (foreign.equals(Flow.present(values))
+            && isUnknown(foreign, sources, hasOne)
+            && !(isOffered && dryRunTells()))) {
       unpriced.add(eval);
     }
-    return sources.stream().mapToLong(it -> it.codeCost).reduce(Flow.ALLOWANCE, Math::max);
+    return sources.stream()
+        .mapToLong(it -> it.codeCost)
+        .reduce(isOffered ? Flow.ALLOWANCE : 0, Math::max);
+  }
+
+  private static Set<Value> strangersIn(Set<Value> values) {
+    Set<Value> foreign = new LinkedHashSet<>(values);
+    foreign.removeIf(it -> !Flow.areStrangers(Set.of(it)));
+    return foreign;
   }
 
   /** Objects to whatever could fault because one side pays less than the other needs. */
