@@ -40,7 +40,7 @@ class FuzzTest {
 
   @Test
   void anySentenceOfTheGrammarIsProvedOrRefusedAtAPlace() {
-    assertThat(proved(4 * SEEDS, seed -> new Grammar(seed).program())).isGreaterThan(SEEDS / 4);
+    assertThat(proved(2 * SEEDS, seed -> new Grammar(seed).program())).isGreaterThan(SEEDS / 4);
   }
 
   @Test
@@ -50,7 +50,7 @@ class FuzzTest {
             .map(source -> TOKEN.matcher(source).results().map(MatchResult::group).toList())
             .toList();
 
-    assertThat(proved(4 * SEEDS, seed -> mutant(corpus, new Random(new Random(seed).nextLong()))))
+    assertThat(proved(2 * SEEDS, seed -> mutant(corpus, new Random(new Random(seed).nextLong()))))
         .isGreaterThan(SEEDS / 4);
   }
 

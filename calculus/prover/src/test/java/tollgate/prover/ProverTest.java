@@ -237,12 +237,12 @@ class ProverTest {
         .allMatch(body -> held.apply(body).isEmpty());
     assertThat(
             List.of(
-                "s!(pay)",
+                "s!(pay) | for (<- a & _ <- s) { Nil }",
                 "for (<- a) { deposit(pay, payer) | retire() }",
                 "for (<- a) { Nil } until 9 else { s!(pay) }",
                 "s!(pay) | b!() at 9 | for (<- b) { if (now() > 9) retire() }",
                 "s!(pay) | contract a() = { for (@it <- s) { s!(it) | if (count(it) > 9) retire() } }",
-                "b!(pay) | contract b(@it) = { split it at 2 into part, rest { s!(rest) } else { Nil } }"))
+                "for (<- a & _ <- s) { Nil } | b!(pay) | contract b(@it) = { split it at 2 into part, rest { s!(rest) } else { Nil } }"))
         .allMatch(body -> held.apply(body).equals(List.of("7")));
     assertThat(held.apply("contract a(@in2: Stack) = { s!(in2) }"))
         .containsExactly("what its callers pay in");

@@ -118,14 +118,18 @@ public final class Strangers {
     route.sends.forEach(
         send -> route.allowance = Math.max(route.allowance, flow.offer(send.channel())));
     Set<Value> foreign = strangersIn(route.channels);
-    if (route.given != null || route.sends.isEmpty() || foreign.isEmpty()) {
+    // A receive may assume no more than a name brings, so a route that has one on them stays as it
+    // is.
+    boolean listens =
+        route.binds().stream().anyMatch(it -> !strangersIn(flow.values(it.channel())).isEmpty());
+    if (route.given != null || listens || foreign.isEmpty()) {
       return null;
     }
     Predicate<Handouts> hasOne = it -> it.shapes.stream().anyMatch(shape -> fits(route, shape));
     List<Handouts> sources = sources(foreign, hasOne);
     List<Shape> shapes =
         sources.stream().flatMap(it -> it.shapes.stream()).filter(it -> fits(route, it)).toList();
-    if (!route.listeners.isEmpty() || !foreign.equals(Flow.present(route.channels))) {
+    if (!foreign.equals(Flow.present(route.channels))) {
       // It may be one of this program's own names too, whose shape is not another's to settle.
       shapes.forEach(it -> route.allowance = Math.max(route.allowance, it.toll().constant()));
       return null;
