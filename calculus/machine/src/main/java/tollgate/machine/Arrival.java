@@ -190,10 +190,12 @@ final class Arrival {
 
   /** Whether a message is for a name of another program, whose retirement is over. */
   private boolean isOrphan(Message message) {
-    return message.port().anchor() instanceof Name name
-        && name.owner().serial() != message.sender().author()
-        && state.directory().retired(name.owner().id()) instanceof Term.Retired retired
-        && state.agenda().run(retired.byRun()) == null;
+    Name name = message.port().anchor();
+    if (name == null || name.owner().serial() == message.sender().author()) {
+      return false;
+    }
+    Term.Retired retired = state.directory().retired(name.owner().id());
+    return retired != null && state.agenda().run(retired.byRun()) == null;
   }
 
   /** Takes a message past the continuations on its channel. Most are taken before being parked. */

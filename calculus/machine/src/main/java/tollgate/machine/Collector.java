@@ -14,7 +14,6 @@ import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.References;
-import tollgate.machine.state.References.Key;
 import tollgate.machine.state.References.Mention;
 import tollgate.machine.state.References.Rights;
 import tollgate.machine.state.Run;
@@ -45,14 +44,12 @@ final class Collector {
 
   private static final int RUN_TICKS = 1024;
 
-  private static final Fault NEVER_SENT =
-      new Fault(Fault.Reason.NO_CONTRACT, "nothing can send what this waits for any more");
+  private static final String NEVER_SENT = "nothing can send what this waits for any more";
 
-  private static final Fault UNREACHABLE =
-      new Fault(Fault.Reason.NO_CONTRACT, "nothing can receive on this name any more");
+  private static final String UNREACHABLE = "nothing can receive on this name any more";
 
   /** To send on a name, or to receive on it. */
-  private record Ability(Key name, Rights right) {}
+  private record Ability(References.Key name, Rights right) {}
 
   private record Search(Ability sought, Iterator<Mention> mentions) {}
 
@@ -80,13 +77,13 @@ final class Collector {
    */
   boolean collect() {
     hasDropped = false;
-    List<Key> changed = references.takeChanged();
+    List<References.Key> changed = references.takeChanged();
     for (Term.Suspect oldest = references.oldestSuspect();
         oldest != null && settle(oldest.name());
         oldest = references.oldestSuspect()) {
       state.remove(oldest);
     }
-    for (Key name : changed) {
+    for (References.Key name : changed) {
       if (!references.isSuspect(name) && !settle(name)) {
         state.add(new Term.Suspect(state.takeSerial(), name));
       }
@@ -102,7 +99,7 @@ final class Collector {
   }
 
   /** Drops a name's terms if it is out of reach. It returns false if the cut's share ran out. */
-  private boolean settle(Key name) {
+  private boolean settle(References.Key name) {
     if (visitsLeft <= 0 || dropsLeft <= 0) {
       return false;
     }
@@ -213,7 +210,7 @@ final class Collector {
 
   /** Any right to the name inside a computed name is enough to build that. */
   private static List<Ability> abilitiesFor(Port port, Rights right) {
-    Key name = Key.of(Objects.requireNonNull(port.anchor()));
+    References.Key name = References.Key.of(Objects.requireNonNull(port.anchor()));
     return port.open() == null
         ? List.of(new Ability(name, right))
         : List.of(new Ability(name, Rights.SEND), new Ability(name, Rights.RECEIVE));
@@ -231,12 +228,15 @@ final class Collector {
             : startRun(((Message) term).cause(), ((Message) term).sender().deployer());
     if (term instanceof Message message
         && message.values().tokens() > 0
-        && message.port().anchor() instanceof Name name
-        && name.owner().serial() != message.sender().author()) {
-      books.bounced(message, UNREACHABLE, message.sender().program(), message.sender().at());
+        && message.port().owner() != message.sender().author()) {
+      books.bounced(
+          message,
+          new Fault(Fault.Reason.NO_CONTRACT, UNREACHABLE),
+          message.sender().program(),
+          message.sender().at());
     }
     if (term instanceof Continuation parked && parked.values().tokens() > 0) {
-      books.dropped(parked, NEVER_SENT);
+      books.dropped(parked, new Fault(Fault.Reason.NO_CONTRACT, NEVER_SENT));
     }
     leftovers.dropUnreachable(term);
     leftovers.end(run);

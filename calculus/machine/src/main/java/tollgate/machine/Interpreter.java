@@ -137,7 +137,7 @@ final class Interpreter {
       Sort assumed = send.shape().fields().get(i);
       Sort real = port.shape().fields().get(i);
       Sorts.check(assumed, fields[i], i);
-      if (assumed == Sort.Basic.ANY && real != assumed) {
+      if (assumed == Sort.Basic.ANY && real != Sort.Basic.ANY) {
         Sorts.check(real, fields[i], i);
       }
     }
@@ -227,7 +227,7 @@ final class Interpreter {
     }
     Stack.Halves given =
         Pool.take(stack, stack.tokens() - amount, activation.parties(), cut.meter());
-    return new Stack.Halves(given.rest(), given.first());
+    return new Stack.Halves(/* first= */ given.rest(), /* rest= */ given.first());
   }
 
   private Proc fund(Proc.Fund fund) {

@@ -2,7 +2,6 @@ package tollgate.machine.flow;
 
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Node;
@@ -11,8 +10,8 @@ import tollgate.kernel.Program;
 
 /** What one pass over a checked program finds, by the identity of its terms. */
 public final class Flow {
-  final Map<Node, Site> sites = new IdentityHashMap<>();
-  final Map<Proc.Send, Variable> channels = new IdentityHashMap<>();
+  final IdentityHashMap<Node, Site> sites = new IdentityHashMap<>();
+  final IdentityHashMap<Proc.Send, Variable> channels = new IdentityHashMap<>();
   final Set<Proc> boundToRetire = Collections.newSetFromMap(new IdentityHashMap<>());
   final Set<Proc.Split> givingRest = Collections.newSetFromMap(new IdentityHashMap<>());
   boolean quotesRetirement;

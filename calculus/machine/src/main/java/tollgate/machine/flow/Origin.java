@@ -3,13 +3,9 @@ package tollgate.machine.flow;
 /** Who chose a value. */
 public sealed interface Origin {
   /** The program: it is built from its literals, arguments, imports and new names. */
-  Origin CHOSEN = new Chosen();
-
-  /** Someone else may have: a part of it came in a message that another program could send. */
-  Origin HANDED = new Handed();
-
   record Chosen() implements Origin {}
 
+  /** Someone else may have: a part of it came in a message that another program could send. */
   record Handed() implements Origin {}
 
   /** Whoever registered the value that the program looked up by a literal URI. */
@@ -20,6 +16,6 @@ public sealed interface Origin {
     if (other instanceof Chosen || equals(other)) {
       return this;
     }
-    return this instanceof Chosen ? other : HANDED;
+    return this instanceof Chosen ? other : new Handed();
   }
 }

@@ -252,13 +252,13 @@ final class Tracer {
       case CALLER -> {
         site.asksCaller = true;
         result.callerOf = site;
-        result.mayComeFrom(Origin.HANDED);
+        result.mayComeFrom(new Origin.Handed());
       }
       case LOOKUP ->
           result.mayComeFrom(
               operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))
                   ? new Origin.LookedUp(uri)
-                  : Origin.HANDED);
+                  : new Origin.Handed());
       case EQUAL, NOT_EQUAL -> {
         compare(operands.getFirst(), operands.getLast());
         compare(operands.getLast(), operands.getFirst());

@@ -24,7 +24,7 @@ final class Variable {
   boolean isDeposited;
 
   private final List<Variable> dependents = new ArrayList<>(0);
-  private Origin origin = Origin.CHOSEN;
+  private Origin origin = new Origin.Chosen();
   private boolean isPassedOn;
 
   /** What is sent on it, if it is a new name. */
@@ -57,7 +57,7 @@ final class Variable {
   Variable field(int arity, int index) {
     Variable unknown = new Variable(null);
     if (fields == null || isPassedOn) {
-      unknown.mayComeFrom(Origin.HANDED);
+      unknown.mayComeFrom(new Origin.Handed());
     }
     return fields == null ? unknown : fields.computeIfAbsent(new Field(arity, index), _ -> unknown);
   }
@@ -65,7 +65,7 @@ final class Variable {
   /** Notes a use as a value. Once a name is passed on, anyone may send on it. */
   void passOn() {
     if (!isPassedOn && fields != null) {
-      fields.values().forEach(field -> field.mayComeFrom(Origin.HANDED));
+      fields.values().forEach(field -> field.mayComeFrom(new Origin.Handed()));
     }
     isPassedOn = true;
   }
