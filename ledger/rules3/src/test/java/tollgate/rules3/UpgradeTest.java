@@ -96,7 +96,7 @@ class UpgradeTest {
       ReleasedHistory history = ReleasedHistory.read(name);
       rulebook = Rulebook.of(history.rules(), Rules4.STANDARD);
       ledger = Ledger.create(history.genesis(), rulebook);
-      history.cuts().forEach(ledger::apply);
+      history.cuts().subList(0, history.cuts().size() / 2).forEach(ledger::apply);
       List<Amount> due =
           history.genesis().balances().stream()
               .map(

@@ -53,8 +53,7 @@ final class BalanceCommand implements Action {
                     + place.kind()
                     + ") by "
                     + place.deployment()
-                    + ", line "
-                    + place.line()));
+                    + (place.line() == 0 ? "" : ", line " + place.line())));
       }
       console.result(json, String.join("\n", lines));
     }
