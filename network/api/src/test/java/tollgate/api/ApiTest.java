@@ -12,9 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -45,8 +42,6 @@ import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
 import tollgate.validator.Phase;
-import tollgate.validator.metrics.Count;
-import tollgate.validator.metrics.Stage;
 
 /** Every call here is also checked against the OpenAPI description. Each test has its own user. */
 @Timeout(120)
@@ -321,33 +316,24 @@ class ApiTest {
   }
 
   @Test
-  void whoeverWaitsForATurnThatNeverComesIsThrottledAndMaySendAgain() throws Exception {
+  void whoeverFindsNoSpareRoomIsThrottledAndMaySendAgain() throws Exception {
     try (LoneValidator crowded = new LoneValidator(Optional.empty());
-        Contract door = new Contract(crowded.port());
-        ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+        Contract door = new Contract(crowded.port())) {
       crowded.start();
-      int sent = 0;
-      do { // Until the budget for large deployments is spent, and one has to wait.
-        crowded.holdStopwatchAfter(100_000);
-        Deployment large = call(++sent, "param text\nNil", "x".repeat(60_000));
-        assertThat(door.post("/v1/deployments", body(large)).status()).isEqualTo(202);
-      } while (crowded.read(metrics -> metrics.of(Stage.LOBBY).count()) == sent);
+      Deployment alone;
+      Reply reply;
+      do {
+        crowded.holdStopwatchAfter(1_000);
+        alone = call(1, "param text\nNil", "x".repeat(60_000));
+        reply = door.post("/v1/deployments", body(alone));
+      } while (reply.status() == 202);
+      byte[] batch = Batch.encodeRequest(List.of(alone.toBytes()));
 
-      Deployment alone = call(0, PRINT, "a new program");
-      byte[] batch = Batch.encodeRequest(List.of(call(0, PUBLISH, "another").toBytes()));
-      Future<Reply> one = clients.submit(() -> door.post(SUBMIT, body(alone)));
-      Future<Reply> many = clients.submit(() -> door.postBinary(SUBMIT_MANY, batch));
-      while (crowded.read(metrics -> metrics.of(Count.ADMITTED)) < sent + 2) {
-        Thread.sleep(20);
-      }
-      crowded.resumeStopwatchAfter(10_000_000);
-
-      assertThat(one.get().error()).isEqualTo("429 throttled");
-      assertThat(answersIn(many.get()))
-          .map(Answer::toString)
-          .satisfiesExactly(
-              first -> assertThat(first).startsWith("Pending"),
-              last -> assertThat(last).startsWith("Rejected").contains("throttled"));
+      assertThat(reply.error()).isEqualTo("429 throttled");
+      assertThat(answersIn(door.postBinary(SUBMIT_MANY, batch)))
+          .singleElement()
+          .matches(answer -> answer.toString().contains("throttled"));
+      crowded.resumeStopwatchAfter(2_000_000);
       assertThat(door.get("/v1/deployments/" + alone.id()).error()).isEqualTo("404 unknown");
       assertThat(door.post(SUBMIT, body(alone)).json().get("status").text()).isEqualTo("executed");
     }

@@ -55,6 +55,11 @@ public record Settings(
     return new Settings(tuning, retention, other, busyPerSecond, rulebook, switchWaitMs, state);
   }
 
+  public Settings withBusyPerSecond(int other) {
+    return new Settings(
+        tuning, retention, snapshotIntervalMs, other, rulebook, switchWaitMs, state);
+  }
+
   public Settings withRulebook(Rulebook other) {
     return new Settings(
         tuning, retention, snapshotIntervalMs, busyPerSecond, other, switchWaitMs, state);

@@ -100,7 +100,8 @@ public final class Validator implements Network.Receiver {
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
-    lane = new Lane(host, committee.size(), self, executor, metrics, new Proposing());
+    var place = new Lane.Place(self, committee.size(), genesis.balances().size());
+    lane = new Lane(host, place, executor, metrics, new Proposing());
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
     freshness = new Freshness(loop);
     receipts =
@@ -163,7 +164,9 @@ public final class Validator implements Network.Receiver {
     submit(source, deployment, answer, _ -> {});
   }
 
-  /** {@code withdrawn} hears if a dear deployment is admitted, and its turn then never comes. */
+  /**
+   * {@code withdrawn} hears if a dear deployment is admitted, and its room goes before it enters.
+   */
   public void submit(
       long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
     door.submit(source, deployment, phase().whyClosed(), receipts.unlessFilling(answer), withdrawn);

@@ -2,23 +2,14 @@ package tollgate.validator.door;
 
 import tollgate.codec.Hash;
 
-/**
- * A deployment's claim on our lane.
- *
- * @param costOfBytes what it costs to carry and check
- * @param isCovered false if the payer has more in flight here than it holds
- */
-record Claim(
-    long source, Hash payer, Hash program, long costOfBytes, long steps, boolean isCovered) {
-  long cost() {
-    return costOfBytes + Cost.ofSteps(steps);
+/** What a deployment asks of the network, in {@link Cost}'s units, and on whose account. */
+record Claim(Hash id, Hash payer, long cost) {
+  boolean isDear() {
+    return cost > Cost.ORDINARY;
   }
 
-  boolean isLight() {
-    return cost() <= Cost.LIGHT_MAX;
-  }
-
-  boolean isLongRun() {
-    return Cost.ofSteps(steps) > Cost.LIGHT_MAX;
+  /** The part of the cost that running and paying does not make up for. */
+  long excess() {
+    return Math.max(0, cost - Cost.ORDINARY);
   }
 }

@@ -1,23 +1,20 @@
 package tollgate.validator.door;
 
+import tollgate.codec.Bytes;
 import tollgate.kernel.Linear;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
-import tollgate.protocol.Receipt;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.Verdict;
-import tollgate.validator.execution.Entry;
 
 /** Roughly what a deployment costs each validator, in microseconds of a slow core. */
 final class Cost {
-  /** The dearest deployment that counts as light. */
-  static final long LIGHT_MAX = 400;
+  /** Payments, bids and short payouts cost less than this. A deployment above it is dear. */
+  static final long ORDINARY = 400;
 
-  /** The dearest that counts as middling: a new program, or a long list. */
-  static final long MIDDLING_MAX = 1_200;
-
-  /** What an ordinary deployment costs. */
-  static final long TYPICAL = 150;
+  /** Keeping a program, beside carrying its bytes. It makes every new program dear. */
+  static final long NEW_PROGRAM = 300;
 
   private static final long BASE = 50;
   private static final long PER_SIGNATURE = 50;
@@ -29,26 +26,22 @@ final class Cost {
 
   private Cost() {}
 
-  /** Carrying it, storing it and checking it. */
-  static long ofEntry(int bytes, int signers) {
-    return BASE + PER_SIGNATURE * signers + ofBytes(bytes);
+  /**
+   * Carrying it, checking it, and running as many steps as it has fuel for.
+   *
+   * @param bytes the size of its encoding, whose program counts only if it {@code isNew}
+   */
+  static long of(Deployment deployment, int bytes, long bound, boolean isNew) {
+    int carried = isNew ? bytes : bytes - programBytes(deployment);
+    return BASE
+        + PER_SIGNATURE * deployment.intent().signers().size()
+        + carried / BYTES_PER_MICRO
+        + Math.min(bound, STEPS_MAX) / STEPS_PER_MICRO
+        + (isNew ? NEW_PROGRAM : 0);
   }
 
-  static long ofEntry(Entry entry) {
-    return ofEntry(entry.bytes(), entry.authorized().parties().signers().size());
-  }
-
-  /** A new program is never light: a flood could otherwise hide each long run under a new hash. */
-  static long withNewProgram(long costByHash, int programBytes) {
-    return Math.max(costByHash + ofBytes(programBytes), LIGHT_MAX + 1);
-  }
-
-  static long ofBytes(int bytes) {
-    return bytes / BYTES_PER_MICRO;
-  }
-
-  static long ofSteps(long steps) {
-    return Math.min(steps, STEPS_MAX) / STEPS_PER_MICRO;
+  private static int programBytes(Deployment deployment) {
+    return deployment.programBytes().map(Bytes::length).orElse(0);
   }
 
   /** The fuel that a call reserves, or 0 if it does not fit. Most programs' is a constant. */
@@ -60,12 +53,5 @@ final class Cost {
     return Admitted.check(call, program) instanceof Verdict.Valid<Admitted>(Admitted admitted)
         ? admitted.bound()
         : 0;
-  }
-
-  /** The steps that a run took or, if it has not ended, may well take. */
-  static long stepsOf(Receipt receipt) {
-    return receipt.status() == Receipt.Status.RUNNING
-        ? 4 * receipt.reductions()
-        : receipt.reductions();
   }
 }

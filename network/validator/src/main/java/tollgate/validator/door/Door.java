@@ -1,9 +1,15 @@
 package tollgate.validator.door;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
@@ -22,14 +28,13 @@ import tollgate.validator.metrics.Stage;
 
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {
-  /** For light deployments: half the core at most for failures, and about 4,000 waiting. */
-  static final Line.Limits EXPRESS = new Line.Limits(1_000_000, 500_000, 12_000, 48, true);
+  /** For what is likely to pass. About 4,000 may wait. */
+  static final CheckQueue.Limits PROMPT = new CheckQueue.Limits(500_000, 500_000, 12_000, 48);
 
-  /** For large ones. Fairness among sources alone would give a busy one a share in thousands. */
-  static final Line.Limits SLOW = new Line.Limits(50_000, 100_000, 4_000, 1, false);
+  /** For a connection whose last deployment failed its check, or whose first is a large one. */
+  static final CheckQueue.Limits DOUBTFUL = new CheckQueue.Limits(40_000, 100_000, 4_000, 1);
 
-  /** For senders in doubt. */
-  static final Line.Limits LAST = new Line.Limits(15_000, 15_000, 1_000, 1, false);
+  private static final int CONNECTIONS_MAX = 16_384;
 
   private static final Unavailable TOO_EARLY =
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
@@ -40,17 +45,15 @@ public final class Door {
   static final Unavailable UNDECIDED =
       new Unavailable(Unavailable.Reason.BEHIND, "the window's last cuts are not certified yet");
 
-  private record Inspected(List<Inspection> results, long tookMicros) {}
-
   private final Loop loop;
   private final Executor executor;
   private final Verdicts verdicts;
   private final History history;
   private final Lane lane;
   private final Metrics metrics;
-  private final Line express;
-  private final Line slow;
-  private final Line last;
+  private final CheckQueue prompt;
+  private final CheckQueue doubtful;
+  private final Recent<Long, Boolean> didLastPass = new Recent<>(CONNECTIONS_MAX);
   private final Lag lag = new Lag();
 
   public Door(
@@ -67,14 +70,13 @@ public final class Door {
     this.lane = lane;
     this.metrics = metrics;
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
-    this.express = new Line(loop, EXPRESS, this::check, evict);
-    this.slow = new Line(loop, SLOW, this::check, evict);
-    this.last = new Line(loop, LAST, this::check, evict);
+    this.prompt = new CheckQueue(loop, PROMPT, this::check, evict);
+    this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict);
   }
 
   /**
    * With {@code closed}, only bytes that are no deployment at all get another answer. {@code
-   * withdrawn} hears if an admitted deployment is dropped because its turn never came.
+   * withdrawn} hears if an admitted deployment is dropped because its room went during its pause.
    */
   public void submit(
       long source,
@@ -94,6 +96,7 @@ public final class Door {
                 Bytes.wrap(bytes),
                 read,
                 read.payer(),
+                lane.ledgerHasProgram(read.programHash()),
                 loop.nowMicros(),
                 counted,
                 withdrawn);
@@ -128,32 +131,25 @@ public final class Door {
     } else if (lane.mempool().isFull()) {
       deny(submission, Denial.QUEUE_FULL);
     } else {
-      ration(submission);
+      denialOf(submission).ifPresentOrElse(why -> deny(submission, why), () -> queue(submission));
     }
   }
 
   /** A copy of what is pending here takes no room, so a client may always come back to wait. */
-  private void ration(Submission submission) {
-    Claim claim = lane.claimOf(submission, submission.programBytes(), 0, true);
-    Optional<Denial> denial =
-        lane.isPending(submission.deployment().id()) ? Optional.empty() : denialOf(claim);
-    denial.ifPresentOrElse(why -> deny(submission, why), () -> line(submission, claim));
+  private Optional<Denial> denialOf(Submission submission) {
+    if (lane.isPending(submission.deployment().id())) {
+      return Optional.empty();
+    }
+    return lag.isLong(executor.executedHeight(), loop.nowMicros())
+        ? Optional.of(Denial.LAGGING)
+        : lane.denialOf(submission, 0);
   }
 
-  private Optional<Denial> denialOf(Claim claim) {
-    if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
-      return Optional.of(Denial.LAGGING);
-    }
-    return lane.backlog().hasRoom() ? lane.throttle().screen(claim) : Optional.of(Denial.BACKLOG);
-  }
-
-  private void line(Submission submission, Claim claim) {
-    long cost = submission.checkCost(lane.ledgerHasProgram(submission.deployment().programHash()));
-    if (lane.reputation().isUnpromising(claim)) {
-      last.add(submission, cost);
-    } else {
-      (cost <= Cost.LIGHT_MAX ? express : slow).add(submission, cost);
-    }
+  private void queue(Submission submission) {
+    boolean isPromising =
+        Objects.requireNonNullElse(
+            didLastPass.get(submission.source()), submission.checkCost() <= Cost.ORDINARY);
+    (isPromising ? prompt : doubtful).add(submission);
   }
 
   private void deny(Submission submission, Denial denial) {
@@ -161,7 +157,7 @@ public final class Door {
     submission.turnAway(denial.answer);
   }
 
-  private void check(List<Submission> batch, Consumer<Line.Outcome> done) {
+  private void check(List<Submission> batch, LongConsumer done) {
     executor.ask(
         ledger -> batch.stream().map(each -> Inspection.against(ledger, each)).toList(),
         first -> {
@@ -169,56 +165,60 @@ public final class Door {
             checkProofs(first.get(), done);
           } else {
             batch.forEach(submission -> submission.turnAway(REBUILDING));
-            done.accept(new Line.Outcome(0, 0));
+            done.accept(0);
           }
         });
   }
 
-  private void checkProofs(List<Inspection> batch, Consumer<Line.Outcome> done) {
+  private void checkProofs(List<Inspection> batch, LongConsumer done) {
+    Set<Hash> active =
+        batch.stream()
+            .map(each -> each.submission().payer())
+            .filter(lane.gate().shares::hasRunLately)
+            .collect(Collectors.toSet());
     loop.work(
         Loop.Worker.DOOR,
-        () -> {
-          long begunMicros = loop.nowMicros();
-          List<Inspection> results = batch.stream().map(each -> each.withProofs(verdicts)).toList();
-          return new Inspected(results, loop.nowMicros() - begunMicros);
-        },
-        inspected -> {
-          int before = lane.pendingCount();
-          inspected.results().forEach(this::conclude);
-          int admitted = Math.max(0, lane.pendingCount() - before);
+        () ->
+            batch.stream()
+                .map(each -> each.withProofs(verdicts, active.contains(each.submission().payer())))
+                .toList(),
+        results -> {
+          long admittedCost = 0;
+          for (Inspection result : results) {
+            Admission admission = conclude(result);
+            boolean isNew = admission instanceof Admission.Admitted it && it.isNew();
+            admittedCost += isNew ? result.submission().checkCost() : 0;
+            result.submission().answer().accept(admission);
+          }
           lane.offer();
-          done.accept(new Line.Outcome(admitted, inspected.tookMicros()));
+          done.accept(admittedCost);
         });
   }
 
-  private void conclude(Inspection inspection) {
-    switch (inspection) {
-      case Inspection.Answered(var submission, var admission) ->
-          submission.answer().accept(admission);
+  private Admission conclude(Inspection inspection) {
+    return switch (inspection) {
+      case Inspection.Answered(_, var admission) -> admission;
       case Inspection.Passed(var submission, long balance, var pending) ->
           admit(submission, balance, pending);
-      case Inspection.Funded _ -> throw new IllegalStateException("proofs were not checked");
-    }
+      case Inspection.Fresh _ -> throw new IllegalStateException("proofs were not checked");
+    };
   }
 
-  /**
-   * Only the fuel must be there. A draw that is short is for the merge to refuse, since only that
-   * refusal is final and certified.
-   */
-  private void admit(Submission submission, long balance, Pending pending) {
+  /** A draw that is short is for the merge to refuse: only that refusal is final and certified. */
+  private Admission admit(Submission submission, long balance, Pending pending) {
     Pending earlier = lane.mempool().get(pending.id());
     if (earlier != null) {
       earlier.watch(submission.withdrawn());
-      submission.answer().accept(new Admission.Admitted(pending.id(), false));
-      return;
+      return new Admission.Admitted(pending.id(), false);
     }
-    Optional<Denial> denial = lane.enter(submission, pending, balance);
+    lane.gate().shares.onBalance(submission.payer(), balance);
+    Optional<Denial> denial = lane.admit(submission, pending);
     if (denial.isPresent()) {
-      deny(submission, denial.get());
-      return;
+      metrics.count(denial.get().count);
+      return new Admission.NotAdmitted(denial.get().answer);
     }
     metrics.time(Stage.DOOR, loop.nowMicros() - submission.submittedMicros());
-    submission.answer().accept(new Admission.Admitted(pending.id(), true));
+    return new Admission.Admitted(pending.id(), true);
   }
 
   private void answerFromHistory(Submission submission) {
@@ -251,16 +251,21 @@ public final class Door {
 
   private void note(long source, Admission admission) {
     switch (admission) {
-      case Admission.Admitted(_, boolean isNew) -> metrics.count(Count.ADMITTED, isNew ? 1 : 0);
+      case Admission.Admitted(_, boolean isNew) -> {
+        if (isNew) {
+          metrics.count(Count.ADMITTED);
+          didLastPass.put(source, true);
+        }
+      }
       case Admission.Rejected _ -> {
         metrics.count(Count.INVALID);
-        lane.reputation().onOffence(source);
+        didLastPass.put(source, false);
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
         if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
           metrics.count(Count.DENIED_UNFUNDED);
-          lane.reputation().onOffence(source);
+          didLastPass.put(source, false);
         }
       }
       case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);

@@ -18,10 +18,12 @@ sealed interface Inspection {
       new Unavailable(
           Unavailable.Reason.PROGRAM_NEEDED, "send the deployment again with its program's bytes");
 
+  Submission submission();
+
   record Answered(Submission submission, Admission admission) implements Inspection {}
 
-  /** The payer holds something, so the signatures are worth checking. */
-  record Funded(Submission submission, long balance, Optional<VerifiedProgram> known, Rules rules)
+  /** The ledger has not judged it, and this is what it knows of its payer and program. */
+  record Fresh(Submission submission, long balance, Optional<VerifiedProgram> known, Rules rules)
       implements Inspection {}
 
   record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
@@ -33,19 +35,22 @@ sealed interface Inspection {
     if (ledger.isJudged(deployment) || ledger.isDelayed(id)) {
       return new Answered(submission, new Admission.Admitted(id, false));
     }
-    return new Funded(
+    return new Fresh(
         submission,
         ledger.balance(submission.payer()),
         ledger.program(deployment.programHash()),
         ledger.rules());
   }
 
-  /** The second check, on the door's worker. */
-  default Inspection withProofs(Verdicts verdicts) {
-    if (!(this instanceof Funded(Submission submission, long balance, var known, Rules rules))) {
+  /**
+   * The second check, on the door's worker. A payer that lacks the fuel is turned away, unless it
+   * {@code hasRunLately}. Then others have just emptied it, and it is owed a certified refusal.
+   */
+  default Inspection withProofs(Verdicts verdicts, boolean hasRunLately) {
+    if (!(this instanceof Fresh(Submission submission, long balance, var known, Rules rules))) {
       return this;
     }
-    if (balance == 0) {
+    if (balance == 0 && !hasRunLately) {
       return shortOfFunds(submission, 0);
     }
     if (known.isEmpty() && submission.deployment().programBytes().isEmpty()) {
@@ -59,7 +64,7 @@ sealed interface Inspection {
       case Verdict.Rejected<Pending>(var reason) ->
           new Answered(submission, new Admission.Rejected(reason));
       case Verdict.Valid<Pending>(Pending pending) ->
-          pending.fuel > balance
+          pending.fuel > balance && !hasRunLately
               ? shortOfFunds(submission, balance)
               : new Passed(submission, balance, pending);
     };
@@ -73,9 +78,7 @@ sealed interface Inspection {
         .then(_ -> Admitted.check(entry.authorized(), program))
         .then(
             admitted ->
-                new Verdict.Valid<>(
-                    new Pending(
-                        submission.source(), admitted, program, submission.submittedMicros())));
+                new Verdict.Valid<>(new Pending(admitted, program, submission.submittedMicros())));
   }
 
   private static Inspection shortOfFunds(Submission submission, long balance) {

@@ -3,15 +3,12 @@ package tollgate.validator.door;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
-import tollgate.codec.Recent;
 import tollgate.host.Host;
 import tollgate.host.Loop;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Receipt;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
@@ -33,7 +30,9 @@ public final class Lane {
    */
   static final int DEFERRED_CUTS = 12;
 
-  private static final int SEEN_MAX = 16_384;
+  /** Each may hold a program of 64 KiB that no limit on the mempool counts. */
+  private static final int DEAR_PAUSING_MAX = 128;
+
   private static final int SWEEP_HEIGHTS = 64;
 
   /** Who hears from the lane. */
@@ -44,6 +43,9 @@ public final class Lane {
     void onJudgedEarlier(Hash id);
   }
 
+  /** Which lane this is, in a network of how many lanes, that began with how many purses. */
+  public record Place(int self, int lanes, int genesisPurses) {}
+
   private record Awaited(long height, long submittedMicros) {}
 
   private final Loop loop;
@@ -53,27 +55,21 @@ public final class Lane {
   private final Listener listener;
   private final Mempool mempool;
   private final LaneConduct conduct;
-  private final Backlog backlog;
-  private final Reputation reputation;
-  private final Throttle throttle;
-
-  /** Ids in other lanes' blocks that have not run yet. */
-  private final Recent<Hash, Boolean> seenElsewhere = new Recent<>(SEEN_MAX);
-
+  private final Gate gate;
+  private final Bookkeeper bookkeeper;
   private final Queue<Awaited> awaitingCertificate = new ArrayDeque<>();
+  private int dearPausing;
 
-  public Lane(
-      Host host, int lanes, int self, Executor executor, Metrics metrics, Listener listener) {
+  public Lane(Host host, Place place, Executor executor, Metrics metrics, Listener listener) {
     this.loop = host.loop();
-    this.self = self;
+    this.self = place.self();
     this.executor = executor;
     this.metrics = metrics;
     this.listener = listener;
-    this.backlog = new Backlog(loop, lanes);
-    this.mempool = new Mempool(loop, metrics, backlog);
-    this.conduct = new LaneConduct(loop, lanes, metrics);
-    this.reputation = new Reputation(loop);
-    this.throttle = new Throttle(host, lanes, reputation, metrics, this::offer);
+    this.mempool = new Mempool(loop, metrics);
+    this.conduct = new LaneConduct(loop, place.lanes(), metrics);
+    this.gate = new Gate(host, self, place.lanes(), executor::waitedMicros);
+    this.bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
   }
 
   public LaneConduct conduct() {
@@ -102,21 +98,12 @@ public final class Lane {
   public void onChecked(CheckedBlock block) {
     conduct.onChecked(block);
     if (block.lane() != self) {
-      for (Entry entry : block.entries()) {
-        seenElsewhere.put(entry.id(), true);
-        throttle.onSeen(block.lane(), priceOf(entry));
-      }
+      bookkeeper.onOthersBlock(block);
     }
   }
 
   public void onExecuted(Executed cut) {
-    reputation.learnFrom(cut, this::sourceOf, backlog.isLimited());
-    for (CheckedBlock block : cut.blocks()) {
-      for (Entry entry : block.entries()) {
-        seenElsewhere.remove(entry.id());
-        backlog.onExecuted(entry.id(), cut.height());
-      }
-    }
+    bookkeeper.onExecuted(cut);
     for (Receipt receipt : cut.applied().receipts()) {
       ifPending(receipt.id(), pending -> onJudged(pending, cut));
     }
@@ -134,7 +121,7 @@ public final class Lane {
   }
 
   public void onCertified(long height) {
-    backlog.onCertified(height);
+    gate.onCertified(height);
     while (!awaitingCertificate.isEmpty() && awaitingCertificate.element().height() <= height) {
       metrics.time(
           Stage.RECEIPT, loop.nowMicros() - awaitingCertificate.remove().submittedMicros());
@@ -145,53 +132,53 @@ public final class Lane {
   public void clear() {
     mempool.removeIf(_ -> true);
     awaitingCertificate.clear();
-    backlog.onCertified(Long.MAX_VALUE);
+    gate.clear();
   }
 
   Mempool mempool() {
     return mempool;
   }
 
-  Backlog backlog() {
-    return backlog;
-  }
-
-  Reputation reputation() {
-    return reputation;
-  }
-
-  Throttle throttle() {
-    return throttle;
+  Gate gate() {
+    return gate;
   }
 
   boolean ledgerHasProgram(Hash program) {
-    return programOf(program).isPresent();
+    return executor.ledger().flatMap(ledger -> ledger.program(program)).isPresent();
   }
 
-  /** Prices a submission as things stand. {@code programBytes} is 0 if it has none to send. */
-  Claim claimOf(Submission submission, int programBytes, long bound, boolean isCovered) {
-    Hash program = submission.deployment().programHash();
-    boolean isNew = programBytes > 0 && !mempool.hasProgram(program) && !ledgerHasProgram(program);
-    long cost = submission.costByHash();
-    return new Claim(
-        submission.source(),
-        submission.payer(),
-        program,
-        isNew ? Cost.withNewProgram(cost, programBytes) : cost,
-        reputation.programs().stepsOf(program, bound),
-        isCovered);
+  /** Why there is no room for it now. A copy of what is under way takes none. */
+  Optional<Denial> denialOf(Submission submission, long bound) {
+    Hash id = submission.deployment().id();
+    return gate.isUnderWay(id) ? Optional.empty() : gate.denialOf(claimOf(submission, bound));
   }
 
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
-  Optional<Denial> enter(Submission submission, Pending pending, long balance) {
-    boolean isCovered = mempool.fuelInFlight(submission.payer()) <= balance - pending.fuel;
+  Optional<Denial> admit(Submission submission, Pending pending) {
+    Claim claim = claimOf(submission, pending.fuel);
+    boolean isFull = claim.isDear() && dearPausing == DEAR_PAUSING_MAX;
+    Optional<Denial> denial =
+        isFull ? Optional.of(Denial.NO_SPARE_ROOM) : denialOf(submission, pending.fuel);
+    if (denial.isPresent()) {
+      return denial;
+    }
     mempool.add(pending);
     pending.watch(submission.withdrawn());
-    Optional<Denial> denial = throttle.admit(new Entrant(submission, pending, isCovered));
-    if (denial.isPresent()) {
-      mempool.remove(pending);
+    long pauseMicros = gate.drawPauseMicros(claim);
+    metrics.time(Stage.PAUSE, pauseMicros);
+    if (pauseMicros == 0) {
+      enter(claim, pending);
+    } else {
+      int dear = claim.isDear() ? 1 : 0;
+      dearPausing += dear;
+      loop.after(
+          pauseMicros,
+          () -> {
+            dearPausing -= dear;
+            afterPause(submission, pending);
+          });
     }
-    return denial;
+    return Optional.empty();
   }
 
   void offer() {
@@ -200,19 +187,34 @@ public final class Lane {
     }
   }
 
-  private Optional<VerifiedProgram> programOf(Hash program) {
-    return executor.ledger().flatMap(ledger -> ledger.program(program));
+  private Claim claimOf(Submission submission, long bound) {
+    Hash program = submission.deployment().programHash();
+    return submission.claim(bound, !mempool.hasProgram(program) && !ledgerHasProgram(program));
   }
 
-  /** What another door should have priced an entry at. */
-  private long priceOf(Entry entry) {
-    Hash hash = entry.authorized().deployment().programHash();
-    VerifiedProgram attached = entry.attached();
-    VerifiedProgram program = attached != null ? attached : programOf(hash).orElse(null);
-    long bound = program == null ? 0 : Cost.boundOf(entry.authorized(), program);
-    long cost = Cost.ofEntry(entry);
-    return (attached == null ? cost : Cost.withNewProgram(cost, 0))
-        + Cost.ofSteps(reputation.programs().stepsOf(hash, bound));
+  private void afterPause(Submission submission, Pending pending) {
+    if (!mempool.holds(pending)) {
+      return;
+    }
+    Optional<Denial> denial = denialOf(submission, pending.fuel);
+    if (denial.isPresent()) {
+      metrics.count(denial.get().count);
+      mempool.remove(pending);
+      pending.withdraw(denial.get().answer);
+    } else {
+      enter(claimOf(submission, pending.fuel), pending);
+      offer();
+    }
+  }
+
+  private void enter(Claim claim, Pending pending) {
+    if (gate.isUnderWay(pending.id())) {
+      mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
+    } else {
+      gate.onEntered(claim, self);
+      mempool.sponsor(pending);
+      mempool.queue(pending);
+    }
   }
 
   private void onJudged(Pending pending, Executed cut) {
@@ -226,7 +228,6 @@ public final class Lane {
   private void onDropped(Pending pending, Dropped.Reason reason) {
     if (reason == Dropped.Reason.UNKNOWN_PROGRAM && pending.proposals < PROPOSALS_MAX) {
       metrics.count(Count.PROPOSED_AGAIN);
-      throttle.onAttachedAgain(pending.program.bytes().length);
       mempool.queue(pending);
       return;
     }
@@ -245,55 +246,6 @@ public final class Lane {
     Pending pending = mempool.get(id);
     if (pending != null) {
       action.accept(pending);
-    }
-  }
-
-  private OptionalLong sourceOf(Hash id) {
-    Pending pending = mempool.get(id);
-    return pending == null ? OptionalLong.empty() : OptionalLong.of(pending.source);
-  }
-
-  /** A pending deployment, as the throttle sees it. */
-  private final class Entrant implements Lobby.Guest {
-    private final Submission submission;
-    private final Pending pending;
-    private final boolean isCovered;
-
-    Entrant(Submission submission, Pending pending, boolean isCovered) {
-      this.submission = submission;
-      this.pending = pending;
-      this.isCovered = isCovered;
-    }
-
-    @Override
-    public Claim claim() {
-      return claimOf(submission, pending.program.bytes().length, pending.fuel, isCovered);
-    }
-
-    @Override
-    public boolean isGone() {
-      return !mempool.holds(pending);
-    }
-
-    @Override
-    public boolean isCarriedElsewhere() {
-      return seenElsewhere.get(pending.id()) != null;
-    }
-
-    @Override
-    public void letIn() {
-      mempool.sponsor(pending);
-      if (isCarriedElsewhere()) {
-        mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
-      } else {
-        mempool.queue(pending);
-      }
-    }
-
-    @Override
-    public void turnOut() {
-      mempool.remove(pending);
-      pending.withdraw(Denial.DEAR.answer);
     }
   }
 }

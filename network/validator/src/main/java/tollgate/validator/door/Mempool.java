@@ -31,11 +31,9 @@ final class Mempool {
 
   private final Loop loop;
   private final Metrics metrics;
-  private final Backlog backlog;
   private final Map<Hash, Pending> byId = new LinkedHashMap<>();
-  private final FairQueue<Long, Pending> waiting = new FairQueue<>(Long.MAX_VALUE);
+  private final FairQueue<Hash, Pending> waiting = new FairQueue<>(Long.MAX_VALUE);
   private final Queue<Deferred> deferred = new ArrayDeque<>();
-  private final Map<Hash, Long> fuelByPayer = new HashMap<>();
 
   /** For each new program, the pending deployment that has paid for sending it. */
   private final Map<Hash, Hash> sponsors = new HashMap<>();
@@ -45,8 +43,7 @@ final class Mempool {
 
   private long bytes;
 
-  Mempool(Loop loop, Metrics metrics, Backlog backlog) {
-    this.backlog = backlog;
+  Mempool(Loop loop, Metrics metrics) {
     this.loop = loop;
     this.metrics = metrics;
   }
@@ -67,10 +64,6 @@ final class Mempool {
     return byId.get(id);
   }
 
-  long fuelInFlight(Hash payer) {
-    return fuelByPayer.getOrDefault(payer, 0L);
-  }
-
   /** Whether some pending deployment has already paid for sending this program. */
   boolean hasProgram(Hash program) {
     return sponsors.containsKey(program);
@@ -80,7 +73,6 @@ final class Mempool {
   void add(Pending pending) {
     pending.admittedMicros = loop.nowMicros();
     byId.put(pending.id(), pending);
-    fuelByPayer.merge(pending.byHash.payer(), pending.fuel, Long::sum);
     bytes += pending.sizeBytes();
   }
 
@@ -91,8 +83,7 @@ final class Mempool {
 
   void queue(Pending pending) {
     carriers.remove(pending.program.hash(), pending.id());
-    backlog.onQueued(pending.id());
-    waiting.add(pending.source, Cost.ofEntry(pending.sizeBytes(), 1), pending);
+    waiting.add(pending.byHash.payer(), pending.sizeBytes(), pending);
   }
 
   void defer(Pending pending, long untilHeight) {
@@ -112,11 +103,8 @@ final class Mempool {
   void remove(Pending pending) {
     if (byId.remove(pending.id(), pending)) {
       Hash program = pending.program.hash();
-      fuelByPayer.computeIfPresent(
-          pending.byHash.payer(), (_, fuel) -> fuel == pending.fuel ? null : fuel - pending.fuel);
       sponsors.remove(program, pending.id());
       carriers.remove(program, pending.id());
-      backlog.forget(pending.id());
       bytes -= pending.sizeBytes();
     }
   }

@@ -18,7 +18,6 @@ final class Pending {
   /** Later requests for the same deployment wait out their time if it is withdrawn. */
   private static final int WATCHERS_MAX = 8;
 
-  final long source;
   final Authorized byHash;
   final VerifiedProgram program;
   final long fuel;
@@ -30,8 +29,7 @@ final class Pending {
   private final byte[] bytesByHash;
   private final List<Consumer<Unavailable>> watchers = new ArrayList<>(1);
 
-  Pending(long source, Admitted admitted, VerifiedProgram program, long submittedMicros) {
-    this.source = source;
+  Pending(Admitted admitted, VerifiedProgram program, long submittedMicros) {
     this.byHash = admitted.authorized().withoutProgram();
     this.program = program;
     this.fuel = admitted.bound();

@@ -6,33 +6,33 @@ import tollgate.codec.Hash;
 import tollgate.protocol.Deployment;
 import tollgate.validator.answer.Unavailable;
 
-/** A well-formed deployment on its way through the door. Its payer is so far only a claim. */
+/**
+ * A well-formed deployment on its way through the door. Its payer is so far only a claim.
+ *
+ * @param isProgramKnown whether the ledger had its program when it came
+ */
 record Submission(
     long source,
     Bytes bytes,
     Deployment deployment,
     Hash payer,
+    boolean isProgramKnown,
     long submittedMicros,
     Consumer<Admission> answer,
     Consumer<Unavailable> withdrawn) {
-  private static final int HASHING_DIVISOR = 8;
 
-  int signers() {
-    return deployment.intent().signers().size();
+  /** What it costs before its fuel is known. */
+  long checkCost() {
+    return Cost.of(deployment, bytes.length(), 0, !isProgramKnown && isProgramAttached());
   }
 
-  int programBytes() {
-    return deployment.programBytes().map(Bytes::length).orElse(0);
+  Claim claim(long bound, boolean isProgramNew) {
+    return new Claim(
+        deployment.id(), payer, Cost.of(deployment, bytes.length(), bound, isProgramNew));
   }
 
-  /** What checking it costs. A program that is known needs only hashing. */
-  long checkCost(boolean isProgramKnown) {
-    return costByHash() + Cost.ofBytes(programBytes()) / (isProgramKnown ? HASHING_DIVISOR : 1);
-  }
-
-  /** What it costs to carry when its program goes by hash. */
-  long costByHash() {
-    return Cost.ofEntry(bytes.length() - programBytes(), signers());
+  private boolean isProgramAttached() {
+    return deployment.programBytes().isPresent();
   }
 
   void turnAway(Unavailable why) {

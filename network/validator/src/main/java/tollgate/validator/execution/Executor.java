@@ -102,6 +102,11 @@ public final class Executor {
     return finalHeight;
   }
 
+  /** How long the oldest final cut has been waiting for its checks or its turn. */
+  public long waitedMicros() {
+    return waiting.isEmpty() ? 0 : loop.nowMicros() - waiting.element().finalMicros();
+  }
+
   public long executedHeight() {
     return executedHeight;
   }

@@ -8,7 +8,7 @@ public enum Stage {
   RUN("from that cut's finality until it is executed here"),
   CERTIFY("from execution until a quorum has signed the result"),
   RECEIPT("from a submission until its certified receipt"),
-  LOBBY("the part of the mempool stage in which a dear deployment waits for its turn"),
+  PAUSE("the part of the mempool stage in which a deployment waits to hear from other doors"),
   BLOCK_CHECK("from a block's arrival until its signatures and proofs are checked"),
   CUT_EXECUTION("merging, running and hashing one cut, without queueing"),
   CUT_AGE("from a cut's time until it is certified, by this machine's clock");

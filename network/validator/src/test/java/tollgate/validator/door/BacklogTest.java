@@ -1,86 +1,86 @@
 package tollgate.validator.door;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.validator.door.Doors.QUIET_WAIT_MICROS;
+import static tollgate.validator.door.Doors.SECOND;
+import static tollgate.validator.door.Traffic.PEAK;
 
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import tollgate.codec.Hash;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
+import tollgate.validator.door.Traffic.Flow;
 
-/**
- * Doors before a network that gets through a fixed number a second. A few doors are far busier than
- * the rest, and a client who is turned away tries any door a second later, for half a minute.
- */
+/** Doors before a network that gets through about 2,500 freight deployments a second. */
 class BacklogTest {
-  private static final long SECOND = 1_000_000;
-  private static final int CUTS_PER_SECOND = 20;
   private static final int LIMIT = 2_500;
-  private static final int PEAK = 833;
-  private static final long TRAVEL_MICROS = 450_000;
-  private static final int TRIES_MAX = 30;
+  private static final long LIMIT_COST = 410_000;
 
-  private record Entry(Backlog door, Hash id, long admittedMicros) {}
+  private final Traffic traffic = new Traffic(1, 4, LIMIT_COST);
 
-  private final World world = new World(1);
-  private final FakeLoop loop = new FakeLoop(world);
-  private final Queue<Entry> ordered = new ArrayDeque<>();
-  private List<Backlog> doors;
-  private long height;
-  private long sent;
-  private long served;
-  private long denied;
-  private long longestWaitMicros;
+  @Test
+  void nothingWaitsUpToTheLimit() {
+    Flow freight = traffic.freight(LIMIT * 95 / 100);
+    traffic.run(20);
+    traffic.finish();
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 300})
-  void pastItsLimitTheNetworkStaysBusyAndTheAdmittedWaitLittle(int size) {
-    open(size);
-    run(2 * LIMIT, 10);
-    served = 0;
-    longestWaitMicros = 0;
-    run(2 * LIMIT, 30);
-
-    assertThat(served).isEqualTo(30L * LIMIT);
-    assertThat(longestWaitMicros).isLessThan(Backlog.WAIT_MICROS + SECOND);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {4, 300})
-  void aFiveFoldBurstIsServedWhole(int size) {
-    open(size);
-    run(PEAK, 5);
-    run(5 * PEAK, 5);
-    run(PEAK, 10);
-    run(0, 1);
-
-    assertThat(served).isEqualTo(sent);
+    assertThat(freight.waitMicros(1)).isLessThan(QUIET_WAIT_MICROS + SECOND / 10);
   }
 
   @Test
-  void nothingIsDeniedUpToTheLimit() {
-    open(300);
-    run(LIMIT, 20);
+  void pastItsLimitTheNetworkStaysBusyAndTheAdmittedWaitLittle() {
+    Flow excess = traffic.freight(2 * LIMIT);
+    traffic.run(5);
+    traffic.run(15);
+    traffic.finish();
 
-    assertThat(denied).isZero();
+    assertThat(excess.costPerSecond(5, 20)).isGreaterThan(LIMIT_COST * 95 / 100);
+    assertThat(traffic.doors.longestQueueMicros).isLessThan(3 * SECOND);
   }
 
   @Test
-  void aDoorWithNothingServedTakesItsSlackOnceItsOldestIsLate() {
-    Backlog door = new Backlog(loop, Backlog.NETWORK_SLACK / 2);
-    door.onQueued(new Hash(1, 0, 0, 0));
-    door.onQueued(new Hash(2, 0, 0, 0));
-    world.runFor(Backlog.WAIT_MICROS);
-    assertThat(door.hasRoom()).isTrue();
-    world.runFor(1);
-    assertThat(door.hasRoom()).isFalse();
-    door.forget(new Hash(2, 0, 0, 0));
-    assertThat(door.hasRoom()).isTrue();
+  void aFiveFoldBurstIsServedWhole() {
+    Flow usual = traffic.freight(PEAK);
+    traffic.run(5);
+    Flow burst = traffic.freight(4 * PEAK);
+    traffic.run(5);
+    burst.stop();
+    traffic.run(10);
+    traffic.finish();
+
+    assertThat(Math.max(usual.waitMicros(1), burst.waitMicros(1))).isLessThan(10 * SECOND);
+  }
+
+  @Test
+  void aFastNetworkIsFilledWithinSecondsFromRest() {
+    Traffic fast = new Traffic(1, 4, 10_000_000);
+    Flow first = fast.freight(20_000);
+    fast.run(3);
+    first.stop();
+    Flow later = fast.freight(20_000);
+    fast.run(1);
+    fast.finish();
+
+    assertThat(first.waitMicros(1)).isLessThan(4 * SECOND);
+    assertThat(later.waitMicros(0.99)).isLessThanOrEqualTo(QUIET_WAIT_MICROS);
+  }
+
+  @Test
+  void aWorseRankNeverTakesRoomFromABetterAndOtherLanesCannotTakeOurPart() {
+    Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
+    backlog.add(5, Backlog.COST_MIN, false);
+    backlog.add(5, Backlog.COST_MIN / 200 - 1, true);
+    assertThat(backlog.hasRoomFor(5, 0)).isTrue();
+    backlog.add(5, 1, true);
+    assertThat(backlog.hasRoomFor(5, 0)).isFalse();
+    assertThat(backlog.hasRoomFor(4, 0)).isTrue();
+  }
+
+  @Test
+  void cutsThatWaitToRunUseUpTheRoom() {
+    Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
+    backlog.add(5, Backlog.COST_MIN / 2, true);
+    assertThat(backlog.hasRoomFor(5, Backlog.WAIT_MICROS / 2 - 1)).isTrue();
+    assertThat(backlog.hasRoomFor(5, Backlog.WAIT_MICROS / 2)).isFalse();
   }
 
   @Test
@@ -93,45 +93,5 @@ class BacklogTest {
     assertThat(lag.isLong(5, SECOND + Lag.MICROS_MAX)).isFalse();
     assertThat(lag.isLong(5, SECOND + Lag.MICROS_MAX + 1)).isTrue();
     assertThat(lag.isLong(6, 60 * SECOND)).isFalse();
-  }
-
-  private void open(int size) {
-    doors = Stream.generate(() -> new Backlog(loop, size)).limit(size).toList();
-  }
-
-  private void run(int perSecond, int seconds) {
-    for (int cut = 0; cut < seconds * CUTS_PER_SECOND; cut++) {
-      for (int i = 0; i < perSecond / CUTS_PER_SECOND; i++) {
-        int skewed = (int) Math.pow(doors.size() + 1, world.random().nextDouble()) - 1;
-        submit(doors.get(skewed), new Hash(++sent, 0, 0, 0), 1);
-      }
-      world.runFor(SECOND / CUTS_PER_SECOND);
-      runCut();
-    }
-  }
-
-  private void submit(Backlog door, Hash id, int tries) {
-    if (door.hasRoom()) {
-      door.onQueued(id);
-      Entry entry = new Entry(door, id, world.nowMicros());
-      world.after(TRAVEL_MICROS, () -> ordered.add(entry));
-      return;
-    }
-    denied++;
-    if (tries < TRIES_MAX) {
-      Backlog next = doors.get(world.random().nextInt(doors.size()));
-      world.after(SECOND, () -> submit(next, id, tries + 1));
-    }
-  }
-
-  private void runCut() {
-    height++;
-    for (int i = 0; i < LIMIT / CUTS_PER_SECOND && !ordered.isEmpty(); i++) {
-      Entry entry = ordered.remove();
-      entry.door().onExecuted(entry.id(), height);
-      served++;
-      longestWaitMicros = Math.max(longestWaitMicros, world.nowMicros() - entry.admittedMicros());
-    }
-    doors.forEach(door -> door.onCertified(height));
   }
 }

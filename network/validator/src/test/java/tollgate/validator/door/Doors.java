@@ -1,132 +1,161 @@
 package tollgate.validator.door;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
-import tollgate.validator.metrics.Metrics;
 
 /**
- * A whole committee's throttles, which hear of each other's dear entries after a block's journey.
- * Nothing is executed, so they learn nothing from final cuts, which only makes it harder for them.
+ * A whole committee's real gates, before a model of the rest: blocks take a journey to the other
+ * doors, and then queue for one core that gets through a fixed cost each second.
  */
 final class Doors {
-  /** Bundling, the wire between two regions, and the check. */
-  private static final long JOURNEY_MICROS_MIN = 30_000;
+  static final long SECOND = 1_000_000;
+  static final long AVERAGE_BALANCE = 1_000_000_000;
 
-  private static final long JOURNEY_MICROS_MAX = 250_000;
+  /** What a deployment waits when nothing is ahead of it, at the most. */
+  static final long QUIET_WAIT_MICROS = 450_000;
 
-  private record Seat(Reputation reputation, Throttle throttle) {}
+  private static final long CUT_MICROS = 50_000;
+  private static final long ORDERING_MICROS = 300_000;
+  private static final long CERTIFYING_MICROS = 100_000;
+
+  /** Bundling, the wire and the check, by how far apart two doors' regions are. */
+  private static final long[] JOURNEY_MICROS = {40_000, 110_000, 160_000, 250_000};
+
+  /**
+   * A deployment and its fate.
+   *
+   * @param balance its payer's
+   * @param runs false if the merge will refuse it
+   */
+  record Order(Claim claim, long balance, boolean runs) {}
+
+  private record Entered(Order order, long atMicros, Runnable onReceipt) {}
 
   final World world;
-  final List<Claim> turnedOut = new ArrayList<>();
-  private final List<Seat> seats = new ArrayList<>();
+  final SplittableRandom random;
 
-  Doors(long seed, int size) {
-    world = new World(seed);
-    FakeLoop loop = new FakeLoop(world);
-    Host host = new Host(loop, null, null, world.random());
-    Metrics metrics = new Metrics();
-    for (int i = 0; i < size; i++) {
-      Reputation reputation = new Reputation(loop);
-      seats.add(new Seat(reputation, new Throttle(host, size, reputation, metrics, () -> {})));
+  /** The longest that an entry has waited from its lane to its cut. */
+  long longestQueueMicros;
+
+  private final long costPerSecond;
+  private final List<Gate> gates;
+  private final Queue<Entered> ordered = new ArrayDeque<>();
+  private final Set<Hash> judged = new HashSet<>();
+  private long height;
+  private long workLeft;
+
+  Doors(long seed, int size, long costPerSecond) {
+    this.world = new World(seed);
+    this.random = world.random();
+    this.costPerSecond = costPerSecond;
+    Host host = new Host(new FakeLoop(world), null, null, random);
+    gates = IntStream.range(0, size).mapToObj(i -> new Gate(host, i, size, () -> 0)).toList();
+    gates.forEach(gate -> gate.shares.setAverageBalance(AVERAGE_BALANCE));
+    world.after(CUT_MICROS, this::runCut);
+  }
+
+  int size() {
+    return gates.size();
+  }
+
+  /** Tells every door that a purse has just been paid. */
+  void credit(Hash purse, long tokens) {
+    gates.forEach(gate -> gate.shares.onReceived(purse, tokens));
+  }
+
+  /** {@code onEntered} hears what the entry costs. Then one of the other two is run. */
+  void submit(
+      int door, Order order, LongConsumer onEntered, Runnable onReceipt, Runnable onDenied) {
+    Gate gate = gates.get(door);
+    Claim claim = order.claim();
+    Runnable enter =
+        () -> {
+          if (gate.isUnderWay(claim.id()) || judged.contains(claim.id())) {
+            return;
+          } else if (gate.denialOf(claim).isPresent()) {
+            onDenied.run();
+          } else {
+            onEntered.accept(claim.cost());
+            ship(door, order, onReceipt);
+          }
+        };
+    if (gate.denialOf(claim).isPresent()) {
+      onDenied.run();
+      return;
+    }
+    gate.shares.onBalance(claim.payer(), order.balance());
+    long pauseMicros = gate.drawPauseMicros(claim);
+    if (pauseMicros == 0) {
+      enter.run();
+    } else {
+      world.after(pauseMicros, enter);
     }
   }
 
-  /** Lets every door see a program in use while all is calm. */
-  void makeFamiliar(Hash program) {
-    for (Seat seat : seats) {
-      for (int i = 0; i < Programs.RUNS; i++) {
-        seat.reputation().programs().onRun(program, 0, true);
-      }
+  /** Puts an entry in a lane whatever its door says, as a liar can. */
+  void ship(int from, Order order, Runnable onReceipt) {
+    gates.get(from).onEntered(order.claim(), from);
+    ordered.add(new Entered(order, world.nowMicros(), onReceipt));
+    int regions = JOURNEY_MICROS.length;
+    for (int distance = 0; distance < regions; distance++) {
+      int region = (from + distance) % regions;
+      world.after(
+          JOURNEY_MICROS[distance],
+          () -> {
+            for (int to = region; to < size(); to += regions) {
+              if (to != from) {
+                gates.get(to).onEntered(order.claim(), from);
+              }
+            }
+          });
     }
   }
 
-  /** Shows every door a dear entry at once. */
-  void showAll(int lane, long cost) {
-    seats.forEach(seat -> seat.throttle().onSeen(lane, cost));
+  private void runCut() {
+    world.after(CUT_MICROS, this::runCut);
+    long thisHeight = ++height;
+    workLeft = Math.min(0, workLeft) + costPerSecond * CUT_MICROS / SECOND;
+    List<Entered> cut = new ArrayList<>();
+    while (workLeft > 0
+        && !ordered.isEmpty()
+        && ordered.element().atMicros() + ORDERING_MICROS <= world.nowMicros()) {
+      cut.add(ordered.remove());
+      judged.add(cut.getLast().order().claim().id());
+      longestQueueMicros =
+          Math.max(longestQueueMicros, world.nowMicros() - cut.getLast().atMicros());
+      workLeft -= cut.getLast().order().claim().cost();
+    }
+    for (Gate gate : gates) {
+      cut.forEach(entered -> execute(gate, entered, thisHeight));
+    }
+    world.after(
+        CERTIFYING_MICROS,
+        () -> {
+          gates.forEach(gate -> gate.onCertified(thisHeight));
+          cut.forEach(entered -> entered.onReceipt().run());
+        });
   }
 
-  int any() {
-    return world.random().nextInt(seats.size());
-  }
-
-  /** Sends something invalid or unfunded, which offends only if the door goes on to check it. */
-  void offend(int door, Claim claim) {
-    if (seats.get(door).throttle().screen(claim).isEmpty()) {
-      junk(door, claim.source());
-    }
-  }
-
-  void junk(int door, long source) {
-    seats.get(door).reputation().onOffence(source);
-  }
-
-  /** {@code onLetIn} is told how long the deployment waited. */
-  Optional<Denial> submit(int door, Claim claim, LongConsumer onLetIn) {
-    Throttle throttle = seats.get(door).throttle();
-    // The steps are known only once it has been checked.
-    Claim unchecked =
-        new Claim(claim.source(), claim.payer(), claim.program(), claim.costOfBytes(), 0, true);
-    return throttle
-        .screen(unchecked)
-        .or(() -> throttle.admit(new Guest(door, claim, world.nowMicros(), onLetIn)));
-  }
-
-  private void ship(int from, long cost) {
-    IntStream.range(0, seats.size())
-        .filter(to -> to != from)
-        .forEach(
-            to ->
-                world.after(
-                    world.random().nextLong(JOURNEY_MICROS_MIN, JOURNEY_MICROS_MAX),
-                    () -> seats.get(to).throttle().onSeen(from, cost)));
-  }
-
-  private final class Guest implements Lobby.Guest {
-    private final int door;
-    private final Claim claim;
-    private final long sentMicros;
-    private final LongConsumer onLetIn;
-
-    Guest(int door, Claim claim, long sentMicros, LongConsumer onLetIn) {
-      this.door = door;
-      this.claim = claim;
-      this.sentMicros = sentMicros;
-      this.onLetIn = onLetIn;
-    }
-
-    @Override
-    public Claim claim() {
-      return claim;
-    }
-
-    @Override
-    public boolean isGone() {
-      return false;
-    }
-
-    @Override
-    public boolean isCarriedElsewhere() {
-      return false;
-    }
-
-    @Override
-    public void letIn() {
-      onLetIn.accept(world.nowMicros() - sentMicros);
-      if (!claim.isLight()) {
-        ship(door, claim.cost());
-      }
-    }
-
-    @Override
-    public void turnOut() {
-      turnedOut.add(claim);
-    }
+  private static void execute(Gate gate, Entered entered, long height) {
+    Order order = entered.order();
+    gate.onExecuted(order.claim().id(), height, entered.atMicros() + ORDERING_MICROS)
+        .ifPresent(
+            claim -> {
+              gate.shares.onJudged(claim, order.runs());
+              if (claim.isDear() || !order.runs()) {
+                gate.shares.onBalance(claim.payer(), order.balance());
+              }
+            });
   }
 }

@@ -18,6 +18,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Supply;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
 import tollgate.state.Applied;
@@ -25,12 +26,19 @@ import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
+import tollgate.validator.execution.Executor;
 import tollgate.validator.metrics.Metrics;
 
 class LaneConductTest {
   private final World world = new World(1);
   private final Host host = new Host(new FakeLoop(world), null, null, world.random());
-  private final Lane lane = new Lane(host, 16, 0, null, new Metrics(), null);
+  private final Lane lane =
+      new Lane(
+          host,
+          new Lane.Place(0, 16, 1),
+          new Executor(host.loop(), null, null, null),
+          new Metrics(),
+          null);
 
   @ParameterizedTest
   @EnumSource(Dropped.Reason.class)
@@ -40,10 +48,12 @@ class LaneConductTest {
     List<Dropped> dropped =
         Collections.nCopies(50_000, new Dropped(9, largest.authorized(), reason));
     Hash none = Hash.ZERO;
-    Checkpoint after = new Checkpoint(1, none, none, 0, none, none, 0, none, null);
+    Checkpoint after =
+        new Checkpoint(1, none, none, 0, none, none, 0, none, new Supply(0, 0, 0, 0));
     Applied applied = new Applied(after, List.of(), null, dropped, false);
 
-    lane.onExecuted(new Executed(null, List.of(block), null, applied, null, null));
+    lane.onExecuted(
+        new Executed(null, List.of(block), null, applied, null, new Executed.Times(0, 0, 0)));
     assertThat(lane.conduct().heldBack()).isEmpty();
   }
 

@@ -1,129 +1,116 @@
 package tollgate.validator.door;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.validator.door.Doors.AVERAGE_BALANCE;
+import static tollgate.validator.door.Shares.FIRST_RANK_PAST_SHARE;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
+import tollgate.host.Host;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.World;
 
-/** The door's limits, each at its edge. */
 class SharesTest {
-  private static final Hash BUSY = Hash.ofText("a busy payer");
+  private static final long PAYMENT = 125;
+  private static final Hash ANN = Hash.ofText("Ann");
+  private static final Hash BOB = Hash.ofText("Bob");
+  private static final int LANES = 16;
 
-  @Test
-  void aStandingForgivesARunOfRefusalsAndRecoversFromAnyDebt() {
-    Credits<Long> standings = new Credits<>();
-    standings.charge(1L, Credits.CREDIT - 1, 0);
-    assertThat(standings.isGood(1L, 0)).isTrue();
-    standings.charge(1L, 1, 0);
-    assertThat(standings.isGood(1L, 0)).isFalse();
-    assertThat(standings.isGood(2L, 0)).isTrue();
+  private final World world = new World(1);
+  private final Gate gate =
+      new Gate(new Host(new FakeLoop(world), null, null, world.random()), 0, LANES, () -> 0);
+  private final Shares shares = gate.shares;
+  private long ids;
 
-    standings.charge(1L, Long.MAX_VALUE, 0);
-    assertThat(standings.isGood(1L, 60_000_000)).isTrue();
+  @BeforeEach
+  void knowTheAverage() {
+    shares.setAverageBalance(AVERAGE_BALANCE);
   }
 
   @Test
-  void oneRefusalInFourNeverLowersAStanding() {
-    Credits<Long> standings = new Credits<>();
-    for (int i = 0; i < 100_000; i++) {
-      if (i % 4 == 0) {
-        standings.chargeRefusal(1L, Cost.TYPICAL, 0);
-      } else {
-        standings.reward(1L, 0);
-      }
+  void aRunCoversTwoRefusalsAndNotThree() {
+    judge(ANN, 100, true);
+    judge(ANN, 200, false);
+    assertThat(rankOf(ANN)).isLessThan(FIRST_RANK_PAST_SHARE);
+    judge(ANN, 100, false);
+    assertThat(rankOf(ANN)).isGreaterThanOrEqualTo(FIRST_RANK_PAST_SHARE);
+  }
+
+  @Test
+  void aBusyPayerComesAfterAQuietOneAndIsForgottenWhenItStops() {
+    judge(ANN, 100, true);
+    assertThat(rankOf(ANN)).isGreaterThan(rankOf(BOB));
+    judge(ANN, 10_000, false);
+    world.runFor(15 * Shares.MEMORY_MICROS);
+    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
+  }
+
+  @Test
+  void aSixteenthOfABalanceBearsASixteenthOfTheLoad() {
+    shares.onBalance(ANN, 160 * AVERAGE_BALANCE);
+    shares.onBalance(BOB, 10 * AVERAGE_BALANCE);
+    judge(ANN, 1_600, false);
+    judge(BOB, 100, false);
+    assertThat(rankOf(BOB)).isEqualTo(rankOf(ANN)).isEqualTo(FIRST_RANK_PAST_SHARE);
+  }
+
+  @Test
+  void aBalanceThatHasJustArrivedWeighsNothing() {
+    shares.onBalance(BOB, 0);
+    shares.onReceived(ANN, 1_000 * AVERAGE_BALANCE);
+    world.runFor(Shares.MEMORY_MICROS - 1_000);
+    shares.onBalance(ANN, 1_000 * AVERAGE_BALANCE);
+    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB)).isLessThan(FIRST_RANK_PAST_SHARE);
+
+    world.runFor(Shares.MEMORY_MICROS);
+    shares.onBalance(ANN, 1_000 * AVERAGE_BALANCE);
+    assertThat(rankOf(ANN)).isZero();
+  }
+
+  @Test
+  void liarsThatCopyAndReplayAPayersDeploymentsChangeNeitherItsRankNorItsPause() {
+    Claim copied = new Claim(Hash.ofText("copied"), ANN, 5_000);
+    gate.onEntered(copied, 1);
+    int rank = rankOf(ANN);
+    for (int i = 0; i < 1_000; i++) {
+      gate.onEntered(copied, 2 + i % (LANES / 3));
     }
-    assertThat(standings.isGood(1L, 0)).isTrue();
+    assertThat(rankOf(ANN)).isEqualTo(rank);
+    assertThat(shares.sendsCopies(ANN)).isFalse();
+
+    assertThat(gate.onExecuted(copied.id(), 1, 0)).contains(copied);
+    gate.onEntered(copied, 2);
+    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
   }
 
   @Test
-  void savingsHaveACeilingAndPayOnlyForRefusals() {
-    Credits<Long> standings = new Credits<>();
-    for (int i = 0; i < 100_000; i++) {
-      standings.reward(1L, 0);
-      standings.reward(2L, 0);
+  void askingInAPayersNameChargesItNothing() {
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(gate.denialOf(new Claim(new Hash(i, 0, 0, 0), ANN, 50_000))).isEmpty();
     }
-    standings.chargeRefusal(1L, Credits.SAVED_MAX + Credits.CREDIT - 1, 0);
-    assertThat(standings.isGood(1L, 0)).isTrue();
-    standings.chargeRefusal(1L, 1, 0);
-    assertThat(standings.isGood(1L, 0)).isFalse();
-
-    standings.charge(2L, Credits.CREDIT, 0);
-    assertThat(standings.isGood(2L, 0)).isFalse();
+    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
   }
 
   @Test
-  void aCrowdOfGoodSendersDoesNotPushOutADebt() {
-    Credits<Long> standings = new Credits<>();
-    standings.chargeRefusal(0L, Credits.CREDIT, 0);
-    for (long other = 1; other < 100_000; other++) {
-      standings.reward(other, 0);
+  void whatNeverBecomesFinalIsForgotten() {
+    gate.onEntered(new Claim(Hash.ofText("lost"), ANN, 5_000), 1);
+    world.runFor(Gate.LOST_MICROS + 1);
+    gate.onCertified(1);
+    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
+  }
+
+  private void judge(Hash payer, int count, boolean hasRun) {
+    for (int i = 0; i < count; i++) {
+      shares.onJudged(payment(payer), hasRun);
     }
-    assertThat(standings.isGood(0L, 0)).isFalse();
   }
 
-  @Test
-  void aNewcomersFirstOffenceTellsUntilItIsPardonedAndAProvenSourceHasSomeToSpare() {
-    Manners manners = new Manners();
-    manners.add(1, -1, 0);
-    assertThat(manners.of(1, Manners.PARDON_MICROS - 1)).isEqualTo(Standing.DOUBTED);
-    assertThat(manners.of(1, Manners.PARDON_MICROS)).isEqualTo(Standing.NEW);
-
-    manners.add(2, Manners.PROVEN_SCORE - 1, 0);
-    assertThat(manners.of(2, 0)).isEqualTo(Standing.NEW);
-    manners.add(2, 1, 0);
-    assertThat(manners.of(2, 0)).isEqualTo(Standing.PROVEN);
-
-    manners.add(3, 1_000, 0);
-    manners.add(3, -Manners.SCORE_MAX, 0);
-    assertThat(manners.of(3, 0)).isEqualTo(Standing.NEW);
-    manners.add(3, -1_000, 0);
-    assertThat(manners.of(3, -Manners.SCORE_MIN * Manners.PARDON_MICROS - 1))
-        .isEqualTo(Standing.DOUBTED);
-    assertThat(manners.of(3, -Manners.SCORE_MIN * Manners.PARDON_MICROS)).isEqualTo(Standing.NEW);
+  private int rankOf(Hash payer) {
+    return shares.rankOf(payment(payer));
   }
 
-  @Test
-  void theCommonsClosesToTheWorstStandingFirstAndItsDebtIsCapped() {
-    Commons commons = new Commons(300, 0);
-    commons.spend(Commons.BURST_SECONDS * Commons.costPerSecond(Standing.DOUBTED) - 1, 0);
-    assertThat(commons.isOpenTo(Standing.DOUBTED, 0)).isTrue();
-    commons.spend(1, 0);
-    assertThat(commons.isOpenTo(Standing.DOUBTED, 0)).isFalse();
-    assertThat(commons.isOpenTo(Standing.NEW, 0)).isTrue();
-
-    commons.spend(Long.MAX_VALUE, 0);
-    long paidUpMicros = 1_000_000 * Commons.DEBT_MAX / Commons.costPerSecond(Standing.NEW);
-    assertThat(commons.isOpenTo(Standing.NEW, paidUpMicros)).isFalse();
-    assertThat(commons.isOpenTo(Standing.NEW, paidUpMicros + 1)).isTrue();
-  }
-
-  @Test
-  void aPayerMayHaveAQuietNetworkToItselfAndAThirdOfABusyOne() {
-    assertThat(fractionAfter(PayerShares.QUIET_ENTRIES, 0)).isEqualTo(1);
-    assertThat(fractionAfter(PayerShares.QUIET_ENTRIES + 1, 0)).isLessThan(1);
-    assertThat(fractionAfter(2_000, 4_000)).isEqualTo(1);
-    assertThat(fractionAfter(4_000, 4_000)).isEqualTo(0.5);
-  }
-
-  @Test
-  void aPayerThatStopsIsForgotten() {
-    PayerShares shares = sharesAfter(100_000, 0);
-    for (int period = 2; period < 20; period++) {
-      shares.onCutEnd(period * PayerShares.PERIOD_MS);
-    }
-    assertThat(shares.fractionFor(BUSY)).isEqualTo(1);
-  }
-
-  private static double fractionAfter(int own, int others) {
-    return sharesAfter(own, others).fractionFor(BUSY);
-  }
-
-  private static PayerShares sharesAfter(int own, int others) {
-    PayerShares shares = new PayerShares();
-    for (int i = 0; i < own + others; i++) {
-      shares.count(i < own ? BUSY : new Hash(i, 0, 0, 0));
-    }
-    shares.onCutEnd(PayerShares.PERIOD_MS);
-    return shares;
+  private Claim payment(Hash payer) {
+    return new Claim(new Hash(++ids, 0, 0, 0), payer, PAYMENT);
   }
 }

@@ -15,6 +15,7 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
@@ -76,12 +77,22 @@ class DoorTest {
     int newcomer = DevelopmentPurses.USERS_MAX - 1;
     Hash purse = Deployments.address(newcomer);
     long fuel = rig.deploy(0, deployments.pay(1, purse, 1, window())).receipt().bound();
-    Deployment wanted = deployments.pay(newcomer, Hash.ZERO, 0, window());
+    Deployment wanted = deployments.pay(newcomer, purse, 0, window());
 
     rig.deploy(0, deployments.pay(1, purse, fuel - 2, window()));
     assertThat(answerTo(wanted)).isEqualTo("short-of-funds");
     rig.deploy(0, deployments.pay(1, purse, 1, window()));
     assertThat(rig.deploy(0, wanted).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  void aPurseThatWasJustEmptiedGetsACertifiedRefusalEvenForItsFuel() {
+    int newcomer = DevelopmentPurses.USERS_MAX - 1;
+    rig.deploy(0, deployments.pay(1, Deployments.address(newcomer), 5_000, window()));
+    rig.deploy(1, deployments.run(Deployments.idleProgram(1), newcomer, window()));
+    Deployment dearer = deployments.run(Deployments.idleProgram(5_001), newcomer, window());
+
+    assertThat(rig.deploy(0, dearer).receipt().refusal()).isInstanceOf(Refusal.ShortOfFunds.class);
   }
 
   @Test
@@ -116,20 +127,20 @@ class DoorTest {
     List<Hash> served = new ArrayList<>();
     List<Hash> withdrawn = new ArrayList<>();
     List<Hash> sent = new ArrayList<>();
-    // Other lanes spend the budget, so that these have to wait.
-    for (int door = 1; door < 4; door++) {
-      rig.deploy(door, deployments.run(Deployments.idleProgram(800_000), door, window()));
-    }
+    List<Admission> answers = new ArrayList<>();
     for (int source = 1; source <= 10; source++) {
       Deployment run = deployments.run(Deployments.idleProgram(800_000), source, window());
       sent.add(run.id());
-      rig.at(0).submit(source, run.toBytes(), _ -> {}, _ -> withdrawn.add(run.id()));
+      rig.at(0).submit(source, run.toBytes(), answers::add, _ -> withdrawn.add(run.id()));
       rig.at(0).receipts().await(run.id(), _ -> served.add(run.id()));
     }
 
-    rig.await("each has its answer", () -> served.size() + withdrawn.size() == sent.size());
+    rig.world.runFor(5 * SECOND);
+    long admitted = answers.stream().filter(Admission.Admitted.class::isInstance).count();
+    assertThat(answers).hasSameSizeAs(sent);
+    assertThat(served.size() + withdrawn.size()).isEqualTo(admitted);
     assertThat(served).isNotEmpty().doesNotContainAnyElementsOf(withdrawn);
-    assertThat(withdrawn).isNotEmpty().hasSize((int) rig.count(0, Count.TURNED_OUT));
+    assertThat(withdrawn).isNotEmpty();
   }
 
   @Test

@@ -19,7 +19,8 @@ import tollgate.validator.metrics.Count;
 
 /**
  * Floods of deployments that are valid, and that no door alone would notice. Each test asserts that
- * every honest payment is served, and bounds what the flood gets into cuts once it has been seen.
+ * every honest payment is admitted at once and waits as it does without the flood, and that the
+ * flood gets no more than the spare room.
  */
 class FloodTest {
   private static final int DOORS = 4;
@@ -28,10 +29,19 @@ class FloodTest {
   private static final int STEPS_PER_SECOND = 50;
   private static final int SECONDS = 3;
 
-  private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
+  /** The spare room's least rate, after growing by a tenth in each second of a test. */
+  private static final long SPARE_COST = 240_000;
+
+  private static final long SPARE_BYTES = 12 * SPARE_COST;
+  private static final long SPARE_PAYMENTS = SPARE_COST / 118;
+
+  /** Each validator checks every signature: starting to share them out holds up a cut. */
+  private final Rig rig = new Rig(1, DOORS, Settings.STANDARD.withBusyPerSecond(Integer.MAX_VALUE));
+
   private final List<Admission> honest = new ArrayList<>();
   private int served;
   private int sent;
+  private long longestWaitMicros;
 
   /** What the flood itself got into cuts, each second. */
   private record Leak(long entries, long bytes) {}
@@ -50,7 +60,7 @@ class FloodTest {
                         hostileUser(),
                         rig.window(30_000))));
 
-    assertThat(leak.bytes()).isLessThan(500_000);
+    assertThat(leak.bytes()).isLessThan(SPARE_BYTES);
   }
 
   @Test
@@ -62,14 +72,14 @@ class FloodTest {
                 door,
                 rig.deployments.run(
                     Bytes.wrap(Family.reseed(bloated, sent)), hostileUser(), rig.window(30_000)));
-    assertThat(flood(600, hostile).entries()).isLessThan(100);
+    assertThat(flood(600, hostile).entries()).isLessThan(SPARE_COST / 1_500);
 
     Bytes fresh = Deployments.payProgram("new");
     rig.deploy(0, rig.deployments.pay(fresh, 1, Hash.ZERO, 1, rig.window(30_000)));
   }
 
   @Test
-  void aSecondCallDoesNotSmuggleInAProgramThatIsStillWaitingForItsTurn() {
+  void aSecondCallDoesNotSmuggleInAProgramThatHadNoRoom() {
     byte[] large = Deployments.payProgram("x".repeat(60_000) + "0".repeat(16)).array();
     Leak leak =
         flood(
@@ -83,24 +93,21 @@ class FloodTest {
               }
             });
 
-    assertThat(leak.bytes()).isLessThan(500_000);
+    assertThat(leak.bytes()).isLessThan(SPARE_BYTES);
   }
 
   @Test
-  void drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
+  void drawsThatAreBoundToBeRefusedGetOnlyTheSpareRoom() {
+    long tooMuch = 2 * DevelopmentPurses.BALANCE;
     Leak leak =
         flood(
-            1000,
-            door ->
-                send(
-                    door,
-                    rig.deployments.pay(
-                        hostileUser(),
-                        Hash.ZERO,
-                        2 * DevelopmentPurses.BALANCE,
-                        rig.window(30_000))));
+            3000,
+            door -> {
+              int user = FIRST_HOSTILE_USER + rig.world.random().nextInt(50);
+              send(door, rig.deployments.pay(user, Hash.ZERO, tooMuch, rig.window(30_000)));
+            });
 
-    assertThat(leak.entries()).isLessThan(350);
+    assertThat(leak.entries()).isLessThan(SPARE_PAYMENTS);
   }
 
   @Test
@@ -109,7 +116,8 @@ class FloodTest {
         flood(
             400,
             _ -> {
-              Deployment one = rig.deployments.pay(hostileUser(), Hash.ZERO, 1, rig.window(30_000));
+              Deployment one =
+                  rig.deployments.pay(FIRST_HOSTILE_USER, Hash.ZERO, 1, rig.window(30_000));
               rig.members().forEach(door -> send(door, one));
             });
 
@@ -120,30 +128,24 @@ class FloodTest {
   void onePayerGetsItsShareAndNoMoreThroughEveryDoor() {
     Leak leak =
         flood(
-            2000,
+            3000,
             door ->
                 send(
                     door,
                     rig.deployments.pay(FIRST_HOSTILE_USER, Hash.ZERO, 1, rig.window(30_000))));
 
-    assertThat(leak.entries()).isBetween(700L, 1200L);
+    assertThat(leak.entries()).isBetween(1200L, SPARE_PAYMENTS + 200);
   }
 
   @Test
-  void aSourceThatKeepsAskingForLongRunsLosesItsLightOnesToo() {
-    List<Bytes> programs = List.of(Deployments.idleProgram(100_000), Deployments.idleProgram(1));
-    programs.forEach(program -> rig.deploy(0, rig.deployments.run(program, 1, rig.window(30_000))));
+  void longRunsGetOnlyTheSpareRoom() {
+    Bytes program = Deployments.idleProgram(100_000);
     Leak leak =
         flood(
             1000,
-            door ->
-                programs.forEach(
-                    program ->
-                        send(
-                            door,
-                            rig.deployments.run(program, hostileUser(), rig.window(30_000)))));
+            door -> send(door, rig.deployments.run(program, hostileUser(), rig.window(30_000))));
 
-    assertThat(leak.entries()).isLessThan(350);
+    assertThat(leak.entries()).isLessThan(2 * SPARE_COST / 12_500);
   }
 
   @Test
@@ -164,6 +166,8 @@ class FloodTest {
 
   private Leak flood(int perSecond, IntConsumer sendOne) {
     rig.deploy(0, rig.payment());
+    run(2, 0, sendOne);
+    long quietWaitMicros = longestWaitMicros;
     run(2, perSecond, sendOne);
     long entries = rig.count(0, Count.ENTRIES);
     long bytes = rig.count(0, Count.ENTRY_BYTES);
@@ -175,6 +179,7 @@ class FloodTest {
 
     rig.await("every honest payment is served", () -> served == honest.size());
     assertThat(honest).allMatch(Admission.Admitted.class::isInstance);
+    assertThat(longestWaitMicros).isLessThan(quietWaitMicros * 6 / 5);
     assertThat(rig.count(0, Count.LANES_HELD_BACK)).isZero();
     return leak;
   }
@@ -193,7 +198,14 @@ class FloodTest {
     int user = rig.world.random().nextInt(FIRST_HOSTILE_USER);
     Deployment payment = rig.deployments.pay(user, Hash.ZERO, 1, rig.window(30_000));
     door.submit(1, payment.toBytes(), honest::add);
-    door.receipts().await(payment.id(), _ -> served++);
+    long sentMicros = rig.world.nowMicros();
+    door.receipts()
+        .await(
+            payment.id(),
+            _ -> {
+              served++;
+              longestWaitMicros = Math.max(longestWaitMicros, rig.world.nowMicros() - sentMicros);
+            });
   }
 
   private void send(int door, Deployment hostile) {

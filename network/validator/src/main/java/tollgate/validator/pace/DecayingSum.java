@@ -1,0 +1,25 @@
+package tollgate.validator.pace;
+
+/** A sum that forgets. Fed at a steady rate, it holds what came in one span of its memory. */
+public final class DecayingSum {
+  private final long memoryMicros;
+  private double sum;
+  private long updatedMicros;
+
+  public DecayingSum(long memoryMicros) {
+    this.memoryMicros = memoryMicros;
+  }
+
+  public double get(long nowMicros) {
+    if (sum != 0 && nowMicros != updatedMicros) {
+      // StrictMath gives the same bits before and after compilation, so simulations replay.
+      sum *= StrictMath.exp((double) (updatedMicros - nowMicros) / memoryMicros);
+    }
+    updatedMicros = nowMicros;
+    return sum;
+  }
+
+  public void add(double amount, long nowMicros) {
+    sum = get(nowMicros) + amount;
+  }
+}
