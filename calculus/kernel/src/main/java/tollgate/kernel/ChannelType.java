@@ -28,6 +28,19 @@ public record ChannelType(List<Shape> shapes) {
     return Shape.plain(arity);
   }
 
+  /**
+   * Whether it has the message by which a publisher replaces a contract's code: the widest, with
+   * two names first. The checker does not care, but a signer is told.
+   */
+  public boolean isUpgradable() {
+    return isUpgrade(shape(Limits.ARITY_MAX));
+  }
+
+  static boolean isUpgrade(Shape shape) {
+    return shape.arity() == Limits.ARITY_MAX
+        && shape.fields().subList(0, 2).stream().allMatch(Sort.Chan.class::isInstance);
+  }
+
   public void write(Encoder out) {
     TypeCodec.write(this, out);
   }

@@ -57,7 +57,9 @@ public final class Notation {
   public static String of(ChannelType type) {
     return type.shapes().isEmpty()
         ? "any message, with no toll"
-        : type.shapes().stream().map(Notation::of).collect(Collectors.joining(" or "));
+        : type.shapes().stream()
+            .map(it -> ChannelType.isUpgrade(it) ? "an upgrade" : of(it))
+            .collect(Collectors.joining(" or "));
   }
 
   /** Such as {@code 12 + 9*|rows|}. A part in brackets counts as 0 if it is negative. */

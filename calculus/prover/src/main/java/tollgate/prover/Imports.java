@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -80,14 +81,20 @@ public record Imports(
     return !withSources(NONE.sources).equals(NONE);
   }
 
-  /** The sources alone. An import that names none keeps its sorts, and has no toll. */
+  /** The sources alone. An import that has none keeps its sorts, and has no toll. */
   Imports withoutTolls() {
     return NONE.withSources(sources)
         .orLookup(
             spec ->
-                spec.file() != null
-                    ? Optional.empty()
-                    : lookup.apply(spec).map(Imports::withoutTolls));
+                hasSource(spec) ? Optional.empty() : lookup.apply(spec).map(Imports::withoutTolls));
+  }
+
+  private boolean hasSource(ImportSpec spec) {
+    try {
+      return Optional.ofNullable(spec.file()).flatMap(sources).isPresent();
+    } catch (UncheckedIOException _) {
+      return false;
+    }
   }
 
   private static ChannelType withoutTolls(ChannelType type) {

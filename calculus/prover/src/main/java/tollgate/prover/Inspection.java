@@ -1,6 +1,7 @@
 package tollgate.prover;
 
 import java.util.List;
+import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.flow.Handouts;
@@ -18,6 +19,14 @@ public final class Inspection {
   /** The same, whatever the arguments. */
   public static List<Lockups.Lockup> lockups(VerifiedProgram program) {
     return DeepStack.call(() -> Lockups.of(program, null));
+  }
+
+  /** The imports whose publishers can replace their code. The merge holds each to this type. */
+  public static List<String> upgradableImports(VerifiedProgram program) {
+    return program.program().header().imports().stream()
+        .filter(it -> it.type().isUpgradable())
+        .map(Header.Import::name)
+        .toList();
   }
 
   /** Whether it trades names or code with other deployments, at prices that no type shows. */

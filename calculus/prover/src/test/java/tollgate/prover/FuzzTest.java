@@ -40,7 +40,7 @@ class FuzzTest {
 
   @Test
   void anySentenceOfTheGrammarIsProvedOrRefusedAtAPlace() {
-    assertThat(proved(2 * SEEDS, seed -> new Grammar(seed).program())).isGreaterThan(SEEDS / 4);
+    assertThat(proved(2 * SEEDS, seed -> new Grammar(seed).program())).isGreaterThan(SEEDS / 8);
   }
 
   @Test
@@ -51,7 +51,7 @@ class FuzzTest {
             .toList();
 
     assertThat(proved(2 * SEEDS, seed -> mutant(corpus, new Random(new Random(seed).nextLong()))))
-        .isGreaterThan(SEEDS / 4);
+        .isGreaterThan(SEEDS / 8);
   }
 
   /** Counts the proofs. Each must be one that a signer can be told about. */

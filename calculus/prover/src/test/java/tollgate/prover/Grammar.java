@@ -104,6 +104,7 @@ final class Grammar {
                   "contract <$c>() = { <turn> }",
                   "contract <$c>(@<+n>) = { <turn> }",
                   "contract <$c>(@<+n>: Nat) = { <turn> }",
+                  "upgradable<9> contract a(@<+n>) keeps b = { <P> }",
                   "contract <$c>(@<+n>, @<+l>) = { <turn> }",
                   "contract <$c>(@<+n>, @<+s>: Stack) = { <turn> }",
                   "contract <name>(<+c>, @<+n>: Proc<9>) = { <P> }")),
@@ -200,7 +201,14 @@ final class Grammar {
                   "<$l>.toSet().toList()")),
           entry(
               "S",
-              List.of("()", "<$s>", "<$s>", "<draw>", "join(<S>, <S>)", "rehome(<S>, deployer())")),
+              List.of(
+                  "()",
+                  "<$s>",
+                  "<$s>",
+                  "<draw>",
+                  "join(<S>, <S>)",
+                  "[<S>].nth(0)",
+                  "rehome(<S>, deployer())")),
           entry(
               "name",
               List.of("<$c>", "<$c>", "@\"open\"", "@<$n>", "@(1, <$n>)", "@{bundle+{*<$c>}}")),
@@ -258,7 +266,7 @@ final class Grammar {
   private String expand(String choice, int depth) {
     Map<String, List<String>> outer = new HashMap<>();
     scope.forEach((kind, names) -> outer.put(kind, List.copyOf(names)));
-    boolean repeats = choice.startsWith("contract") || choice.contains(" <= <$c>");
+    boolean repeats = choice.contains("contract") || choice.contains(" <= <$c>");
     if (repeats) {
       scope.get("s").clear();
       contracts++;

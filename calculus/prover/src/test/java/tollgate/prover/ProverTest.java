@@ -247,4 +247,17 @@ class ProverTest {
     assertThat(held.apply("contract a(@in2: Stack) = { s!(in2) }"))
         .containsExactly("what its callers pay in");
   }
+
+  @Test
+  void anUpgradeMustHaveBeenDeclaredAndMustFitItsToll() {
+    String publisher = "new c in { publish c | %s contract c(@n) = { Nil } }";
+    String upgrade = "import c from \"a\" upgrade contract c(@n) = { emit(1) | emit(2) | emit(3) }";
+
+    assertThat(refusal(upgrade, reading(Map.of("a", publisher.formatted("")))).message())
+        .contains("not published as upgradable");
+    assertThat(refusal(upgrade, reading(Map.of("a", publisher.formatted("upgradable<3>")))).code())
+        .isEqualTo("toll-settled");
+    assertThat(Prover.prove(upgrade, reading(Map.of("a", publisher.formatted("upgradable<4>")))))
+        .isInstanceOf(Proof.class);
+  }
 }

@@ -85,15 +85,17 @@ final class BindParser {
       throw cursor.expected("a sort, such as Nat or Stack");
     }
     String name = cursor.next().text();
-    if (!name.equals("Proc") && !name.equals("Name")) {
-      return new Proc.SortName(name, 0);
-    }
+    return new Proc.SortName(name, name.equals("Proc") || name.equals("Name") ? cost(cursor) : 0);
+  }
+
+  /** Such as {@code <200>}. */
+  static long cost(Cursor cursor) {
     cursor.expect("<");
     if (cursor.peek().text().length() > COST_DIGITS_MAX) {
       throw cursor.expected("a cost of at most " + COST_DIGITS_MAX + " digits");
     }
     long cost = Long.parseLong(cursor.expect(Kind.INTEGER, "the most that it may cost"));
     cursor.expect(">");
-    return new Proc.SortName(name, cost);
+    return cost;
   }
 }

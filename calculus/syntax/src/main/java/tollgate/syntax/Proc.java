@@ -118,4 +118,10 @@ public sealed interface Proc {
 
   /** {@code publish name as "label"} */
   record Publish(Position at, Var name, Label label) implements Proc {}
+
+  /** {@code upgradable<toll> contract c(x) keeps a, b = { ... }} */
+  record Upgradable(Position at, long toll, Receive contract, List<Var> kept) implements Proc {}
+
+  /** {@code upgrade contract c(x) keeps a, b = { ... }} */
+  record Upgrade(Position at, Receive contract, List<Var> kept) implements Proc {}
 }

@@ -2,6 +2,7 @@ package tollgate.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import tollgate.syntax.Token.Kind;
 
@@ -43,7 +44,7 @@ final class ProcessParser {
       case "new" -> fresh(cursor.next().at());
       case "if" -> conditional(cursor.next().at());
       case "for" -> receive(cursor.next().at());
-      case "contract" -> contract(cursor.next().at());
+      case "contract" -> contract(cursor.next().at(), contractHead());
       case "match" -> match(cursor.next().at());
       case "select" -> new Proc.Select(cursor.next().at(), alternatives(this::branch));
       case "let" -> let(cursor.next().at());
@@ -57,6 +58,17 @@ final class ProcessParser {
   }
 
   private Proc addition(Position at, Token second) {
+    if (second.is("contract") && cursor.acceptWord("upgrade")) {
+      return upgrading((contract, kept) -> new Proc.Upgrade(at, contract, kept));
+    }
+    if (second.is("<") && cursor.peek(4).is("contract") && cursor.acceptWord("upgradable")) {
+      long toll = BindParser.cost(cursor);
+      return upgrading((contract, kept) -> new Proc.Upgradable(at, toll, contract, kept));
+    }
+    if (second.is("contract") && cursor.acceptWord("upgradable")) {
+      throw cursor.expected(
+          "the most that a later version's call may cost, as in `upgradable<200>`");
+    }
     if (second.is("{") && cursor.acceptWord("try")) {
       return new Proc.Try(at, block(), otherwise());
     }
@@ -135,11 +147,23 @@ final class ProcessParser {
     return new Proc.Receive(at, joins.getFirst(), body, deadline);
   }
 
-  private Proc contract(Position at) {
+  private Proc upgrading(BiFunction<Proc.Receive, List<Proc.Var>, Proc> whole) {
+    Position at = cursor.expect("contract").at();
+    Bind head = contractHead();
+    List<Proc.Var> kept =
+        cursor.acceptWord("keeps") ? cursor.separated(",", this::variable) : List.of();
+    return whole.apply(contract(at, head), kept);
+  }
+
+  private Bind contractHead() {
     Name channel = expressions.name();
     Token open = cursor.expect("(");
     Bind bind = new Bind(binds.formals(), Bind.Arrow.REPEAT, channel, List.of());
     cursor.close(open, ")");
+    return bind;
+  }
+
+  private Proc.Receive contract(Position at, Bind bind) {
     cursor.expect("=");
     return new Proc.Receive(at, List.of(bind), block(), null);
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -80,6 +81,16 @@ public final class Sorts {
 
   private void adoptImport(int variable, ChannelType type) {
     for (Route route : routes.onName(variable)) {
+      if (route.arity() == Limits.ARITY_MAX
+          && !type.shapes().isEmpty()
+          && type.shapes().stream().noneMatch(it -> it.arity() == route.arity())) {
+        throw mismatch(
+            route,
+            "`"
+                + variables.name(variable)
+                + "` was not published as upgradable, and takes no message this wide",
+            "");
+      }
       if (type.shapes().stream().noneMatch(shape -> shape.arity() == route.arity())
           && !type.shapes().isEmpty()) {
         throw mismatch(

@@ -118,18 +118,26 @@ public final class Strangers {
     route.sends.forEach(
         send -> route.allowance = Math.max(route.allowance, flow.offer(send.channel())));
     Set<Value> foreign = strangersIn(route.channels);
-    // A receive may assume no more than a name brings, so a route that has one on them stays as it
-    // is.
-    boolean listens =
-        route.binds().stream().anyMatch(it -> !strangersIn(flow.values(it.channel())).isEmpty());
-    if (route.given != null || listens || foreign.isEmpty()) {
+    if (route.given != null || route.sends.isEmpty() || foreign.isEmpty()) {
       return null;
     }
     Predicate<Handouts> hasOne = it -> it.shapes.stream().anyMatch(shape -> fits(route, shape));
     List<Handouts> sources = sources(foreign, hasOne);
     List<Shape> shapes =
-        sources.stream().flatMap(it -> it.shapes.stream()).filter(it -> fits(route, it)).toList();
-    if (!foreign.equals(Flow.present(route.channels))) {
+        sources.stream()
+            .flatMap(it -> it.shapes.stream())
+            .filter(it -> fits(route, it))
+            .distinct()
+            .toList();
+    boolean isMixed = !foreign.equals(Flow.present(route.channels));
+    Shape own = new Shape(route.sorts, Linear.of(route.allowance));
+    if (route.binds().stream().anyMatch(it -> !strangersIn(flow.values(it.channel())).isEmpty())) {
+      // A receive may assume no more than a name brings, so only the very shape will do.
+      return isMixed || shapes.size() != 1 || shapes.getFirst().allowsSend(own)
+          ? null
+          : shapes.getFirst();
+    }
+    if (isMixed) {
       // It may be one of this program's own names too, whose shape is not another's to settle.
       shapes.forEach(it -> route.allowance = Math.max(route.allowance, it.toll().constant()));
       return null;
@@ -137,7 +145,6 @@ public final class Strangers {
     if (isUnknown(foreign, sources, hasOne) && (route.allowance == 0 || !dryRunTells())) {
       unpriced.addAll(route.sends);
     }
-    Shape own = new Shape(route.sorts, Linear.of(route.allowance));
     return shapes.stream().allMatch(it -> it.allowsSend(own))
         ? null
         : shapes.stream()

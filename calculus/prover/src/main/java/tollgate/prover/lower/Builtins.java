@@ -85,6 +85,10 @@ final class Builtins {
     return switch (call.name()) {
       case "caller" -> {
         arguments(call, 0);
+        Binding forwarded = scope.find(Upgrades.CALLER);
+        if (forwarded != null) {
+          yield forwarded.value();
+        }
         Scope.Caller caller = scope.caller();
         yield caller == null
             ? apply(at, Op.CALLER)

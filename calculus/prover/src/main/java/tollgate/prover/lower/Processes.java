@@ -38,6 +38,8 @@ import tollgate.syntax.Proc.Signed;
 import tollgate.syntax.Proc.Split;
 import tollgate.syntax.Proc.SyncSend;
 import tollgate.syntax.Proc.Try;
+import tollgate.syntax.Proc.Upgradable;
+import tollgate.syntax.Proc.Upgrade;
 import tollgate.syntax.Proc.Var;
 
 /** Lowers a term that stands where a process is wanted. A value there is run. */
@@ -105,6 +107,8 @@ final class Processes {
       case Signed signed -> lowering.builtins.signed(signed, scope);
       case Call call when Builtins.isEffect(call) -> lowering.builtins.effect(call, scope);
       case Publish publish -> published(publish);
+      case Upgradable declared -> upgradable(declared, scope);
+      case Upgrade upgrade -> lower(Upgrades.of(upgrade), scope);
       case Select _ ->
           throw Lowering.unsupported(
               at, "`select` is not implemented, here or in RChain", "Race the sends to one name.");
@@ -117,6 +121,18 @@ final class Processes {
 
   private Expr value(tollgate.syntax.Proc proc, Scope scope) {
     return lowering.expressions.lower(proc, scope);
+  }
+
+  private Proc upgradable(Upgradable declared, Scope scope) {
+    Name channel = declared.contract().binds().getFirst().channel();
+    if (scope.place() != Scope.Place.ONCE
+        || !lowering.inputs.isPublished(lowering.expressions.lower(channel, scope))) {
+      throw invalid(
+          at(declared),
+          "only a contract on a published name, outside any other, can be upgradable",
+          "");
+    }
+    return lower(Upgrades.of(declared), scope);
   }
 
   private Proc published(Publish publish) {

@@ -85,7 +85,7 @@ final class ProveCommand implements Action {
         .imports()
         .forEach(it -> lines.add(row("imports", it.name() + " " + Notation.of(it.type()))));
     publishes.forEach((label, type) -> lines.add(row("publishes", label + " " + type)));
-    lines.addAll(LockupText.of(lockups));
+    lines.addAll(Cautions.of(verified, lockups));
 
     Map<String, @Nullable Object> json =
         Json.object(
@@ -107,6 +107,8 @@ final class ProveCommand implements Action {
             publishes,
             "canHold",
             lockups,
+            "upgradable",
+            Inspection.upgradableImports(verified),
             "explanation",
             explains ? proof.explanation() : null);
     console.result(json, String.join("\n", lines));

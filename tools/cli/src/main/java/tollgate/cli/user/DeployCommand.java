@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
-import tollgate.cli.language.LockupText;
+import tollgate.cli.language.Cautions;
 import tollgate.client.Draft;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -48,7 +48,7 @@ final class DeployCommand implements Action {
         if (!linking.proving.allowsFaults && !signing.sending.isDryRun) {
           TollProbe.check(deployment, built.program(), target.session());
         }
-        LockupText.of(Inspection.lockups(call.instance())).forEach(console::progress);
+        Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
       }
       return signing.finish(deployment, console);
     }

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tollgate.cli.Console;
-import tollgate.cli.language.LockupText;
+import tollgate.cli.language.Cautions;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
@@ -90,6 +90,8 @@ final class DeploymentFile {
             deposit,
             "canHold",
             lockups,
+            "upgradable",
+            Inspection.upgradableImports(call.program()),
             "signers",
             intent.signers(),
             "awaited",
@@ -143,7 +145,7 @@ final class DeploymentFile {
       lines.add(
           row("", "That is the file's word. To ask the network: tollgate submit FILE --dry-run"));
     }
-    lines.addAll(LockupText.of(lockups));
+    lines.addAll(Cautions.of(call.program(), lockups));
     intent
         .signers()
         .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));

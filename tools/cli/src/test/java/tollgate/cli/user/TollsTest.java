@@ -139,6 +139,26 @@ class TollsTest {
         .doesNotContain("can hold");
   }
 
+  @Test
+  void aSignerIsShownThatAnImportCanBeUpgradedAndOnlyItsPublisherCanDoSo() throws IOException {
+    String contract = "contract fee() = { out!(%d) } }";
+    String successor =
+        "import fee from \"fee.rho\" new out(`rho:io:stdout`) in { upgrade " + contract;
+    runs(
+        "fee",
+        "new fee, out(`rho:io:stdout`) in { publish fee | upgradable<20> " + contract.formatted(1),
+        "");
+    String shown = "upgradable  fee: its publisher can replace its code";
+
+    assertThat(deploy("ask", "import fee fee!()", "").err()).contains(shown);
+    assertThat(desk.run("deploy ask.rho --out ask.json").exitCode()).isZero();
+    assertThat(desk.run("sign ask.json").out()).contains(shown);
+    runs("theft", successor.formatted(2), " --key dev:1 --import fee=dev:0");
+    assertThat(runs("ask", "import fee fee!()", "")).containsExactly("1");
+    runs("next", successor.formatted(3), "");
+    assertThat(runs("ask", "import fee fee!()", "")).containsExactly("3");
+  }
+
   private static Call deploy(String name, String source, String options) throws IOException {
     Files.writeString(folder.resolve(name + ".rho"), source);
     return desk.run("deploy " + name + ".rho --json" + options);
