@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
-import tollgate.kernel.Linear;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.flow.Sorts;
@@ -81,7 +80,9 @@ public record Imports(
     return !withSources(NONE.sources).equals(NONE);
   }
 
-  /** The sources alone. An import that has none keeps its sorts, and has no toll. */
+  /**
+   * The sources alone. An import that has none keeps its sorts, and the ordinary part of its tolls.
+   */
   Imports withoutTolls() {
     return NONE.withSources(sources)
         .orLookup(
@@ -99,6 +100,6 @@ public record Imports(
 
   private static ChannelType withoutTolls(ChannelType type) {
     return new ChannelType(
-        type.shapes().stream().map(it -> new Shape(it.fields(), Linear.ZERO)).toList());
+        type.shapes().stream().map(it -> new Shape(it.fields(), Markup.ordinaryPart(it))).toList());
   }
 }

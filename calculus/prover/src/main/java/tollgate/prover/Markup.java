@@ -2,14 +2,17 @@ package tollgate.prover;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
 import tollgate.kernel.Header.Amount;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Position;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 
@@ -32,6 +35,27 @@ public record Markup(
     int at) {
   /** A cost may double, or else rise by this much: room for calls on a few ordinary contracts. */
   public static final long UNASKED_MAX = 500;
+
+  /** What a contract that the signer chose to import may ask for each item of a collection. */
+  private static final long ITEM_MAX = 100;
+
+  /**
+   * The part of an import's toll that counts as the source's own cost. A rate for each unit of a
+   * number does not, since that number may be a price.
+   */
+  static Linear ordinaryPart(Shape shape) {
+    List<Sort> collections = List.of(Sort.Basic.LIST, Sort.Basic.SET, Sort.Basic.MAP);
+    Predicate<Linear.Term> isForItems =
+        it ->
+            it.coefficient() <= ITEM_MAX
+                && it.measure().high() != Measure.NONE
+                && it.measure().equals(Measure.of(it.measure().high()))
+                && collections.contains(shape.fields().get(it.measure().high()));
+    Linear toll = shape.toll();
+    return new Linear(
+        toll.constant() <= UNASKED_MAX ? toll.constant() : 0,
+        toll.terms().stream().filter(isForItems).toList());
+  }
 
   /** Whether it needs no agreement, whatever the arguments. */
   public boolean isModest() {

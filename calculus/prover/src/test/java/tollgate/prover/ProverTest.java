@@ -55,9 +55,7 @@ class ProverTest {
     Program online =
         program(
             call.formatted(""),
-            Options.DEFAULT
-                .withImports(Imports.NONE.orLookup(_ -> Optional.of(type)))
-                .acceptingTolls());
+            Options.DEFAULT.withImports(Imports.NONE.orLookup(_ -> Optional.of(type))));
     assertThat(Notation.of(offline.fuel(), _ -> "xs")).isEqualTo("5 + 3*|xs|");
     assertThat(online.fuel()).isEqualTo(offline.fuel());
     assertThat(online.header()).isEqualTo(offline.header());
