@@ -38,7 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Executor renderer;
   private final Account account;
   private final long number;
-  private final RequestReader requests;
+  private RequestReader requests;
 
   private Phase phase = Phase.IDLE;
   private @Nullable Exchange exchange;
@@ -47,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long readerBytes;
   private Budget reads;
   private boolean isSkippingBody;
+  private boolean isEndless;
   private boolean reading;
   private boolean closed;
 
@@ -139,6 +140,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     reads = crowd.probes();
   }
 
+  /** No request can follow an endless response, so the buffers that parsed this one can go. */
+  void onEndless() {
+    isEndless = true;
+  }
+
   Crowd crowd() {
     return crowd;
   }
@@ -219,6 +225,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     reading = false;
+    if (isEndless && exchange != null && !requests.hasUnread()) {
+      isEndless = false;
+      requests = new RequestReader(crowd.limits().bodyBytesMax());
+    }
     long before = readerBytes;
     readerBytes = requests.heldBytes();
     buffer(readerBytes - before);

@@ -124,7 +124,8 @@ public final class Exchange {
       return false;
     }
     onFinish(crowd::removeStream);
-    head.headers().clear();
+    head.setUri("/").headers().clear();
+    connection.onEndless();
     return true;
   }
 

@@ -23,7 +23,7 @@ public record Limits(
     int readPercent,
     int arrivalPercent) {
   public static final Limits DEFAULT =
-      new Limits(8192, 50_000, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
+      new Limits(8192, 40_960, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
 
   public Limits withConnectionsMax(int connections, int streams) {
     return new Limits(

@@ -53,7 +53,9 @@ final class VerifyCommand implements Action {
     }
     // Whoever opens the file reads its fields, and not its proof.
     JsonValue proved = JsonValue.parse(Json.toText(claim.json()));
-    for (String name : claim.json().keySet()) {
+    Set<String> checked = new LinkedHashSet<>(claim.json().keySet());
+    checked.addAll(ADDED_FIELDS);
+    for (String name : checked) {
       requireSame(name, saved, proved, !ADDED_FIELDS.contains(name));
       if (saved.find(Json.EXACT).isPresent()) {
         requireSame(name, saved.get(Json.EXACT), proved.find(Json.EXACT).orElse(proved), false);
