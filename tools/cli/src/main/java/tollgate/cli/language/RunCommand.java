@@ -24,6 +24,7 @@ import tollgate.cli.TariffOptions;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
@@ -191,7 +192,9 @@ final class RunCommand implements Action {
 
   private void requireUsed(String option, Map<String, String> all) {
     for (String key : all.keySet()) {
-      if (!usedOptions.contains(option + key)) {
+      // Commands written for 0.3.0 give these to examples that no longer declare them.
+      boolean isObsolete = LedgerParameter.isNamed(key.substring(key.indexOf(':') + 1));
+      if (!isObsolete && !usedOptions.contains(option + key)) {
         throw Failure.usage("no file takes " + option + key);
       }
     }
