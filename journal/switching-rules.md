@@ -25,6 +25,15 @@ It holds only what those programs reach. 20 of the scenarios' programs could not
 The switch migrates the records in the store and then opens the new rules from the store, as a restart does. That reads the terms twice. In return
 a validator that ran through the switch cannot differ from one that loaded a snapshot.
 
+It is one pause, in proportion to what programs keep. These are rooms that 0.3.0 filled to its ceiling, with the store in memory, on a cold JVM and a
+shared machine, while the live machine still kept all its terms in memory:
+
+| The room of rules 3 holds | CPU of the switch | Heap of 512 MiB, old terms still held | 384 MiB, old terms let go first |
+|---|---|---|---|
+| 9,682 auctions | 4.3 s | enough | enough |
+| 4,682 messages, most with 16,000 characters | 2.4 s | out of heap | enough |
+| 126,646 small messages | 6.8 s | enough, but not 384 | enough |
+
 ## Where the version lives
 
 A released client decodes a checkpoint, encodes it again and hashes it, so there is no room for a field.
@@ -65,6 +74,9 @@ weekend. It is a judgement, not a measurement.
 release, an old validator carries the network, and the switch would stall it. With expiry a liar could instead offer announcements that lapse while the
 certificate is on its way, for ever. So a certificate is built only from those with 10 s left, and from the freshest quorum when one has waited.
 
+Expiry also ends a cheap attack that the first build had: a valid certificate costs every validator a signature check for each member, and a liar could replay it
+for ever without being held back. One that has expired by the last executed cut is now passed over unverified.
+
 Announcing goes by the wall clock, and begins as soon as a ledger is loaded. Tying it to readiness or to executed time would let a flood under the old rules
 put off the switch that ends it. For the same reason the certificate's own cut already runs under the new rules.
 
@@ -80,9 +92,10 @@ Four validators on one shared machine. `tools/upgrade` is the first row.
 
 | Run | Result |
 |---|---|
-| 0.3.0 at 100 deployments a second from its own generator, upgraded one at a time | 10,000 sent, none unserved, the longest wait 595 ms. No drift or held lane, and a clean audit by both releases |
+| 0.3.0 at 100 deployments a second from its own generator, upgraded one at a time | 10,000 sent, none unserved, the longest wait under 1 s in each of three runs. No drift or held lane, and a clean audit. The audit of 0.3.0 itself takes the deposits of rules 4 for overcharges |
 | Three upgraded with a wait of 15 s, one left on 0.3.0 | The three switched and served. The fourth drifted, refused every snapshot by its version, and was ready 2 s after its upgrade |
-| 0.3.0 out of heap after 1,000 deployments that print, then this release with 6 GiB | All were ready under rules 4 after 20 s |
+| 0.3.0 out of heap after 1,000 deployments that print, then this release with 6 GiB | All were ready under rules 4 after 20 s, and 11 s in a second run |
+| Founded on rules 1, taken to rules 3 by 0.3.0 under load, then upgraded | Refused until `rules3FromMs` had passed. Then it switched, with none of 10,200 unserved and a clean audit |
 
 A validator of 0.3.0 cannot be told why it is left behind. Its refusal of the snapshot's version is the clearest thing that it can be made to say, and it
 keeps it from taking up a state that it would run wrongly.

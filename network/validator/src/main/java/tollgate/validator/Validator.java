@@ -91,7 +91,7 @@ public final class Validator implements Network.Receiver {
     self = committee.indexOf(signer.identity()).orElseThrow();
     Verdicts verdicts = new Verdicts(committee.domain());
     var seat = new BlockChecks.Seat(committee, self, settings.busyPerSecond());
-    checks = new BlockChecks(host, seat, verdicts, metrics, this::onChecked);
+    checks = new BlockChecks(host, seat, verdicts, metrics, this::executedTimeMs, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
@@ -253,6 +253,10 @@ public final class Validator implements Network.Receiver {
       loggedPhase = phase();
       LOG.log(INFO, loggedPhase.meaning() + ", at height " + executor.executedHeight());
     }
+  }
+
+  private long executedTimeMs() {
+    return executor.executedTimeMs();
   }
 
   private void onChecked(CheckedBlock block) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -59,6 +60,7 @@ public final class BlockChecks {
   private final Committee committee;
   private final Verdicts verdicts;
   private final Metrics metrics;
+  private final LongSupplier executedTimeMs;
   private final Consumer<CheckedBlock> onChecked;
   private final Endorsers endorsers;
   private final Rota rota;
@@ -70,11 +72,17 @@ public final class BlockChecks {
   private boolean isChecking;
 
   public BlockChecks(
-      Host host, Seat seat, Verdicts verdicts, Metrics metrics, Consumer<CheckedBlock> onChecked) {
+      Host host,
+      Seat seat,
+      Verdicts verdicts,
+      Metrics metrics,
+      LongSupplier executedTimeMs,
+      Consumer<CheckedBlock> onChecked) {
     this.loop = host.loop();
     this.committee = seat.committee();
     this.verdicts = verdicts;
     this.metrics = metrics;
+    this.executedTimeMs = executedTimeMs;
     this.onChecked = onChecked;
     this.endorsers = new Endorsers(seat.committee());
     this.rota = new Rota(host, seat, endorsers);
@@ -194,19 +202,27 @@ public final class BlockChecks {
       bytes += check.block.payload().length;
     }
     isChecking = true;
+    long pastMs = executedTimeMs.getAsLong();
     loop.work(
         Loop.Worker.CHECK,
-        () -> batch.stream().map(this::perform).toList(),
+        () -> batch.stream().map(check -> perform(check, pastMs)).toList(),
         results -> finish(batch, results));
   }
 
-  private CheckedBlock perform(Check check) {
+  private CheckedBlock perform(Check check, long pastMs) {
     if (SwitchCertificate.isPayload(check.block.payload())) {
-      SwitchCertificate valid =
-          SwitchCertificate.check(check.block.payload(), committee).orElse(null);
-      return new CheckedBlock(check.block.lane(), List.of(), valid == null ? 1 : 0, valid);
+      return checkCertificate(check.block, pastMs);
     }
     return check.isEndorsed ? verdicts.checkEndorsed(check.block) : verdicts.check(check.block);
+  }
+
+  private CheckedBlock checkCertificate(Block block, long pastMs) {
+    // A liar could otherwise have us verify an old one again and again, and never be held back.
+    if (SwitchCertificate.hasExpired(block.payload(), pastMs)) {
+      return new CheckedBlock(block.lane(), List.of(), 0);
+    }
+    SwitchCertificate valid = SwitchCertificate.check(block.payload(), committee).orElse(null);
+    return new CheckedBlock(block.lane(), List.of(), valid == null ? 1 : 0, valid);
   }
 
   private void finish(List<Check> batch, List<CheckedBlock> results) {

@@ -19,15 +19,16 @@ public record SwitchCertificate(List<Announcement> announcements) {
     return payload.length > 0 && payload[0] == PAYLOAD_KIND;
   }
 
+  /** Whether a payload is a certificate that can switch no cut from this time on, signed or not. */
+  public static boolean hasExpired(byte[] payload, long timeMs) {
+    return read(payload).filter(it -> it.isExpiredAt(timeMs)).isPresent();
+  }
+
   /** The certificate in a payload, if it is well formed, enough, and signed as it says. */
   public static Optional<SwitchCertificate> check(byte[] payload, Committee committee) {
-    try {
-      return Optional.of(Decoder.whole(payload, SwitchCertificate::decode))
-          .filter(it -> it.isEnough(committee))
-          .filter(it -> it.announcements.stream().allMatch(each -> each.isValid(committee)));
-    } catch (MalformedException _) {
-      return Optional.empty();
-    }
+    return read(payload)
+        .filter(it -> it.isEnough(committee))
+        .filter(it -> it.announcements.stream().allMatch(each -> each.isValid(committee)));
   }
 
   public byte[] toPayload() {
@@ -36,9 +37,8 @@ public record SwitchCertificate(List<Announcement> announcements) {
 
   /** Whether a cut at this time that holds the certificate switches to these rules. */
   public boolean switchesTo(int rules, long cutTimeMs) {
-    return announcements.stream()
-        .map(Announcement::terms)
-        .allMatch(terms -> terms.rules() == rules && cutTimeMs <= terms.untilMs());
+    return !isExpiredAt(cutTimeMs)
+        && announcements.stream().allMatch(it -> it.terms().rules() == rules);
   }
 
   boolean isEnough(Committee committee) {
@@ -46,6 +46,18 @@ public record SwitchCertificate(List<Announcement> announcements) {
     boolean haveWaited = announcements.stream().allMatch(each -> each.terms().hasWaited());
     return announcements.stream().map(Announcement::validator).distinct().count() == count
         && count >= (haveWaited ? committee.quorum() : committee.size());
+  }
+
+  private boolean isExpiredAt(long timeMs) {
+    return announcements.stream().anyMatch(it -> it.terms().untilMs() < timeMs);
+  }
+
+  private static Optional<SwitchCertificate> read(byte[] payload) {
+    try {
+      return Optional.of(Decoder.whole(payload, SwitchCertificate::decode));
+    } catch (MalformedException _) {
+      return Optional.empty();
+    }
   }
 
   private static SwitchCertificate decode(Decoder in) {

@@ -148,7 +148,8 @@ class BlockChecksTest {
         };
     Host host = new Host(new FakeLoop(world), network, new MemoryDisk(), world.random());
     var seat = new BlockChecks.Seat(committeeOf(size), 0, 0);
-    BlockChecks checks = new BlockChecks(host, seat, new Verdicts(DOMAIN), metrics, _ -> {});
+    BlockChecks checks =
+        new BlockChecks(host, seat, new Verdicts(DOMAIN), metrics, () -> 0, _ -> {});
     world.runFor(10 * MOMENT_MICROS);
     resultOf(checks, block());
     endorsedByUs.clear();

@@ -63,6 +63,8 @@ class SwitchCertificateTest {
     SwitchCertificate brief = of(6, READY, by(6, new Announcement.Terms(4, 40_000, false)));
     assertThat(brief.switchesTo(4, 40_000)).isTrue();
     assertThat(brief.switchesTo(4, 40_001)).isFalse();
+    assertThat(SwitchCertificate.hasExpired(brief.toPayload(), 40_000)).isFalse();
+    assertThat(SwitchCertificate.hasExpired(brief.toPayload(), 40_001)).isTrue();
     assertThat(brief.switchesTo(5, 0)).isFalse();
     assertThat(of(6, READY, by(6, new Announcement.Terms(5, 50_000, false))).switchesTo(4, 0))
         .isFalse();

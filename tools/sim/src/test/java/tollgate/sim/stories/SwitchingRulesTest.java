@@ -13,6 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Signer;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
 import tollgate.rules3.Rules3;
 import tollgate.sim.world.Cluster;
 import tollgate.state.Commons;
@@ -22,6 +29,7 @@ import tollgate.state.Rules;
 import tollgate.state.Rules4;
 import tollgate.state.store.Store;
 import tollgate.validator.Settings;
+import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.rules.Announcement;
 
@@ -151,6 +159,23 @@ class SwitchingRulesTest {
     rig.members().forEach(member -> rig.member(member).losePower());
     rig.members().forEach(rig::start);
     assertAllAreSound();
+  }
+
+  @Test
+  void aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch() {
+    var program =
+        new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "", ProgramCodec.NONLINEAR_VERSION);
+    Bytes bytes = Bytes.wrap(ProgramCodec.encode(program));
+    rig = new Rig(9, 4, OLD);
+    upgrade(0, 3);
+    Deployment deployment = rig.deployments.run(bytes, 0, rig.window(60_000));
+    assertThat(rig.submit(0, deployment))
+        .isInstanceOfSatisfying(
+            Admission.Rejected.class, it -> assertThat(it.reason().message()).contains("rules 3"));
+
+    upgrade(3, 4);
+    idle(3);
+    assertThat(rig.deploy(0, deployment).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
   }
 
   static LongStream seeds() {
