@@ -33,7 +33,7 @@ public final class Client implements AutoCloseable {
 
   private Client(NetworkFile network, Options options) {
     this.network = network;
-    this.transport = new Transport("tollgate-client", options.authorities());
+    this.transport = new Transport("tollgate-client", options.authorities(), options.idleMs());
     this.checker =
         new ThreadPoolExecutor(
             1,

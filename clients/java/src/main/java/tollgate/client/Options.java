@@ -3,6 +3,7 @@ package tollgate.client;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import tollgate.client.http.Transport;
 
 /**
  * How long a client waits for what, and whom it uses.
@@ -15,6 +16,7 @@ import java.util.Optional;
  *     as an empty purse
  * @param authorities a PEM file of the certificate authorities to trust, in place of the system's
  * @param only the indexes of the validators that may be used; all if it is empty
+ * @param idleMs how long an idle connection is kept for the next request, up to a minute
  */
 public record Options(
     long silenceMs,
@@ -22,31 +24,39 @@ public record Options(
     long patienceMs,
     int rebuffsMax,
     Optional<Path> authorities,
-    List<Integer> only) {
+    List<Integer> only,
+    long idleMs) {
   public static final Options DEFAULT =
-      new Options(700, 1200, 30_000, Integer.MAX_VALUE, Optional.empty(), List.of());
+      new Options(
+          700, 1200, 30_000, Integer.MAX_VALUE, Optional.empty(), List.of(), Transport.IDLE_MS_MAX);
 
   public Options withSilenceMs(long value) {
-    return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only);
+    return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs);
   }
 
   public Options withHedgeMs(long value) {
-    return new Options(silenceMs, value, patienceMs, rebuffsMax, authorities, only);
+    return new Options(silenceMs, value, patienceMs, rebuffsMax, authorities, only, idleMs);
   }
 
   public Options withPatienceMs(long value) {
-    return new Options(silenceMs, hedgeMs, value, rebuffsMax, authorities, only);
+    return new Options(silenceMs, hedgeMs, value, rebuffsMax, authorities, only, idleMs);
   }
 
   public Options withRebuffsMax(int value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, value, authorities, only);
+    return new Options(silenceMs, hedgeMs, patienceMs, value, authorities, only, idleMs);
   }
 
   public Options withAuthorities(Path value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, Optional.of(value), only);
+    return new Options(
+        silenceMs, hedgeMs, patienceMs, rebuffsMax, Optional.of(value), only, idleMs);
   }
 
   public Options withOnly(List<Integer> value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, List.copyOf(value));
+    return new Options(
+        silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, List.copyOf(value), idleMs);
+  }
+
+  public Options withIdleMs(long value) {
+    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, value);
   }
 }

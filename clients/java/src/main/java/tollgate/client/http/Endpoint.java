@@ -86,7 +86,7 @@ public final class Endpoint {
 
   private void connect(Call call, long timeoutMs, Listener listener) {
     connections++;
-    Link link = new Link(this, transport.loop());
+    Link link = new Link(this, transport.loop(), transport.idleMs());
     link.begin(listener, timeoutMs);
     ChannelFuture connected =
         new Bootstrap()

@@ -24,11 +24,9 @@ import tollgate.codec.Bytes;
 final class Link extends SimpleChannelInboundHandler<HttpObject> {
   static final int RESPONSE_BYTES_MAX = 32 << 20;
 
-  /** Shorter than a validator's own limit, so that it never closes a link that is being reused. */
-  private static final long IDLE_MS_MAX = 60_000;
-
   private final Endpoint endpoint;
   private final EventLoop loop;
+  private final long idleMs;
   private @Nullable Channel channel;
   private @Nullable Listener listener;
   private @Nullable ScheduledFuture<?> deadline;
@@ -37,7 +35,8 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   private boolean keepAlive;
   private boolean closed;
 
-  Link(Endpoint endpoint, EventLoop loop) {
+  Link(Endpoint endpoint, EventLoop loop, long idleMs) {
+    this.idleMs = idleMs;
     this.endpoint = endpoint;
     this.loop = loop;
   }
@@ -112,7 +111,7 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
     received = Unpooled.EMPTY_BUFFER;
     listener = null;
     if (keepAlive) {
-      failAfter(IDLE_MS_MAX);
+      failAfter(idleMs);
       endpoint.onIdle(this);
     } else {
       close();

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The thread that all of a client's connections share. */
 public final class Transport implements AutoCloseable {
+  /** Shorter than a validator's own limit, so that it never closes a link that is being reused. */
+  public static final long IDLE_MS_MAX = 60_000;
+
+  private final long idleMs;
   private final EventLoopGroup group;
   private final Optional<Path> authorities;
   private @Nullable SslContext tls;
@@ -26,6 +30,12 @@ public final class Transport implements AutoCloseable {
 
   /** Trusts the certificate authorities in a PEM file, in place of the system's. */
   public Transport(String threadName, Optional<Path> authorities) {
+    this(threadName, authorities, IDLE_MS_MAX);
+  }
+
+  /** Also closes a connection once it has been idle for this long. */
+  public Transport(String threadName, Optional<Path> authorities, long idleMs) {
+    this.idleMs = Math.clamp(idleMs, 0, IDLE_MS_MAX);
     this.authorities = authorities;
     this.group =
         new MultiThreadIoEventLoopGroup(
@@ -44,6 +54,10 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  long idleMs() {
+    return idleMs;
   }
 
   /** Built on first use, because loading the system's authorities is slow. */

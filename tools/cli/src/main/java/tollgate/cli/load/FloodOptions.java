@@ -26,8 +26,8 @@ final class FloodOptions {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Some of junk, bad-signature, bad-proof, bloated, unfunded, duplicate and long-run."
-              + " Default: all.")
+          "Some of junk, bad-signature, bad-proof, bloated, unfunded, duplicate and long-run,"
+              + " which are the default, and of paid, refused, passed-balance, copies and orphan; or all.")
   List<String> kinds = new ArrayList<>();
 
   @Option(
@@ -61,6 +61,13 @@ final class FloodOptions {
       description = "The greatest size. Default: ${DEFAULT-VALUE}.")
   int bytesMax = Deployment.BYTES_MAX;
 
+  @Option(
+      names = "--hostile-patience",
+      paramLabel = "MS",
+      description =
+          "How long to wait for an answer before connecting anew. Default: ${DEFAULT-VALUE}.")
+  long patienceMs = 5_000;
+
   Optional<FloodPlan> plan(int seconds, int validators) {
     if (rate == 0) {
       return Optional.empty();
@@ -71,12 +78,19 @@ final class FloodOptions {
     return Optional.of(
         new FloodPlan(
             new Schedule.Step(rate, seconds),
-            kinds.isEmpty() ? List.of(Abuse.values()) : kinds.stream().map(this::abuse).toList(),
+            kinds.isEmpty() ? Abuse.USUAL : abuses(),
             bytesMin,
             bytesMax,
             keys,
             connections,
-            targets.isEmpty() ? IntStream.range(0, validators).boxed().toList() : targets));
+            targets.isEmpty() ? IntStream.range(0, validators).boxed().toList() : targets,
+            patienceMs));
+  }
+
+  private List<Abuse> abuses() {
+    return kinds.equals(List.of("all"))
+        ? List.of(Abuse.values())
+        : kinds.stream().map(this::abuse).toList();
   }
 
   private Abuse abuse(String word) {

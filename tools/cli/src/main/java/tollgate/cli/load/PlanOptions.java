@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,8 +15,10 @@ import tollgate.load.plan.Fill;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
+import tollgate.load.plan.Shape;
 import tollgate.load.record.Share;
 import tollgate.load.workload.Workload;
+import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 
 /** What a run sends, and which share of that is this process's. */
@@ -45,6 +48,15 @@ final class PlanOptions {
       description = "Sends at the first rate for this long beforehand, and reports that apart.")
   int warmUpSeconds;
 
+  @Option(
+      names = "--beside",
+      split = ",",
+      paramLabel = "SHAPE[:RATE]",
+      description =
+          "Also sends some of companies, backend, new-programs, payouts, merchant and payroll, or"
+              + " mix for all. Rates are over all parts and regions.")
+  List<String> beside = new ArrayList<>();
+
   @Option(names = "--part", paramLabel = "I/N", description = "Sends only part I of N, from 1.")
   String part = "1/1";
 
@@ -55,9 +67,10 @@ final class PlanOptions {
 
   Schedule schedule() {
     if (longevity.fill != null) {
-      if (seconds != null || warmUpSeconds != 0 || !laterSteps.isEmpty()) {
+      if (seconds != null || warmUpSeconds != 0 || !laterSteps.isEmpty() || !beside.isEmpty()) {
         throw Failure.usage(
-            "--fill goes at one rate until it is done: leave out --seconds, --warm-up and --then");
+            "--fill goes at one rate until it is done: leave out --seconds, --warm-up, --then"
+                + " and --beside");
       }
       return Fill.schedule(longevity.fill, rate);
     }
@@ -84,7 +97,24 @@ final class PlanOptions {
     Schedule schedule = schedule();
     long endMs = startMs + 1000L * schedule.seconds() + Workload.LIFETIME_MS;
     Population population = new Population(purses, Regions.of(network).names().size());
-    return new Plan(seed, schedule, population, longevity.longevity(network, endMs));
+    List<Shape.Extra> extras =
+        beside.isEmpty() ? null : beside.stream().flatMap(PlanOptions::extras).toList();
+    return new Plan(seed, schedule, population, longevity.longevity(network, endMs), extras);
+  }
+
+  private static Stream<Shape.Extra> extras(String text) {
+    if (text.equals("mix")) {
+      return Stream.of(Shape.values()).map(Shape::atUsualRate);
+    }
+    for (Shape shape : Shape.values()) {
+      Matcher matcher = Pattern.compile(Json.word(shape) + "(?::([0-9]{1,9}))?").matcher(text);
+      if (matcher.matches()) {
+        String rate = matcher.group(1);
+        return Stream.of(
+            rate == null ? shape.atUsualRate() : new Shape.Extra(shape, Integer.parseInt(rate)));
+      }
+    }
+    throw Failure.usage("--beside takes no \"" + text + "\": see --help");
   }
 
   Share share(NetworkFile network) {

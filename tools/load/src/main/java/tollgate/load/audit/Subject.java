@@ -84,7 +84,7 @@ final class Subject {
   }
 
   Hash payer(Line.Sent sent) {
-    return address(population.fuelPurse(sent.planned().user()));
+    return address(population.payer(sent.planned()));
   }
 
   boolean paysCompany(Action action) {

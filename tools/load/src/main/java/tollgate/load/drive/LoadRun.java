@@ -8,7 +8,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import tollgate.client.Client;
+import tollgate.client.Options;
 import tollgate.load.plan.Plan;
+import tollgate.load.plan.Shape;
 import tollgate.load.record.Line;
 import tollgate.load.record.RecordWriter;
 import tollgate.load.record.Share;
@@ -18,6 +20,9 @@ import tollgate.protocol.DevelopmentPurses;
 
 /** One process's share of a run, with the slow preparations done and only its start to fix. */
 public final class LoadRun {
+  private static final Options NEWCOMERS =
+      Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS).withIdleMs(0);
+
   private final Client client;
   private final Plan plan;
   private final Share share;
@@ -58,16 +63,22 @@ public final class LoadRun {
             warmUpSeconds,
             Regions.of(client.network()).names(),
             share);
-    try (RecordWriter record = new RecordWriter(recordFile, header)) {
+    try (RecordWriter record = new RecordWriter(recordFile, header);
+        Client newcomers = hasNewcomers() ? Client.open(client.network(), NEWCOMERS) : null) {
       for (Line.Opening opening : openingBalances) {
         record.write(opening);
       }
       progress.accept(
           "sending %d deployments, starting in %d ms"
               .formatted(count, startMs - System.currentTimeMillis()));
-      new Sender(client, header, count).run(record, progress);
+      new Sender(client, newcomers == null ? client : newcomers, header, count)
+          .run(record, progress);
       record.write(new Line.End(count));
     }
+  }
+
+  private boolean hasNewcomers() {
+    return plan.extras().stream().anyMatch(extra -> extra.shape() == Shape.NEW_PROGRAMS);
   }
 
   private List<Integer> nearbyValidators() {

@@ -16,6 +16,7 @@ import tollgate.client.Client;
 import tollgate.client.Fate;
 import tollgate.client.Result;
 import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
 import tollgate.load.plan.Planned;
 import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
@@ -32,6 +33,7 @@ final class Sender {
   private static final long PROGRESS_EVERY_MS = 5_000;
 
   private final Client client;
+  private final Client newcomers;
   private final Line.Header header;
   private final long count;
   private final Routes routes;
@@ -43,9 +45,13 @@ final class Sender {
 
   private record Ended(Hash id, Planned planned, long sentAtMs, long endedAtMs, Result result) {}
 
-  /** The share must hold exactly {@code count} deployments. */
-  Sender(Client client, Line.Header header, long count) {
+  /**
+   * The share must hold exactly {@code count} deployments. {@code newcomers} sends the new
+   * programs.
+   */
+  Sender(Client client, Client newcomers, Line.Header header, long count) {
     this.client = client;
+    this.newcomers = newcomers;
     this.header = header;
     this.count = count;
     routes = new Routes(Regions.of(client.network()).validators(), header.plan().seed());
@@ -94,7 +100,7 @@ final class Sender {
         Hash id = next.deployment().id();
         timeline.sleepUntil(planned.atMs());
         long sentAtMs = timeline.nowMs();
-        client
+        (planned.action() instanceof Action.NewProgram ? newcomers : client)
             .submit(next.deployment(), routes.of(planned.user(), planned.region()))
             .thenAccept(
                 result -> ended.add(new Ended(id, planned, sentAtMs, timeline.nowMs(), result)));

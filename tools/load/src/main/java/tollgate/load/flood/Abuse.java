@@ -1,5 +1,8 @@
 package tollgate.load.flood;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The kinds of hostile deployment. */
 public enum Abuse {
   /** Random bytes. */
@@ -15,5 +18,18 @@ public enum Abuse {
   /** A valid one that was sent before. */
   DUPLICATE,
   /** In turn, one that parks a long prepaid loop, and one of a few tokens that wakes it. */
-  LONG_RUN
+  LONG_RUN,
+  /** A small payment that runs and pays. */
+  PAID,
+  /** A small payment from a rich payer, of more than it has, which the merge refuses for free. */
+  REFUSED,
+  /** The same, from purses that one large balance passes through. */
+  PASSED_BALANCE,
+  /** A small payment, sent as many times as there are validators to send it to. */
+  COPIES,
+  /** A call to an auction that was never opened, which the ledger keeps waiting for free. */
+  ORPHAN;
+
+  /** What a flood sends unless it is told otherwise. */
+  public static final List<Abuse> USUAL = List.copyOf(EnumSet.range(JUNK, LONG_RUN));
 }

@@ -11,6 +11,7 @@ import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Population;
+import tollgate.load.workload.Example;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 
@@ -30,6 +31,7 @@ public final class Flood {
   public Flood(FloodPlan plan, NetworkFile network, Population population) {
     this.plan = plan;
     Armoury armoury = Armoury.of(plan);
+    List.of(Example.TRANSFER, Example.BID).forEach(Example::program);
     List<URI> targets =
         plan.targets().stream().map(i -> network.validators().get(i).api()).toList();
     // Not the run's seed, which other processes share: their floods would be mere duplicates.

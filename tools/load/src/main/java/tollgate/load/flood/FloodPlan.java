@@ -13,6 +13,7 @@ import tollgate.protocol.Deployment;
  * @param keys how many keys sign it
  * @param connections how many it may have open, in all
  * @param targets the validators, by their place in the network's file
+ * @param patienceMs how long it waits for an answer before it hangs up and connects again
  */
 public record FloodPlan(
     Schedule.Step pace,
@@ -21,7 +22,8 @@ public record FloodPlan(
     int bytesMax,
     int keys,
     int connections,
-    List<Integer> targets) {
+    List<Integer> targets,
+    long patienceMs) {
   /** Room for all of a deployment but its program. */
   static final int ENVELOPE_BYTES = 256;
 
@@ -31,6 +33,9 @@ public record FloodPlan(
     if (bytesMin < BYTES_MIN || bytesMin > bytesMax || bytesMax > Deployment.BYTES_MAX) {
       throw new IllegalArgumentException(
           "hostile sizes must lie from " + BYTES_MIN + " to " + Deployment.BYTES_MAX + " bytes");
+    }
+    if (patienceMs < 1) {
+      throw new IllegalArgumentException("a flood must wait 1 ms for an answer at least");
     }
     if (keys < 1 || connections < 1 || abuses.isEmpty() || targets.isEmpty()) {
       throw new IllegalArgumentException("a flood needs a key, a connection, a kind and a target");

@@ -10,8 +10,11 @@ import tollgate.crypto.SigningKey;
 import tollgate.hostile.Family;
 import tollgate.kernel.Data;
 import tollgate.load.plan.Population;
+import tollgate.load.workload.Example;
+import tollgate.load.workload.Invocation;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
@@ -25,6 +28,8 @@ final class Forger {
   private static final Data ANY_DEPOSIT = new Data.Int(Long.MAX_VALUE);
 
   private static final long LIFETIME_MS = 30_000;
+  private static final long TOO_MUCH = 1_000 * DevelopmentPurses.BALANCE;
+  private static final long HOP_TRIES = 5;
   private static final int TURNS_BITS_MAX = 18;
 
   private final FloodPlan plan;
@@ -35,6 +40,11 @@ final class Forger {
   private final Bytes strayedSignature;
   private @Nullable Deployment lastValid;
   private boolean wakesNext;
+  private @Nullable Deployment copied;
+  private int copiesLeft;
+  private @Nullable Relay relay;
+  private int relayUser;
+  private long nextHopTryMs;
 
   /** Junk has the id zero. */
   record Forgery(Hash id, Bytes bytes) {}
@@ -50,7 +60,7 @@ final class Forger {
 
   Forgery forge(Abuse abuse, long nowMs) {
     int user = random.nextInt(plan.keys()) % population.users();
-    Purse funded = population.purse(population.moneyPurse(user, population.moneyPursesEach() - 1));
+    Purse funded = fundedPurse(user);
     Payer payer = new Payer(DevelopmentPurses.key(user), funded, nowMs);
     return switch (abuse) {
       case JUNK -> junk();
@@ -71,6 +81,11 @@ final class Forger {
                   ? lastValid
                   : bloated(payer));
       case LONG_RUN -> of(longRun(payer));
+      case PAID -> of(payment(payer, funded, 1, random.nextLong()));
+      case REFUSED -> of(payment(payer, funded, TOO_MUCH, random.nextLong()));
+      case PASSED_BALANCE -> of(passedBalance(user, nowMs));
+      case COPIES -> of(copy(payer));
+      case ORPHAN -> of(orphan(payer));
     };
   }
 
@@ -103,14 +118,66 @@ final class Forger {
         : signed(payer, armoury.waker().bytes(), List.of(ANY_DEPOSIT));
   }
 
+  private Deployment copy(Payer payer) {
+    if (copied == null || --copiesLeft == 0) {
+      copied = payment(payer, payer.purse(), 1, random.nextLong());
+      copiesLeft = plan.targets().size();
+    }
+    return copied;
+  }
+
+  /** Each holder passes the balance on first, and tries that again in case it was turned away. */
+  private Deployment passedBalance(int user, long nowMs) {
+    if (relay == null || relay.isOverAt(nowMs)) {
+      relayUser = user;
+      relay = new Relay(fundedPurse(user), random.nextLong(), nowMs);
+    }
+    int hop = relay.hopAt(nowMs);
+    long hopMs = relay.beganMs() + hop * Relay.HOP_MS;
+    Payer holder = new Payer(DevelopmentPurses.key(relayUser), relay.holder(hop), hopMs);
+    if (nowMs < nextHopTryMs) {
+      return payment(holder, holder.purse(), TOO_MUCH, random.nextLong());
+    }
+    nextHopTryMs = Math.min(nowMs + Relay.HOP_MS / HOP_TRIES, hopMs + Relay.HOP_MS);
+    return payment(holder, relay.holder(hop + 1), relay.tokens(hop), relay.tag());
+  }
+
+  private Deployment orphan(Payer payer) {
+    Hash pin = new Hash(random.nextLong(), 0, 0, 0);
+    Invocation bid =
+        invocation(Example.BID, payer)
+            .importing(new Import(payer.purse().address(), "bid/never", pin))
+            .arguments("never", 1);
+    return bid.sign(domain, window(payer), random.nextLong());
+  }
+
+  private Deployment payment(Payer payer, Purse to, long amount, long nonce) {
+    return invocation(Example.TRANSFER, payer)
+        .arguments(to.address(), amount)
+        .sign(domain, window(payer), nonce);
+  }
+
+  private static Invocation invocation(Example example, Payer payer) {
+    return new Invocation(example.program(), payer.key())
+        .paidBy(payer.purse())
+        .purse(payer.purse());
+  }
+
+  private Purse fundedPurse(int user) {
+    return population.purse(population.moneyPurse(user, population.moneyPursesEach() - 1));
+  }
+
+  private static Window window(Payer payer) {
+    return Window.starting(payer.nowMs(), LIFETIME_MS);
+  }
+
   private Deployment signed(Payer payer, byte[] program, List<Data> arguments) {
     return unsigned(payer, program, arguments).signedBy(payer.key());
   }
 
   private Deployment unsigned(Payer payer, byte[] program, List<Data> arguments) {
-    Window window = Window.starting(payer.nowMs(), LIFETIME_MS);
     Intent intent =
-        Intent.builder(domain, Hash.of(program), window, random.nextLong())
+        Intent.builder(domain, Hash.of(program), window(payer), random.nextLong())
             .signer(payer.key().publicKey())
             .purse(payer.purse())
             .arguments(arguments)

@@ -17,7 +17,6 @@ import tollgate.load.drive.Timeline;
  * One thread's part of a flood, with its own connections. It never retries and awaits no receipt.
  */
 record Hose(FloodPlan plan, List<URI> targets, Forger forger, Tally tally) {
-  private static final long TIMEOUT_MS = 5_000;
   private static final long LATE_MS_MAX = 1_000;
 
   private record Door(Endpoint endpoint, Semaphore freeConnections) {}
@@ -57,7 +56,7 @@ record Hose(FloodPlan plan, List<URI> targets, Forger forger, Tally tally) {
     Hash id = forgery.id();
     int bytes = forgery.bytes().length();
     door.endpoint()
-        .fetch(Call.post("/v1/deployments", forgery.bytes().array()), TIMEOUT_MS)
+        .fetch(Call.post("/v1/deployments", forgery.bytes().array()), plan.patienceMs())
         .whenComplete(
             (response, _) -> {
               tally.sent(abuse, id, bytes, wordFor(response));

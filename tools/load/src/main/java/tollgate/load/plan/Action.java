@@ -12,6 +12,9 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(Action.Transfer.class),
   @JsonSubTypes.Type(Action.CompanySpend.class),
+  @JsonSubTypes.Type(Action.SelfPaidSpend.class),
+  @JsonSubTypes.Type(Action.BulkPayment.class),
+  @JsonSubTypes.Type(Action.NewProgram.class),
   @JsonSubTypes.Type(Action.Payout.class),
   @JsonSubTypes.Type(Action.Settle.class),
   @JsonSubTypes.Type(Action.OpenAuction.class),
@@ -79,7 +82,21 @@ public sealed interface Action {
   /** A transfer from a purse that colleagues in the other regions are spending at this moment. */
   record CompanySpend(int from, int to, long amount) implements Move {}
 
+  /** The same, from a company purse that also pays the fuel. */
+  record SelfPaidSpend(int from, int to, long amount) implements Move {}
+
+  /** One of the many transfers of a single payer. */
+  record BulkPayment(int from, int to, long amount) implements Move {}
+
+  /** A transfer by a program of this many bytes that no one has sent before. */
+  record NewProgram(int from, int to, long amount, int bytes) implements Move {}
+
   record Payout(int from, List<Sum> deposits) implements Payment {
+    @Override
+    public String kind() {
+      return deposits.size() > Stories.ROWS_MAX ? "LongPayout" : "Payout";
+    }
+
     @Override
     public List<Sum> draws() {
       return List.of(new Sum(from, deposits.stream().mapToLong(Sum::tokens).sum()));

@@ -1,15 +1,21 @@
 package tollgate.load.plan;
 
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The freight workload for one seed. Every iteration yields the same deployments, in time order.
  *
  * @param longevity absent for the workload as it usually is
+ * @param beside what is sent beside the workload, if anything
  */
 public record Plan(
-    long seed, Schedule schedule, Population population, @Nullable Longevity longevity)
+    long seed,
+    Schedule schedule,
+    Population population,
+    @Nullable Longevity longevity,
+    @Nullable List<Shape.Extra> beside)
     implements Iterable<Planned> {
   /** The usual auctions and lanes have all retired this long after the run. */
   public static final long GRACE_MS = 2_000;
@@ -18,12 +24,23 @@ public record Plan(
     this(seed, schedule, population, null);
   }
 
+  public Plan(long seed, Schedule schedule, Population population, @Nullable Longevity longevity) {
+    this(seed, schedule, population, longevity, null);
+  }
+
+  public List<Shape.Extra> extras() {
+    return beside == null ? List.of() : beside;
+  }
+
   public Longevity longevityOrNone() {
     return longevity == null ? Longevity.NONE : longevity;
   }
 
   @Override
   public Iterator<Planned> iterator() {
-    return longevityOrNone().fills() ? new Fill(this).iterator() : new Planner(this);
+    if (longevityOrNone().fills()) {
+      return new Fill(this).iterator();
+    }
+    return extras().isEmpty() ? new Planner(this) : new Extras(this, new Planner(this));
   }
 }

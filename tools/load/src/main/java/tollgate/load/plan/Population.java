@@ -25,6 +25,13 @@ public record Population(DevelopmentPurses purses, int regions) {
     return user;
   }
 
+  /** The purse that pays for a deployment's fuel. */
+  public int payer(Planned planned) {
+    return planned.action() instanceof Action.SelfPaidSpend it
+        ? it.from()
+        : fuelPurse(planned.user());
+  }
+
   public int moneyPursesEach() {
     return purses.pursesPerUser() - 1;
   }

@@ -8,6 +8,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
@@ -56,6 +59,16 @@ public enum Example {
 
   public VerifiedProgram program() {
     return PROVED.computeIfAbsent(this, Example::prove);
+  }
+
+  /** The same code under a hash of its own, with a comment that brings it to about this size. */
+  public VerifiedProgram variant(String name, int bytes) {
+    Program same = program().program();
+    int padding = Math.max(0, bytes - program().bytes().length - name.length());
+    String source = same.source() + "// " + name + " ".repeat(padding);
+    return (VerifiedProgram)
+        Checker.check(
+            ProgramCodec.encode(new Program(same.header(), same.fuel(), same.body(), source)));
   }
 
   private VerifiedProgram prove() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.load.plan.Action;
 import tollgate.load.plan.Fill;
 import tollgate.load.plan.Longevity;
@@ -123,6 +124,9 @@ public final class Workload implements Iterable<Order> {
   private Invocation invocation(Order order) {
     String own = name(order.planned().sequence());
     return switch (order.planned().action()) {
+      case Action.NewProgram it ->
+          run(Example.TRANSFER.variant(own, it.bytes()), order)
+              .arguments(address(it.to()), it.amount());
       case Action.Move it -> run(Example.TRANSFER, order).arguments(address(it.to()), it.amount());
       case Action.Payout it ->
           run(Example.PAYOUT, order)
@@ -168,10 +172,15 @@ public final class Workload implements Iterable<Order> {
     };
   }
 
-  /** Each program declares its purses in the order of its action's draws. */
   private Invocation run(Example example, Order order) {
+    return run(example.program(), order);
+  }
+
+  /** Each program declares its purses in the order of its action's draws. */
+  private Invocation run(VerifiedProgram program, Order order) {
     Invocation invocation =
-        new Invocation(example.program(), DevelopmentPurses.key(order.planned().user()));
+        new Invocation(program, DevelopmentPurses.key(order.planned().user()))
+            .paidBy(population.purse(population.payer(order.planned())));
     for (Action.Sum draw : order.planned().action().draws()) {
       signFor(draw.purse(), invocation).purse(population.purse(draw.purse()));
     }

@@ -2,9 +2,12 @@ package tollgate.load.flood;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
 import tollgate.load.Desk;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
@@ -26,7 +29,8 @@ class ForgerTest {
           Deployment.BYTES_MAX,
           3,
           1,
-          List.of(0));
+          List.of(0, 1, 2),
+          1);
   private static final Armoury ARMOURY = Armoury.of(PLAN);
 
   private final Desk desk = new Desk();
@@ -59,6 +63,42 @@ class ForgerTest {
     desk.cut(1, List.of(forge(Abuse.LONG_RUN)));
     Receipt waker = desk.cut(1, List.of(forge(Abuse.LONG_RUN))).receipts().getFirst();
     assertThat(waker.reductions()).isGreaterThan(50 * waker.bound());
+  }
+
+  @Test
+  void smallOnesRunOrAreRefusedOrKeptWaiting() {
+    assertThat(fateOf(forge(Abuse.PAID))).containsExactly(Receipt.Status.EXECUTED);
+    assertThat(fateOf(forge(Abuse.REFUSED))).containsExactly(Receipt.Status.REFUSED);
+    Deployment orphan = forge(Abuse.ORPHAN);
+    assertThat(fateOf(orphan)).isEmpty();
+    assertThat(desk.ledger().isDelayed(orphan.id())).isTrue();
+  }
+
+  @Test
+  void thereIsACopyForEachValidator() {
+    assertThat(Stream.generate(() -> forge(Abuse.COPIES).id()).limit(6).distinct()).hasSize(2);
+  }
+
+  @Test
+  void aBalancePassesThroughFreshPursesAndComesHome() {
+    Set<Hash> holders = new HashSet<>();
+    for (int hop = 0; hop < Relay.HOPS; hop++) {
+      Deployment move = forge(Abuse.PASSED_BALANCE);
+      holders.add(move.payer());
+      assertThat(desk.ledger().balance(move.payer())).isGreaterThan(300_000_000);
+      List<Receipt> receipts =
+          desk.cut(Relay.HOP_MS, List.of(move, forge(Abuse.PASSED_BALANCE))).receipts();
+      assertThat(receipts)
+          .extracting(Receipt::status)
+          .contains(Receipt.Status.EXECUTED, Receipt.Status.REFUSED);
+    }
+    assertThat(holders).hasSize(Relay.HOPS);
+    assertThat(holders.stream().mapToLong(desk.ledger()::balance).max().orElseThrow())
+        .isGreaterThan(999_000_000);
+  }
+
+  private List<Receipt.Status> fateOf(Deployment deployment) {
+    return desk.cut(1, List.of(deployment)).receipts().stream().map(Receipt::status).toList();
   }
 
   private Deployment forge(Abuse abuse) {
