@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Pattern;
 import tollgate.machine.primitive.Meter;
@@ -29,6 +30,9 @@ import tollgate.machine.value.Value;
 final class Arrival {
   /** The work that it may spend before its next match. Past that it is turned away. */
   static final long SEARCH_TICKS_MAX = 1 << 15;
+
+  /** And what it may spend on loading the terms that it passes over. */
+  private static final long LOAD_TICKS_MAX = 1 << 21;
 
   /** How many activations it queues before it lets them run. */
   static final int FIRINGS_MAX = 256;
@@ -78,6 +82,7 @@ final class Arrival {
   private long parkedAt;
   private long firings;
   private long searchTicks;
+  private long loadTicks;
   private boolean isTaken;
 
   /** Whether a receive would have taken the message from a sender who meant it. */
@@ -110,7 +115,9 @@ final class Arrival {
     try {
       outcome = arrive();
     } catch (Fault overrun) {
-      if (overrun.reason() == Fault.Reason.WORK_LIMIT && searchTicks < SEARCH_TICKS_MAX) {
+      boolean couldHaveMore =
+          State.isOfLoads(overrun) ? loadTicks < LOAD_TICKS_MAX : searchTicks < SEARCH_TICKS_MAX;
+      if (overrun.reason() == Fault.Reason.WORK_LIMIT && couldHaveMore) {
         slice.cutShort();
         return false;
       }
@@ -157,8 +164,8 @@ final class Arrival {
   /** Whether an open name has taken another shape since the term's type test. */
   private boolean isReshaped() {
     for (Port port : term.ports()) {
-      Channel channel = port.open() == null ? null : state.space().channel(port.id());
-      if (channel != null && !channel.port().shape().equals(port.shape())) {
+      Port inUse = port.open() == null ? null : state.space().openPort(port.id());
+      if (inUse != null && !inUse.shape().equals(port.shape())) {
         return true;
       }
     }
@@ -168,7 +175,7 @@ final class Arrival {
   private Outcome send(Message message) {
     Name published = message.port().published();
     boolean isCall = published != null && published.owner().serial() != message.sender().author();
-    if (published != null && isCall && state.directory().retired(published.owner().id()) != null) {
+    if (published != null && isCall && state.directory().retired(published.owner()) != null) {
       return turnAway(Fault.Reason.NO_CONTRACT, "the program that published this name has retired");
     }
     Outcome outcome = offer(message);
@@ -194,19 +201,21 @@ final class Arrival {
     if (name == null || name.owner().serial() == message.sender().author()) {
       return false;
     }
-    Term.Retired retired = state.directory().retired(name.owner().id());
+    Term.Retired retired = state.directory().retired(name.owner());
     return retired != null && state.agenda().run(retired.byRun()) == null;
   }
 
   /** Takes a message past the continuations on its channel. Most are taken before being parked. */
   private Outcome offer(Message message) {
+    Channel channel = state.space().channel(message.port());
     while (!isTaken) {
-      Channel channel = state.space().channel(message.port().id());
-      Outcome stop = channel == null ? Outcome.PASSED : beginSearch();
-      if (channel == null || stop != null) {
-        return stop == null ? Outcome.PASSED : stop;
+      Outcome stop = beginSearch();
+      if (stop != null) {
+        return stop;
       }
-      Continuation next = channel.firstWaiting(message.key(), from, it -> fits(it, message));
+      Continuation next =
+          state.withLoadsUpTo(
+              loadTicks, () -> channel.firstWaiting(message.key(), from, it -> fits(it, message)));
       // One that came after the message was parked has seen it already.
       if (next == null || (isParked() && next.serial() >= parkedAt)) {
         break;
@@ -297,19 +306,16 @@ final class Arrival {
     }
     searchTicks = slice.allowance(SEARCH_TICKS_MAX);
     meter.allow(searchTicks);
+    loadTicks = slice.allowance(LOAD_TICKS_MAX);
     return slice.hasRoom() ? null : Outcome.PAUSED;
   }
 
   private @Nullable Message oldestMatch(
       Continuation continuation, int bind, long fromSerial, List<Message> chosen) {
-    Channel channel = state.space().channel(continuation.ports().get(bind).id());
-    if (channel == null) {
-      return null;
-    }
-    return channel.firstMessage(
-        continuation.key(bind),
-        fromSerial,
-        next -> !isChosen(next, chosen) && matches(continuation, bind, next));
+    Channel channel = state.space().channel(continuation.ports().get(bind));
+    Predicate<Message> test = next -> !isChosen(next, chosen) && matches(continuation, bind, next);
+    return state.withLoadsUpTo(
+        loadTicks, () -> channel.firstMessage(continuation.key(bind), fromSerial, test));
   }
 
   private static boolean isChosen(Message message, List<Message> chosen) {
@@ -391,7 +397,6 @@ final class Arrival {
   }
 
   private boolean isInChannel(Message message) {
-    Channel channel = state.space().channel(message.port().id());
-    return channel != null && channel.holds(message);
+    return state.space().channel(message.port()).holds(message);
   }
 }

@@ -1,12 +1,12 @@
 package tollgate.machine;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
@@ -57,12 +57,16 @@ final class Books {
   private final long heldAtStart;
   private @Nullable Report current;
   private @Nullable Run serving;
+
+  /** By how much the tokens that are gone, and still count as held for a purse, have grown. */
+  private long unreleased;
+
   private long spent;
   private long reductions;
 
   Books(State state, Meter meter, Slice slice, Queues queues, int deployments) {
     this.reports = LinkedHashMap.newLinkedHashMap(deployments);
-    this.heldChanges = HashMap.newHashMap(2 * deployments);
+    this.heldChanges = LinkedHashMap.newLinkedHashMap(2 * deployments);
     this.state = state;
     this.meter = meter;
     this.slice = slice;
@@ -99,9 +103,8 @@ final class Books {
     report().addReductions(steps);
     reductions += steps;
     Stack.Halves halves = hand.split(steps);
-    for (int i = 0; i < halves.first().runCount(); i++) {
-      spent += release(halves.first().run(i), Fate.SPENT);
-    }
+    spent += steps;
+    release(halves.first(), Fate.SPENT);
     return halves.rest();
   }
 
@@ -118,9 +121,7 @@ final class Books {
    */
   void pay(Stack stack, @Nullable Hash purse) {
     for (int i = 0; i < stack.runCount(); i++) {
-      if (i >= RUNS_PAID_AT_ONCE && serving != null && !slice.hasRoom()) {
-        Stack rest = new Stack(stack.runs().slice(i, stack.runCount()));
-        queues.add(serving, Task.NO_AUTHOR, new Task.Payment(rest, purse));
+      if (defers(stack, i, rest -> new Task.Payment(rest, purse))) {
         return;
       }
       Stack.Tokens run = stack.run(i);
@@ -130,9 +131,13 @@ final class Books {
   }
 
   void rehome(Stack stack, Hash home) {
-    for (int i = 0; i < stack.runCount(); i++) {
-      changeHeld(home, release(stack.run(i), Fate.PAID));
-    }
+    release(stack, Fate.PAID);
+    changeHeld(home, stack.tokens());
+  }
+
+  void resume(Task.Release rest) {
+    unreleased -= rest.stack().tokens();
+    release(rest.stack(), rest.isSpent() ? Fate.SPENT : Fate.PAID);
   }
 
   void pair(Task.Firing firing) {
@@ -198,7 +203,7 @@ final class Books {
   }
 
   /** Brings open runs' accounts and the tokens held by purse up to date, for the next counters. */
-  Counters close(Map<Hash, Long> heldByPurse, Usage usage, Pacing pacing) {
+  Counters close(Usage usage, Pacing pacing) {
     for (Report report : reports.values()) {
       Run run = state.agenda().firstRun(report.deployment());
       Account account = report.account();
@@ -207,14 +212,16 @@ final class Books {
         state.touch(run);
       }
     }
-    long held = heldAtStart;
+    long held = heldAtStart - unreleased;
+    Map<Hash, Long> byPurse = LinkedHashMap.newLinkedHashMap(heldChanges.size());
     for (Map.Entry<Hash, long[]> change : heldChanges.entrySet()) {
       long count = change.getValue()[HELD];
       if (count != 0) {
         held += count;
-        heldByPurse.merge(change.getKey(), count, (a, b) -> a + b == 0 ? null : a + b);
+        byPurse.put(change.getKey(), count);
       }
     }
+    state.held().change(byPurse);
     Invariant.check(held == state.heldTokens(), "the terms hold what came in and did not leave");
     Counters before = state.counters();
     Hash pairingHash =
@@ -226,6 +233,26 @@ final class Books {
         pairingHash,
         usage,
         pacing);
+  }
+
+  private void release(Stack stack, Fate fate) {
+    for (int i = 0; i < stack.runCount(); i++) {
+      if (defers(stack, i, rest -> new Task.Release(rest, fate == Fate.SPENT))) {
+        unreleased += stack.runs().slice(i, stack.runCount()).tokens();
+        return;
+      }
+      release(stack.run(i), fate);
+    }
+  }
+
+  /** Queues the runs of a stack from an index on, if the slice has no room for them. */
+  private boolean defers(Stack stack, int from, Function<Stack, Task.Work> work) {
+    if (from < RUNS_PAID_AT_ONCE || serving == null || slice.hasRoom()) {
+      return false;
+    }
+    Stack rest = new Stack(stack.runs().slice(from, stack.runCount()));
+    queues.add(serving, Task.NO_AUTHOR, work.apply(rest));
+    return true;
   }
 
   /** Accounts for tokens that stop being held for their home, and returns how many they are. */
@@ -281,12 +308,14 @@ final class Books {
     meter.count((report.bytes() - before) * Cost.RECEIPT_BYTE_TICKS);
   }
 
-  /** A purse's records are written once in a cut, however often it is touched. */
+  /**
+   * A purse's balance and its held total are written once in a cut, however often it is touched.
+   */
   private long[] changeOf(Hash purse) {
     return heldChanges.computeIfAbsent(
         purse,
         _ -> {
-          meter.count(Cost.RECORD_TICKS);
+          meter.count(2L * Cost.RECORD_TICKS);
           return new long[2];
         });
   }

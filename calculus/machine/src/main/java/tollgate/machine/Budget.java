@@ -27,7 +27,7 @@ public record Budget(
     int carriedMax,
     int refillMs) {
   public static final Budget DEFAULT =
-      new Budget(500, 16_000, 250_000, 125_000, 1_000, 100_000, 100);
+      new Budget(500, 16_000, 250_000, 115_000, 1_000, 100_000, 100);
 
   /** How many deployments a cut accepts, less those of earlier cuts that are still prompt. */
   public static final int DEPLOYMENTS_MAX = 2048;

@@ -1,6 +1,9 @@
 package tollgate.machine;
 
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import tollgate.codec.Hash;
@@ -22,23 +25,27 @@ public record Census(
     long registered) {
 
   static Census of(State state) {
-    Collection<Term> terms = state.terms();
     SortedMap<Hash, Long> held = new TreeMap<>();
-    for (Term term : terms) {
-      for (Stack stack : state.storage().stacksOf(term)) {
-        for (var run : stack.runs()) {
-          held.merge(((Stack.Tokens) run).home(), run.tokens(), Long::sum);
-        }
-      }
-    }
+    Map<Class<?>, Long> terms = new HashMap<>();
+    state.forEachTerm(
+        (term, deposit) -> {
+          terms.merge(term.getClass(), 1L, Long::sum);
+          List<Stack> stacks = new ArrayList<>(term.stacks());
+          stacks.add(deposit);
+          for (Stack stack : stacks) {
+            for (var run : stack.runs()) {
+              held.merge(((Stack.Tokens) run).home(), run.tokens(), Long::sum);
+            }
+          }
+        });
     return new Census(
         held,
-        count(terms, Message.class),
-        count(terms, Continuation.class),
-        count(terms, Term.Timer.class),
-        count(terms, Task.class),
-        count(terms, Term.Published.class),
-        count(terms, Term.Registered.class));
+        terms.getOrDefault(Message.class, 0L),
+        terms.getOrDefault(Continuation.class, 0L),
+        terms.getOrDefault(Term.Timer.class, 0L),
+        terms.getOrDefault(Task.class, 0L),
+        terms.getOrDefault(Term.Published.class, 0L),
+        terms.getOrDefault(Term.Registered.class, 0L));
   }
 
   public long held() {
@@ -48,9 +55,5 @@ public record Census(
   /** Whether programs have left nothing behind. */
   public boolean isEmpty() {
     return messages + continuations + timers + tasks + published + registered == 0;
-  }
-
-  private static long count(Collection<Term> terms, Class<? extends Term> type) {
-    return terms.stream().filter(type::isInstance).count();
   }
 }

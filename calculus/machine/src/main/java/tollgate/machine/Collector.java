@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.machine.state.Channel;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
@@ -27,21 +26,16 @@ import tollgate.machine.value.Name;
  * Drops the messages that nothing can receive any more, and the receives that nothing can send to,
  * however old they are.
  *
- * <p>A name is suspected when a record that mentions it comes or goes. The search goes backwards,
+ * <p>A name is suspected when a term that mentions it comes or goes. The search goes backwards,
  * from the name to the terms that have it, to the names that those wait on, and stops at the first
  * term that could be woken from outside. That is nearly always the first that it sees. If it finds
  * none, the name's terms are dropped, which makes suspects of the names in them.
  */
 final class Collector {
-  /** The terms that a cut looks at. Suspects that are left over are stored for the next. */
-  static final int VISITS_MAX = 20_000;
-
   /** A name counts as reachable if showing otherwise takes more. */
-  static final int SEARCH_VISITS_MAX = 1 << 15;
+  private static final long SEARCH_TICKS_MAX = 1 << 20;
 
-  /** What dropping a term counts as. */
-  private static final int DROP_VISITS = 16;
-
+  private static final int VISIT_TICKS = 16;
   private static final int RUN_TICKS = 1024;
 
   private static final String NEVER_SENT = "nothing can send what this waits for any more";
@@ -58,8 +52,7 @@ final class Collector {
   private final References references;
   private final Books books;
   private final Leftovers leftovers;
-  private int visitsLeft = VISITS_MAX;
-  private int dropsLeft = VISITS_MAX / DROP_VISITS;
+  private long endTicks;
   private boolean hasDropped;
 
   Collector(Cut cut, Leftovers leftovers) {
@@ -70,12 +63,17 @@ final class Collector {
     this.leftovers = leftovers;
   }
 
-  /**
-   * Examines the suspects of a state that was just committed, the oldest first.
-   *
-   * @return whether it dropped anything, in which case the next commit brings more suspects
-   */
-  boolean collect() {
+  /** Examines the suspects, the oldest first. Those that it has no time for are stored. */
+  void collect(long ticks) {
+    endTicks = cut.slice().ticks() + ticks;
+    do {
+      state.indexNames();
+      collectRound();
+    } while (hasDropped);
+  }
+
+  /** What it drops makes more suspects. */
+  private void collectRound() {
     hasDropped = false;
     List<References.Key> changed = references.takeChanged();
     for (Term.Suspect oldest = references.oldestSuspect();
@@ -95,31 +93,29 @@ final class Collector {
       leftovers.noteRan(author, run);
       leftovers.end(run);
     }
-    return hasDropped;
   }
 
   /** Drops a name's terms if it is out of reach. It returns false if the cut's share ran out. */
   private boolean settle(References.Key name) {
-    if (visitsLeft <= 0 || dropsLeft <= 0) {
+    if (!hasTime()) {
       return false;
     }
-    for (Mention newest : references.termsWith(name).reversed()) {
-      if (!state.isRemoved(newest.term())) {
-        if (!(newest.term() instanceof Continuation parked && waitsForLostState(parked))) {
-          break;
-        }
-        if (!drop(parked)) {
-          return false;
-        }
+    while (references.newestWith(name) instanceof Continuation parked
+        && waitsForLostState(parked)) {
+      if (!drop(parked)) {
+        return false;
       }
     }
     for (Rights right : List.of(Rights.SEND, Rights.RECEIVE)) {
+      long start = cut.slice().ticks();
       if (isUsable(new Ability(name, right))) {
         continue;
       }
-      for (Mention mention : references.termsWith(name)) {
-        Term term = mention.term();
-        if (mention.rights().include(right) && !state.isRemoved(term) && !drop(term)) {
+      // Otherwise a long search could leave no time to drop anything, in cut after cut.
+      endTicks += hasDropped ? 0 : Math.min(SEARCH_TICKS_MAX, 2 * (cut.slice().ticks() - start));
+      for (Iterator<Mention> all = references.termsWith(name); all.hasNext(); ) {
+        Mention mention = all.next();
+        if (mention.rights().include(right) && !drop(mention.term())) {
           return false;
         }
       }
@@ -129,7 +125,7 @@ final class Collector {
 
   /** A live contract may hold the name of a program's state, and yet be unable to send it again. */
   private boolean waitsForLostState(Continuation parked) {
-    if (parked.hasDeadline() || state.agenda().tasksOf(parked.author().serial()) > 0) {
+    if (parked.hasDeadline() || state.agenda().hasTasks(parked.author().serial())) {
       return false;
     }
     for (int bind = 0; bind < parked.ports().size(); bind++) {
@@ -141,8 +137,11 @@ final class Collector {
   }
 
   private boolean lacksMessage(Port port) {
-    Channel channel = state.space().channel(port.id());
-    return channel == null || !channel.hasMessages();
+    return !state.space().channel(port).hasMessages();
+  }
+
+  private boolean hasTime() {
+    return cut.slice().ticks() < endTicks;
   }
 
   /** Whether a term that could be woken has an ability. If none has, all that have it are dead. */
@@ -150,22 +149,21 @@ final class Collector {
     Set<Ability> seen = new HashSet<>();
     ArrayDeque<Ability> unsearched = new ArrayDeque<>(List.of(suspect));
     ArrayDeque<Search> searches = new ArrayDeque<>();
-    int giveUpAt = visitsLeft - SEARCH_VISITS_MAX;
-    // Depth first, since a name's oldest holder most often leads straight to a published contract.
+    long giveUpAt = cut.slice().ticks() + SEARCH_TICKS_MAX;
+    // Depth first, since a name's newest or oldest holder most often leads straight to a published
+    // contract.
     while (!unsearched.isEmpty() || !searches.isEmpty()) {
       Ability next = unsearched.poll();
       if (next != null) {
-        if (references.isInSharedRecord(next.name())) {
-          return true;
-        }
         if (seen.add(next)) {
-          searches.push(new Search(next, references.termsWith(next.name()).iterator()));
+          searches.push(new Search(next, references.termsWithNewestFirst(next.name())));
         }
       } else if (!searches.getFirst().mentions().hasNext()) {
         searches.pop();
       } else {
         List<Ability> wakers = wakersOfNext(searches.getFirst());
-        if (--visitsLeft < giveUpAt || wakers == null) {
+        cut.meter().count(VISIT_TICKS);
+        if (cut.slice().ticks() > giveUpAt || wakers == null) {
           return true;
         }
         unsearched.addAll(wakers);
@@ -177,7 +175,7 @@ final class Collector {
   /** The abilities of which one is needed to wake a search's next term, or null if none is. */
   private @Nullable List<Ability> wakersOfNext(Search search) {
     Mention mention = search.mentions().next();
-    if (!mention.rights().include(search.sought().right()) || state.isRemoved(mention.term())) {
+    if (!mention.rights().include(search.sought().right())) {
       return List.of();
     }
     return switch (mention.term()) {
@@ -218,10 +216,9 @@ final class Collector {
 
   /** The deployment that left a term there gets the receipt. Only a lost payment is a bounce. */
   private boolean drop(Term term) {
-    if (dropsLeft <= 0) {
+    if (!hasTime()) {
       return false;
     }
-    dropsLeft--;
     Run run =
         term instanceof Continuation parked
             ? startRun(parked.cause(), parked.author().deployer())

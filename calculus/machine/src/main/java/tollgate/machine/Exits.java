@@ -47,7 +47,7 @@ final class Exits {
       Faulted fault = faulted.get(author.serial());
       if (fault != null
           && !state.space().hasExit(author.serial())
-          && state.agenda().tasksOf(author.serial()) == 0
+          && !state.agenda().hasTasks(author.serial())
           && !author.code().flow().quotesRetirement()) {
         stranded.add(fault);
       }

@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -8,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Position;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Cost;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
@@ -32,38 +32,60 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     DEPOSIT
   }
 
-  /** The runs of tokens that one search looks at, since it delays the next cut. */
-  private static final int SEARCH_RUNS_MAX = 100_000;
+  /** One look for a purse's tokens. It is bounded, since it delays the next cut. */
+  private static final class Search {
+    private static final int RUNS_MAX = 20_000;
+    private static final int RUNS_PER_TERM = 4;
 
-  /** Looks for so many tokens of a purse, and lists what it finds, oldest term first. */
-  static List<Holding> find(Hash purse, long held, int countMax, State state) {
     // A term's deposit is listed after its other tokens.
-    TreeMap<Long, Holding> found = new TreeMap<>();
-    Iterator<Term> terms = state.mayHold(purse);
-    long missing = held;
-    long runsSeen = 0;
-    while (missing > 0
-        && found.size() < countMax
-        && runsSeen < SEARCH_RUNS_MAX
-        && terms.hasNext()) {
-      Term term = terms.next();
+    private final TreeMap<Long, Holding> found = new TreeMap<>();
+    private final Hash purse;
+    private final int countMax;
+    private final Agenda agenda;
+    private long missing;
+    private long runsLeft = RUNS_MAX;
+
+    Search(Hash purse, int countMax, State state) {
+      this.purse = purse;
+      this.countMax = countMax;
+      this.agenda = state.agenda();
+      this.missing = state.held().tokensOf(purse);
+    }
+
+    /** Looks into a term, and returns whether to go on. */
+    boolean visit(Term term, Stack deposit) {
+      runsLeft -= RUNS_PER_TERM + Cost.ofValues(term.values()) / Cost.RECORD_TICKS;
       long amount = 0;
       for (Stack stack : term.stacks()) {
-        runsSeen += stack.runCount();
-        amount += tokensOf(purse, stack).stream().mapToLong(Stack.Tokens::count).sum();
+        amount += ownIn(stack).stream().mapToLong(Stack.Tokens::count).sum();
       }
-      if (amount > 0 && found.put(2 * term.serial(), of(amount, term, state.agenda())) == null) {
-        missing -= amount;
+      if (amount > 0) {
+        add(2 * term.serial(), of(amount, term, agenda));
       }
-      Stack deposit = state.storage().depositOf(term);
-      runsSeen += deposit.runCount();
-      List<Stack.Tokens> own = tokensOf(purse, deposit);
-      if (!own.isEmpty() && found.size() < countMax) {
-        Holding holding = ofDeposit(own, term, state.agenda());
-        missing -= found.put(2 * term.serial() + 1, holding) == null ? holding.amount() : 0;
+      List<Stack.Tokens> own = ownIn(deposit);
+      if (!own.isEmpty()) {
+        add(2 * term.serial() + 1, ofDeposit(own, term, agenda));
+      }
+      return missing > 0 && found.size() < countMax && runsLeft > 0;
+    }
+
+    private void add(long place, Holding holding) {
+      if (found.size() < countMax && found.put(place, holding) == null) {
+        missing -= holding.amount();
       }
     }
-    return List.copyOf(found.values());
+
+    private List<Stack.Tokens> ownIn(Stack stack) {
+      runsLeft -= stack.runCount();
+      return stack.runCount() > RUNS_MAX ? List.of() : tokensOf(purse, stack);
+    }
+  }
+
+  /** Looks for a purse's held tokens, and lists what it finds, oldest term first. */
+  static List<Holding> find(Hash purse, int countMax, State state) {
+    Search search = new Search(purse, countMax, state);
+    state.searchNear(purse, search::visit);
+    return List.copyOf(search.found.values());
   }
 
   private static List<Stack.Tokens> tokensOf(Hash purse, Stack stack) {
@@ -91,7 +113,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
       case Task task ->
           switch (task.work()) {
             case Task.Delivery delivery -> at(amount, Kind.QUEUED, delivery.terms().getFirst());
-            case Task.Payment _, Task.Cleanup _ ->
+            case Task.Payment _, Task.Chore _ ->
                 in(amount, Kind.QUEUED, agenda.runOf(task).deployment(), Hash.ZERO, Position.NONE);
             case Task.Firing firing -> at(amount, Kind.QUEUED, firing.continuation());
             case Task.Start start ->

@@ -121,9 +121,9 @@ final class Inspection {
                     published.owner(),
                     ChannelType.PLAIN,
                     false))
-        .flatMap(name -> arities.stream().map(arity -> Port.Id.of(name, arity)))
+        .flatMap(name -> arities.stream().map(arity -> Port.ofUnforgeable(name, arity)))
         .limit(PORTS_MAX)
-        .flatMap(port -> Stream.ofNullable(space.channel(port)))
+        .map(space::channel)
         .filter(channel -> isCalled(label, channel))
         .toList();
   }

@@ -4,10 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
-import tollgate.codec.Recent;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
@@ -20,19 +18,16 @@ import tollgate.machine.value.Value;
 
 /** Turns an accepted deployment into a run with one task: its root activation. */
 final class Launcher {
-  private static final int CODES_MAX = 64;
+  private Launcher() {}
 
-  /** The programs used last. Forgetting one changes no result. */
-  private final Recent<Hash, Code> codes = new Recent<>(CODES_MAX);
-
-  Run launch(Accepted deployment, Cut cut) {
+  static Run launch(Accepted deployment, Cut cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
     Run run = Run.ofDeployment(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
-    Code code = codeOf(instance.program());
+    Code code = cut.state().codeOf(instance.program());
     Deposit deposit = deployment.deposit();
     Author author =
         new Author(
@@ -57,10 +52,6 @@ final class Launcher {
     cut.queues()
         .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
     return run;
-  }
-
-  Code codeOf(VerifiedProgram program) {
-    return codes.getOrAdd(program.hash(), () -> new Code(program));
   }
 
   private static Rope rootFrame(Accepted deployment, Author author) {

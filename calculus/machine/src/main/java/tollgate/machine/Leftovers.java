@@ -2,13 +2,17 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Directory;
+import tollgate.machine.state.Made;
+import tollgate.machine.state.Names;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Value;
 
@@ -16,9 +20,6 @@ import tollgate.machine.value.Value;
 final class Leftovers {
   /** As long as a deployment that was signed before a retirement can stay valid. */
   static final long RETIRED_MEMORY_MS = 10 * 60 * 1000;
-
-  /** Past this many, the oldest are forgotten sooner. */
-  static final int RETIREMENTS_MAX = 1 << 15;
 
   /** How many are forgotten in each cut, and how many more for each new one. */
   private static final int FORGOTTEN_IN_A_CUT = 128;
@@ -30,12 +31,14 @@ final class Leftovers {
   private final Cut cut;
   private final State state;
   private final Directory directory;
+  private final Made made;
   private final Exits exits;
 
   Leftovers(Cut cut) {
     this.cut = cut;
     this.state = cut.state();
     this.directory = state.directory();
+    this.made = state.made();
     this.exits = new Exits(state);
   }
 
@@ -45,7 +48,7 @@ final class Leftovers {
       return;
     }
     Run maker = state.agenda().run(term.run());
-    if (maker == null || maker.stage() != Run.Stage.OPEN) {
+    if (maker == null || maker.stage().compareTo(Run.Stage.MARKING) > 0) {
       return;
     }
     List<Value> withNames = new ArrayList<>();
@@ -61,12 +64,13 @@ final class Leftovers {
    * Withdraws the published names now. What is parked goes when the run ends, after its payouts.
    */
   void retire(Author author, Run run) {
-    if (directory.retired(author.id()) != null) {
+    if (directory.retired(author) != null) {
       return;
     }
     forgetOldRetirements(FORGOTTEN_FOR_EACH);
     long untilMs = cut.timeMs() + RETIRED_MEMORY_MS;
-    state.add(new Term.Retired(state.takeSerial(), author.id(), run.serial(), untilMs));
+    state.add(
+        new Term.Retired(state.takeSerial(), author.id(), author.serial(), run.serial(), untilMs));
     for (String label : author.labels()) {
       Term.Published published = directory.published(author.deployer(), label);
       if (published != null && published.name().owner().serial() == author.serial()) {
@@ -77,7 +81,7 @@ final class Leftovers {
 
   /** Notes that an author's code ran. If it has retired, what it parked must not stay. */
   void noteRan(Author author, Run run) {
-    Term.Retired retired = directory.retired(author.id());
+    Term.Retired retired = directory.retired(author);
     if (retired != null
         && (retired.byRun() == run.serial() || state.agenda().run(retired.byRun()) == null)) {
       run.retiring().add(author.serial());
@@ -115,7 +119,7 @@ final class Leftovers {
   /** Ends a run that has no task left, or queues what must still be done for that. */
   void end(Run run) {
     if (run.stage() != Run.Stage.SWEPT) {
-      cleanUp(run, Task.Cleanup.START);
+      cleanUp(run);
     }
     if (!run.hasTasks()) {
       cut.deposits().end(run);
@@ -125,49 +129,64 @@ final class Leftovers {
     }
   }
 
-  /** Clears the names of the programs that retired in a run, and then drops the run's garbage. */
-  void cleanUp(Run run, Task.Cleanup from) {
-    Reach reach = new Reach(run, from, cut.meter());
-    while (run.stage() != Run.Stage.SWEPT && (run.hasTerms() || !run.retiring().isEmpty())) {
+  /**
+   * Clears the names of the programs that retired in a run, and then drops what it parked on new
+   * names that never escaped it. A name escapes if a term that others can reach holds it, and then
+   * so does all that waits on it. It can stop after any term: what others take in the meantime they
+   * note as {@link Term.Exposed}, which it has yet to come to.
+   */
+  void cleanUp(Run run) {
+    while (!run.retiring().isEmpty() || !made.isEmpty(run)) {
       if (!cut.slice().hasRoom()) {
-        cut.queues().add(run, Task.NO_AUTHOR, reach.position());
+        cut.queues().add(run, Task.NO_AUTHOR, new Task.Cleanup());
         return;
       }
-      step(run, reach);
+      if (!run.retiring().isEmpty()) {
+        clearNext(run);
+      } else if (run.stage() != Run.Stage.MARKED) {
+        markNext(run);
+      } else {
+        dropUnreachable(Objects.requireNonNull(made.first(run)));
+      }
       cut.deposits().settle(run);
       cut.slice().advance();
     }
     run.setStage(Run.Stage.SWEPT);
   }
 
-  private void step(Run run, Reach reach) {
-    if (!run.retiring().isEmpty()) {
-      Term owned = state.space().firstOwnedBy(run.retiring().first());
-      if (owned == null) {
-        run.retiring().removeFirst();
-      } else {
-        drop(owned);
-      }
-    } else if (run.stage() == Run.Stage.OPEN) {
-      run.setStage(reach.markNext() ? Run.Stage.OPEN : Run.Stage.MARKED);
+  private void clearNext(Run run) {
+    Term owned = state.space().firstOwnedBy(run.retiring().first());
+    if (owned == null) {
+      run.retiring().removeFirst();
     } else {
-      Term next = reach.sweepNext();
-      if (next == null) {
-        run.setStage(Run.Stage.SWEPT);
-      } else if (reach.isGarbage(next)) {
-        dropUnreachable(next);
-      }
+      drop(owned);
+    }
+  }
+
+  private void markNext(Run run) {
+    run.setStage(Run.Stage.MARKING);
+    Term reachable = made.takeReachable(run);
+    if (reachable == null) {
+      run.setStage(Run.Stage.MARKED);
+      return;
+    }
+    cut.meter().count(Names.forEach(reachable, run.serial(), (name, _) -> escape(name, run)));
+    if (reachable instanceof Term.Exposed) {
+      state.remove(reachable);
+    }
+  }
+
+  private void escape(Name name, Run run) {
+    if (name.run() == run.serial()) {
+      made.escape(run, name);
     }
   }
 
   private void forgetOldRetirements(int countMax) {
-    for (int i = 0; i < countMax; i++) {
-      Term.Retired oldest = directory.oldestRetired();
-      if (oldest == null
-          || (oldest.untilMs() > cut.timeMs() && directory.retirements() <= RETIREMENTS_MAX)) {
-        return;
-      }
-      state.remove(oldest);
+    for (int i = 0;
+        i < countMax && directory.expiredAt(cut.timeMs()) instanceof Term.Retired old;
+        i++) {
+      state.remove(old);
     }
   }
 

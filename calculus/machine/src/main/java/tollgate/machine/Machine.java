@@ -18,10 +18,10 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Agenda;
-import tollgate.machine.state.Channel;
 import tollgate.machine.state.Counters;
 import tollgate.machine.state.Pacing;
 import tollgate.machine.state.Port;
+import tollgate.machine.state.RecordSource;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
@@ -32,40 +32,45 @@ import tollgate.machine.value.Value;
 
 /** Runs accepted deployments a cut at a time. One thread at a time may use it. */
 public final class Machine {
+  /** What decoded records may take of the heap between cuts. */
+  public static final long CACHE_BYTES = 64 << 20;
+
   private final Budget budget;
   private final Tariff tariff;
   private final State state;
-  private final Launcher launcher = new Launcher();
-  private final Map<Hash, Long> heldByPurse;
+  private boolean isInCut;
 
   /** Worked out when first asked for after a cut. */
   private @Nullable Map<Hash, Long> heldByRunning;
 
-  public Machine(Budget budget, Tariff tariff) {
-    this(budget, tariff, new State());
-  }
-
-  private Machine(Budget budget, Tariff tariff, State state) {
+  /**
+   * Goes on from some records, or from none. It reads the others as it needs them, so any method
+   * may throw {@link tollgate.codec.MalformedException} if they are not those of one state.
+   */
+  public Machine(Budget budget, Tariff tariff, RecordSource records, long cacheBytes) {
     this.tariff = tariff;
     this.budget = budget;
-    this.state = state;
-    this.heldByPurse = new HashMap<>(Census.of(state).heldByPurse());
+    this.state = new State(records, cacheBytes);
   }
 
-  /**
-   * Rebuilds a machine from the values of all its records, in any order.
-   *
-   * @throws tollgate.codec.MalformedException if they are not the records of one state
-   */
-  public static Machine restore(Budget budget, Tariff tariff, Iterable<byte[]> records) {
-    return new Machine(budget, tariff, State.restore(records));
+  /** Has what is read from now on count as the next cut's work. {@link #run} ends that. */
+  public void beginCut() {
+    if (!isInCut) {
+      isInCut = true;
+      state.begin();
+    }
+  }
+
+  /** The work of what has been read since {@link #beginCut}, cached or not. */
+  public long readTicks() {
+    return state.ticks();
   }
 
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
+    beginCut();
     Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
-    Scheduler scheduler = new Scheduler(cut, budget);
-    return commit(cut, scheduler.run(accepted, launcher), scheduler.collector());
+    return commit(cut, new Scheduler(cut, budget).run(accepted));
   }
 
   /**
@@ -73,9 +78,10 @@ public final class Machine {
    * for a carried run, it is reported as running. Its id must not be that of one which has run.
    */
   public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
+    state.begin();
     try {
       Cut cut = new Cut(state, height, timeMs, 1, tariff, purses);
-      new Scheduler(cut, budget).runAlone(launcher.launch(deployment, cut));
+      new Scheduler(cut, budget).runAlone(Launcher.launch(deployment, cut));
       if (state.hasNoNewTerms()) {
         cut.placeholders().refundPrograms();
       }
@@ -94,7 +100,7 @@ public final class Machine {
   }
 
   public Need needOf(Instance instance) {
-    return Need.of(instance, launcher.codeOf(instance.program()).profile());
+    return Need.of(instance, state.codeOf(instance.program()).profile());
   }
 
   public Optional<Publication> published(Hash publisher, String label) {
@@ -104,7 +110,7 @@ public final class Machine {
 
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */
   public boolean hasRetired(Hash deployment) {
-    return state.directory().retired(deployment) != null;
+    return state.directory().hasRetired(deployment);
   }
 
   /** The shape of each arity of an open name that something waits on, in ascending order. */
@@ -112,9 +118,9 @@ public final class Machine {
     Hash name = Port.Id.of(Value.of(openName), 0).name();
     List<Shape> shapes = new ArrayList<>();
     for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
-      Channel channel = state.space().channel(new Port.Id(name, arity));
-      if (channel != null) {
-        shapes.add(channel.port().shape());
+      Port port = state.space().openPort(new Port.Id(name, arity));
+      if (port != null) {
+        shapes.add(port.shape());
       }
     }
     return shapes;
@@ -135,7 +141,7 @@ public final class Machine {
   }
 
   /** The tasks in the carry queue. Names that the collector has yet to look into count as one. */
-  public int carried() {
+  public long carried() {
     return state.agenda().tasks() + (state.references().oldestSuspect() == null ? 0 : 1);
   }
 
@@ -148,7 +154,7 @@ public final class Machine {
   public boolean isBehind(Hash payer) {
     Agenda.Backlog backlog = state.agenda().backlog(payer);
     return backlog.promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
-        || (backlog.slowRuns() > 0 && carried() > budget.carriedMax());
+        || (backlog.slowRuns() > 0 && state.agenda().tasks() > budget.carriedMax());
   }
 
   /** When the earliest timer or deadline is due. */
@@ -158,7 +164,7 @@ public final class Machine {
 
   /** The tokens in terms whose home is a purse. */
   public long held(Hash purse) {
-    return heldByPurse.getOrDefault(purse, 0L);
+    return state.held().tokensOf(purse);
   }
 
   /** Those of them that deployments still running were debited, and so may soon give back. */
@@ -178,10 +184,10 @@ public final class Machine {
 
   /**
    * Where a purse's held tokens are. The search is bounded, so the amounts may add up to less than
-   * {@link #held}, and which are then listed may differ between validators.
+   * {@link #held}.
    */
   public List<Holding> holdings(Hash purse, int countMax) {
-    return Holding.find(purse, held(purse), countMax, state);
+    return Holding.find(purse, countMax, state);
   }
 
   /** A page of the state of the deployment that publishes a name, if one does. */
@@ -200,33 +206,19 @@ public final class Machine {
     return Census.of(state);
   }
 
-  /** Commits again. A record that this cut wrote and then dropped was never stored. */
-  private void commitInto(Map<Hash, byte @Nullable []> records, Counters counters) {
-    for (var change : state.commit(counters).entrySet()) {
-      if (change.getValue() == null && records.get(change.getKey()) != null) {
-        records.remove(change.getKey());
-      } else {
-        records.put(change.getKey(), change.getValue());
-      }
-    }
-  }
-
-  private Outcome commit(Cut cut, Pacing pacing, Collector collector) {
+  private Outcome commit(Cut cut, Pacing pacing) {
     Books books = cut.books();
     cut.deposits().carry();
     long ticks = cut.slice().ticks();
-    Map<Hash, byte @Nullable []> records = state.commit(state.counters());
-    // The collector knows names from the records written, so the two take turns.
-    while (collector.collect()) {
-      cut.deposits().carry();
-      commitInto(records, state.counters());
-    }
+    state.commit();
     cut.placeholders().settle(this::held);
+    state.commit();
     List<Progress> progress = books.progress();
-    Counters counters = books.close(heldByPurse, cut.deposits().usage(), pacing);
+    Counters counters = books.close(cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
+    Map<Hash, byte @Nullable []> records = state.finish(counters);
     heldByRunning = null;
-    commitInto(records, counters);
+    isInCut = false;
     List<Outcome.Change> changes = new ArrayList<>(records.size());
     records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings(), ticks);

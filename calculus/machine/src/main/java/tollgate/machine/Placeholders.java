@@ -53,14 +53,14 @@ final class Placeholders {
    */
   void settle(ToLongFunction<Hash> held) {
     remove(Subject.OWED);
-    for (Hash deployment : state.takeReleasedAuthors()) {
-      remove(Subject.program(deployment));
+    for (long author : state.takeReleasedAuthors()) {
+      remove(Subject.program(author));
     }
     for (Started each : started) {
       Author author = each.author();
       if (state.isStored(author)) {
         long units = Weight.unitsOf(author.code().program());
-        Subject subject = Subject.program(author.id());
+        Subject subject = Subject.program(author.serial());
         deposits.add(new Placeholder(state.takeSerial(), subject, units), each.deposit());
       } else {
         deposits.refund(each.deposit());

@@ -5,7 +5,6 @@ import java.util.List;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
-import tollgate.machine.state.Channel;
 import tollgate.machine.state.Port;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Fault;
@@ -84,7 +83,7 @@ final class Ports {
           Fault.Reason.WRONG_TYPE, "anyone may listen on an open name: it takes no stack");
     }
     Port port = new Port(id, Port.anchorOf(name), new Port.OpenShape(shape));
-    Channel inUse = activation.cut().state().space().channel(id);
-    return inUse == null ? port : inUse.port();
+    Port inUse = activation.cut().state().space().openPort(id);
+    return inUse == null ? port : inUse;
   }
 }

@@ -32,13 +32,12 @@ final class Precedence {
    * if a timer comes first: see {@link #alarmBefore}.
    */
   @Nullable Task next(Run run) {
-    Task oldest = run.oldestTask();
+    Task oldest = agenda.oldestTask(run);
     long author = oldest.author();
-    boolean isAlone = agenda.tasksOf(author) == 1;
-    if (author == Task.NO_AUTHOR || (isAlone && oldest.isUnderWay())) {
+    if (author == Task.NO_AUTHOR || (run.tasks() == 1 && oldest.isUnderWay())) {
       return oldest;
     }
-    Task own = isAlone ? null : agenda.underWay(author, run);
+    Task own = run.tasks() == 1 ? null : agenda.underWay(author, run);
     if (own != null) {
       return own;
     }
@@ -46,7 +45,7 @@ final class Precedence {
     if (alarm != null) {
       return ahead(alarm);
     }
-    Task other = isAlone ? null : ahead(author, run);
+    Task other = ahead(author, run);
     return other == null ? oldest : other;
   }
 
@@ -58,7 +57,7 @@ final class Precedence {
 
   /** Whether what a run sends to an author's name must wait in that author's queue. */
   boolean mustQueue(long author, Run run) {
-    if (agenda.tasksOf(author) == 0) {
+    if (!agenda.hasTasks(author)) {
       return alarmBefore(author, run) != null;
     }
     return agenda.hasDeliveries(author)
@@ -128,7 +127,7 @@ final class Precedence {
   private boolean comesBefore(Alarm alarm, Run run) {
     return isDue(alarm)
         && Run.rankOfTimer(alarm.dueMs()) < run.rank()
-        && alarm.run() != run.serial();
+        && timetable.termOf(alarm).run() != run.serial();
   }
 
   private static boolean isBefore(@Nullable Run run, Alarm alarm) {

@@ -10,6 +10,9 @@ import tollgate.machine.state.Run;
  * get a whole slice, one for timers, and one for the runs that need more.
  */
 final class Scheduler {
+  private static final int COLLECTOR_TICKS = 512;
+  private static final int COLLECTOR_SHARES_MIN = 16;
+
   private final Cut cut;
   private final Budget budget;
   private final Agenda agenda;
@@ -36,7 +39,7 @@ final class Scheduler {
   }
 
   /** Runs a cut, and returns what the next one must know. */
-  Pacing run(List<Accepted> accepted, Launcher launcher) {
+  Pacing run(List<Accepted> accepted) {
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
     timers.fire(timerWork);
@@ -44,7 +47,7 @@ final class Scheduler {
     long[] slices = budget.firstSlices(accepted, promptWork.ticks());
     for (int i = 0; i < slices.length; i++) {
       long start = slice.ticks();
-      Run run = launcher.launch(accepted.get(i), cut);
+      Run run = Launcher.launch(accepted.get(i), cut);
       long launched = slice.ticks() - start;
       worker.serve(run, slices[i], false);
       promptWork.spend(Math.max(0, slice.ticks() - start - launched - leastTicks));
@@ -55,16 +58,13 @@ final class Scheduler {
     // Each kind of carried work may use what the other has left.
     timers.fire(slowWork);
     serveSlow(timerWork);
+    collectGarbage(accepted.size());
     return new Pacing(
         promptWork.fullAt(),
         timerWork.fullAt(),
         slowWork.fullAt(),
         slowRuns.virtualTicks(),
         timers.position());
-  }
-
-  Collector collector() {
-    return worker.collector();
   }
 
   /** Gives one run all that a dry run may take. It stops where an older run would have to move. */
@@ -105,6 +105,14 @@ final class Scheduler {
       slowRuns.charge(run, moved ? slice.ticks() - start : budget.sliceTicks());
       bucket.spend(Math.max(1, slice.ticks() - start));
     }
+  }
+
+  /** What each deployment changed is looked into at once. Anything more is carried work. */
+  private void collectGarbage(int deployments) {
+    long ownTicks = (long) COLLECTOR_TICKS * (deployments + COLLECTOR_SHARES_MIN);
+    long start = slice.ticks();
+    worker.collector().collect(ownTicks + Math.max(0, timerWork.ticks()));
+    timerWork.spend(Math.max(0, slice.ticks() - start - ownTicks));
   }
 
   private Bucket bucket(int work, long fullAt) {

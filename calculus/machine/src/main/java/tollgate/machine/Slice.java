@@ -17,9 +17,9 @@ final class Slice {
     this.state = state;
   }
 
-  /** The cut's work so far, with that of writing the state as it now stands. */
+  /** The cut's work so far, with that of loading the state and storing it as it now stands. */
   long ticks() {
-    return meter.ticks() + state.writeTicks();
+    return meter.ticks() + state.ticks();
   }
 
   /**

@@ -22,7 +22,7 @@ final class Worker {
   static final long ACTIVATION_TICKS_MAX = 1 << 21;
 
   /** Choosing a task, and filing it and what follows from it. */
-  private static final int TASK_TICKS = 48;
+  private static final int TASK_TICKS = 32;
 
   private final Cut cut;
   private final State state;
@@ -77,7 +77,7 @@ final class Worker {
       long start = slice.ticks();
       Task task = precedence.next(run);
       if (task == null) {
-        Alarm alarm = precedence.alarmBefore(run.oldestTask().author(), run);
+        Alarm alarm = precedence.alarmBefore(state.agenda().oldestTask(run).author(), run);
         if (alarm == null || precedence.isHeld(alarm)) {
           break;
         }
@@ -97,6 +97,7 @@ final class Worker {
         break;
       }
     }
+    state.indexNames();
     return moved;
   }
 
@@ -183,9 +184,14 @@ final class Worker {
         slice.advance();
         cut.books().pay(payment.stack(), payment.purse());
       }
-      case Task.Cleanup cleanup -> {
+      case Task.Release release -> {
         state.remove(task);
-        leftovers.cleanUp(run, cleanup);
+        slice.advance();
+        cut.books().resume(release);
+      }
+      case Task.Cleanup _ -> {
+        state.remove(task);
+        leftovers.cleanUp(run);
       }
     }
     rendezvous.pauseTheRest();
@@ -196,7 +202,7 @@ final class Worker {
     long allowed = slice.allowance(ACTIVATION_TICKS_MAX);
     meter.allow(allowed);
     Activation activation = Activation.of(task.work(), run, cut);
-    Fault fault = new Interpreter(activation).run(task.work());
+    Fault fault = state.withLoadsUpTo(allowed, () -> new Interpreter(activation).run(task.work()));
     if (fault == null) {
       long ticks = 0;
       for (Effect effect : activation.effects()) {

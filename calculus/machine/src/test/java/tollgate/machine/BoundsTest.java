@@ -41,8 +41,9 @@ class BoundsTest {
 
   @Test
   void aPersistentMessageMeetsEachReaderOnceThoughMoreComeMeanwhile() {
+    // The name is kept in sight, since the search for whether it is garbage is not sliced.
     String second = "if (i % 100 == 0) { for (_ <- c) { out!(-i) } }";
-    repeat("for (_ <- c) { out!(i) | " + second + " }", "for (<- go) { c!!(0) }");
+    repeat("for (_ <- c) { out!(i) | " + second + " }", "@\"kept\"!(*c) | for (<- go) { c!!(0) }");
     assertThat(world.outputOf(setOff())).hasSize(MANY + MANY / 100).doesNotHaveDuplicates();
   }
 

@@ -57,6 +57,7 @@ class CrowdingTest {
     world.deploy("picky", PARK_PICKY, new Data.Int(MISSES_MAX));
     world.settle();
     Hash atTheCap = world.deploy("sender", "@\"c\"!(1)");
+    world.settle();
     world.deploy("picky", PARK_PICKY, new Data.Int(1));
     Hash pastIt = world.deploy("sender", "@\"c\"!(2)");
     world.settle();

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,7 +21,8 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.state.RecordTypes;
+import tollgate.machine.state.RecordSource;
+import tollgate.machine.state.State;
 
 /**
  * Racy programs give the committed pairings and records, wherever they run. The programs are
@@ -29,8 +32,8 @@ import tollgate.machine.state.RecordTypes;
 class DriftTest {
   private static final Path FOLDER = ScenarioTest.RESOURCES.resolve("drift");
   private static final List<String> PROGRAMS = List.of("hub", "racer");
-  private static final Budget TIGHT = new Budget(60, 900, 900, 8_000, 5, 1_000, 20);
-  private static final int CUTS = 90;
+  private static final Budget TIGHT = new Budget(180, 2_700, 2_700, 24_000, 5, 1_000, 20);
+  private static final int CUTS = 140;
   private static final int RACING_CUTS = 20;
 
   @BeforeAll
@@ -46,22 +49,31 @@ class DriftTest {
           world.settle();
         }
       }
-      Files.writeString(FOLDER.resolve("vectors.txt"), race(new World(TIGHT), new ArrayList<>()));
+      Files.writeString(FOLDER.resolve("vectors.txt"), race(new World(TIGHT), new TreeSet<>()));
     }
   }
 
   @Test
-  void theRaceGivesTheCommittedHashesAndUsesEveryTypeOfRecord() throws IOException {
-    List<byte[]> written = new ArrayList<>();
+  void theRaceGivesTheCommittedHashesAndUsesNearlyEveryTypeOfTerm() throws IOException {
+    Set<String> written = new TreeSet<>();
     assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
-    // Only rules 3 wrote the first three, and only a heap of garbage leaves suspects.
-    assertThat(RecordTypes.missingFrom(written))
-        .containsExactly("TURN", "RESERVATION", "LODGING", "SUSPECT");
+    assertThat(written)
+        .contains(
+            "Message",
+            "Continuation",
+            "Timer",
+            "Task",
+            "Run",
+            "Published",
+            "Retired",
+            "Registered",
+            "Exposed",
+            "Placeholder");
   }
 
   @Test
   void soDoesARestartAfterEveryCut() throws IOException {
-    assertThat(race(new World(TIGHT).restartingAfterEachCut(), new ArrayList<>()))
+    assertThat(race(new World(TIGHT).restartingAfterEachCut(), new TreeSet<>()))
         .isEqualTo(vectors());
   }
 
@@ -84,11 +96,11 @@ class DriftTest {
   }
 
   public static void main(String[] args) throws IOException {
-    System.out.print(race(new World(TIGHT), new ArrayList<>()));
+    System.out.print(race(new World(TIGHT), new TreeSet<>()));
   }
 
   /** A line for each cut: the tasks carried, the pairing hash, and the hash of all records. */
-  private static String race(World world, List<byte[]> written) throws IOException {
+  private static String race(World world, Set<String> written) throws IOException {
     world.deploy("hub", program("hub"));
     world.settle();
     VerifiedProgram racer = program("racer");
@@ -100,7 +112,8 @@ class DriftTest {
         world.deploy("racer " + random.nextInt(9), racer, new Data.Int(random.nextInt(12)), text);
       }
       Hash pairings = world.cut().pairings();
-      written.addAll(world.records.values());
+      new State(RecordSource.of(world.records), 0)
+          .forEachTerm((term, _) -> written.add(term.getClass().getSimpleName()));
       lines.add(world.machine.carried() + " " + pairings + " " + world.stateHash());
     }
     lines.add("all reports " + world.trace);

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -19,7 +17,6 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Shape;
-import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.primitive.Patterns;
@@ -28,15 +25,6 @@ import tollgate.machine.value.Fault;
 /** The machine's ceilings, at their edges. */
 class LimitsTest {
   private static final int SMALL_STACK_BYTES = 512 * 1024;
-  private static final int CUT_BYTES_MAX = 2 * 1024 * 1024;
-
-  @ParameterizedTest
-  @FieldSource("tollgate.machine.Purchase#ALL")
-  void neitherATokenNorACutBuysMuchState(Purchase purchase) {
-    Purchase.Price price = purchase.price(12);
-    assertThat(price.bytes()).isLessThanOrEqualTo(Steps.BULK_CHUNK_BYTES);
-    assertThat(price.worstCutBytes()).isLessThanOrEqualTo(CUT_BYTES_MAX);
-  }
 
   @Test
   void anActivationPastTheWorkLimitFaultsAndTryDoesNotCatchIt() {

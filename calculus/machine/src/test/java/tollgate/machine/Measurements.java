@@ -12,11 +12,10 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.Purchase.Price;
 
 /**
  * Prints the machine's figures for the journal, in CPU time. Run it from the repository's root on
- * this module's test class path, with {@code prices} or {@code bids} as the argument.
+ * this module's test class path.
  */
 final class Measurements {
   private static final int ROUNDS = 6;
@@ -25,30 +24,9 @@ final class Measurements {
   private Measurements() {}
 
   public static void main(String[] args) throws IOException {
-    if (args[0].equals("prices")) {
-      Purchase.ALL.forEach(Measurements::price);
-    } else {
-      for (int round = 0; round < ROUNDS; round++) {
-        bids();
-      }
+    for (int round = 0; round < ROUNDS; round++) {
+      bids();
     }
-  }
-
-  /** The round with the least time, since the first ones pay for compiling. */
-  private static void price(Purchase purchase) {
-    int turns = purchase.name().matches("add|caught.*|park messages") ? 10_000 : 50;
-    Price best = purchase.price(turns);
-    for (int round = 1; round < ROUNDS; round++) {
-      Price next = purchase.price(turns);
-      best = next.nanos() < best.nanos() ? next : best;
-    }
-    System.out.printf(
-        "%-24s a token: %,9d ns %,7d bytes; the worst cut: %5.1f ms %,6d KiB%n",
-        purchase,
-        best.nanos(),
-        best.bytes(),
-        best.worstCutNanos() / 1e6,
-        best.worstCutBytes() / 1024);
   }
 
   /** Cuts of 40 bids on 500 auctions from the examples. */
@@ -86,9 +64,11 @@ final class Measurements {
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      changes += world.machine.run(cut + 2, cut + 100, bids, World.PURSES).changes().size();
+      Outcome outcome = world.machine.run(cut + 2, cut + 100, bids, World.PURSES);
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
+      changes += outcome.changes().size();
+      outcome.changes().forEach(it -> world.records.compute(it.key(), (_, _) -> it.value()));
     }
     System.out.printf(
         "a bid: %,d ns, %,d bytes allocated, %.2f records%n",

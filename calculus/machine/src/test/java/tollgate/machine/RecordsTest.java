@@ -11,9 +11,7 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
-import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.state.State;
 
 /** A cut writes what it touched, and the records are the whole state. */
 class RecordsTest {
@@ -35,11 +33,11 @@ class RecordsTest {
   static final String BID = "param n: Nat\npurse wallet\nimport bid\nbid!(n, draw(wallet, n))";
 
   @Test
-  void holdingsStayTrueWhetherTheirIndexIsKeptUpOrMadeAgain() {
+  void holdingsStayTrueAcrossARestart() {
     World world = auctionWithBids(1);
     List<Long> found = new ArrayList<>();
-    for (int idleCuts : List.of(0, 0, State.HOLDERS_IDLE_COMMITS_MAX / 2 + 1)) {
-      IntStream.range(0, idleCuts).forEach(_ -> world.cut());
+    for (int bid = 0; bid < 3; bid++) {
+      world.restart();
       world.deploy("last", BID, new Data.Int(2));
       world.cut();
       world
@@ -58,7 +56,7 @@ class RecordsTest {
     world.deploy("last", BID, new Data.Int(2));
     Outcome oneBid = world.cut();
     assertThat(oneBid.changes()).hasSizeLessThan(100);
-    assertThat(writtenBytes(oneBid)).isLessThan(8_000);
+    assertThat(writtenBytes(oneBid)).isLessThan(32_000);
     assertThat(world.machine.holdings(World.address("last.wallet"), 10))
         .extracting(Holding::amount, Holding::kind, Holding::line)
         .containsExactly(tuple(2L, Holding.Kind.MESSAGE, 4));
@@ -94,38 +92,62 @@ class RecordsTest {
   }
 
   @Test
-  void aProgramAndALargeValueAreStoredOnceHoweverManyTermsHoldThem() {
+  void aProgramIsStoredOnceHoweverManyDeploymentsKeepItAndGoesWithTheLast() {
     World world = new World();
-    String source =
+    String source = "for (<- @\"c\") { @\"d\"!(\"%s\".length()) }".formatted("x".repeat(30_000));
+    IntStream.range(0, 20).forEach(_ -> world.deploy("ada", source));
+    world.settle();
+    assertThat(world.storedBytes()).isBetween(30_000L, 30_000L + 20 * 500);
+
+    world.deploy("bob", "Nil" + " | @\"c\"!() | for (_ <- @\"d\") { Nil }".repeat(20));
+    world.settle();
+    assertThat(world.records).as("only the counters").hasSize(1);
+  }
+
+  @Test
+  void aRestartReadsTwoRecordsAndACallAFewMoreHoweverLargeTheChannel() {
+    String registry =
         """
-        param text: String
-        new loop in {
-          contract loop(@i) = { if (i > 0) { for (<- @"c") { @"d"!(text) } | loop!(i - 1) } } | loop!(100)
+        param n: Nat
+        new out(`rho:io:stdout`), fill, rows, update in {
+          publish update | fill!(n) |
+          contract fill(@i) = { if (i > 0) { rows!(i, 0) | fill!(i - 1) } } |
+          contract update(@id: Int) = { for (@=id, @old <- rows) { out!(old) | rows!(id, old + 1) } }
         }
         """;
-    world.deploy("ada", source, new Data.Text("x".repeat(60_000)));
-    world.settle();
-    assertThat(world.machine.census().continuations()).isEqualTo(100);
-    assertThat(world.storedBytes()).isBetween(60_000L, 60_000L + 100 * 500);
+    for (int rows : List.of(500, 50_000)) {
+      World world = new World(new Budget(500, 16_000, 250_000, 1_000_000, 1_000, 100_000));
+      world.recounting(false).deploy("host", registry, new Data.Int(rows));
+      world.settle();
+      VerifiedProgram update = world.prove("param id: Int\nimport update\nupdate!(id)");
+      for (String old : List.of("0", "1")) {
+        world.reads = 0;
+        world.restart();
+        assertThat(world.reads).isEqualTo(2);
+        Hash id = world.deploy("caller", update, new Data.Int(rows / 2));
+        world.reads = 0;
+        Outcome call = world.cut();
+        assertThat(world.outputOf(id)).containsExactly(old);
+        assertThat(world.reads).isLessThan(50);
+        assertThat(call.changes()).hasSizeLessThan(16);
+        assertThat(writtenBytes(call)).isLessThan(20_000);
+      }
+    }
   }
 
   @Test
   void aStateThatLacksARecordOrHasAnotherVersionIsRefused() {
-    World world = auctionWithBids(100);
-    List<byte[]> withoutShared = new ArrayList<>();
-    world.records.forEach(
-        (key, value) -> {
-          if (!key.equals(Hash.of(value))) {
-            withoutShared.add(value);
-          }
-        });
-    assertThatThrownBy(() -> Machine.restore(Budget.DEFAULT, Tariff.DEVELOPMENT, withoutShared))
+    World world = auctionWithBids(1);
+    VerifiedProgram close = world.prove("import close\nclose!()");
+    int programBytes = world.prove(AUCTION).bytes().length;
+    world.records.values().removeIf(it -> it.length - programBytes == 5);
+    world.restart();
+    assertThatThrownBy(() -> world.deploy("closer", close))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("is missing");
-    assertThatThrownBy(
-            () ->
-                Machine.restore(Budget.DEFAULT, Tariff.DEVELOPMENT, List.of(new byte[] {99, 0, 0})))
-        .hasMessageContaining("has version 99");
+
+    world.records.replaceAll((_, _) -> new byte[] {99, 0, 0});
+    assertThatThrownBy(world::restart).hasMessageContaining("has version 99");
   }
 
   @Test

@@ -3,12 +3,10 @@ package tollgate.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +16,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
@@ -43,7 +42,7 @@ final class World {
 
   Machine machine;
   long timeMs;
-  long lastCutNanos;
+  long reads;
 
   private final Budget budget;
   private final List<Accepted> pending = new ArrayList<>();
@@ -51,11 +50,26 @@ final class World {
   private final TreeSet<Hash> signers = new TreeSet<>();
   private boolean restartsAfterEachCut;
   private boolean takesDeposits;
+  private boolean recounts = true;
   private long height;
+
+  private final class CountedRecords implements RecordSource {
+    @Override
+    public byte[] get(Hash key) {
+      reads++;
+      return records.get(key);
+    }
+
+    @Override
+    public Iterable<byte[]> all() {
+      return records.values();
+    }
+  }
 
   World(Budget budget) {
     this.budget = budget;
-    this.machine = new Machine(budget, Tariff.DEVELOPMENT);
+    this.machine =
+        new Machine(budget, Tariff.DEVELOPMENT, new CountedRecords(), Machine.CACHE_BYTES);
   }
 
   World() {
@@ -66,6 +80,12 @@ final class World {
     return Hash.ofText("address of " + name);
   }
 
+  /** For a large state, since a recount reads all of it. */
+  World recounting(boolean afterEachCut) {
+    recounts = afterEachCut;
+    return this;
+  }
+
   World restartingAfterEachCut() {
     restartsAfterEachCut = true;
     return this;
@@ -74,7 +94,8 @@ final class World {
   /** Proves a program against the names that are published now. */
   VerifiedProgram prove(String source) {
     Imports imports = Imports.NONE.orLookup(spec -> published(spec.label()).map(Publication::type));
-    Options options = Options.DEFAULT.withImports(imports).allowingFaults().withoutSource();
+    Options options =
+        Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls().withoutSource();
     return source.contains("import ")
         ? Prover.prove(source, options).orThrow().program()
         : PROVED.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program());
@@ -128,11 +149,14 @@ final class World {
 
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
-    long startNanos = Measurements.cpuNanos();
     Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), PURSES);
-    lastCutNanos = Measurements.cpuNanos() - startNanos;
     pending.clear();
-    Encoder seen = new Encoder().hash(trace).hash(outcome.pairings()).text("" + outcome.progress());
+    Encoder seen =
+        new Encoder()
+            .hash(trace)
+            .hash(outcome.pairings())
+            .nat(outcome.ticks())
+            .text("" + outcome.progress());
     for (Outcome.Change change : outcome.changes()) {
       byte[] value = change.value();
       byte[] old = value == null ? records.remove(change.key()) : records.put(change.key(), value);
@@ -141,7 +165,9 @@ final class World {
     }
     trace = seen.digest();
     outcome.progress().forEach(this::book);
-    checkSupply(outcome);
+    if (recounts) {
+      checkSupply(outcome);
+    }
     if (restartsAfterEachCut) {
       restart();
     }
@@ -158,10 +184,9 @@ final class World {
     return cuts;
   }
 
+  /** From then on it has a cache of nothing. */
   void restart() {
-    List<byte[]> shuffled = new ArrayList<>(records.values());
-    Collections.shuffle(shuffled, new Random(height));
-    machine = Machine.restore(budget, Tariff.DEVELOPMENT, shuffled);
+    machine = new Machine(budget, Tariff.DEVELOPMENT, new CountedRecords(), 0);
   }
 
   Hash stateHash() {

@@ -23,6 +23,7 @@ import tollgate.machine.Notice;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Publication;
+import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
 
 /**
@@ -48,7 +49,8 @@ final class Exchange {
 
   Exchange(Budget budget) {
     this.budget = budget;
-    machine = new Machine(budget, Tariff.DEVELOPMENT);
+    machine =
+        new Machine(budget, Tariff.DEVELOPMENT, RecordSource.of(records), Machine.CACHE_BYTES);
   }
 
   /** Runs a scenario with slices, an order and cuts that the schedule picks. */
@@ -134,7 +136,7 @@ final class Exchange {
   }
 
   void restart() {
-    machine = Machine.restore(budget, Tariff.DEVELOPMENT, records.values());
+    machine = new Machine(budget, Tariff.DEVELOPMENT, RecordSource.of(records), 0);
   }
 
   /** What a user's purse has gained, which is negative for one that has only paid. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -16,6 +17,7 @@ import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
+import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -37,14 +39,24 @@ record Books(
     ProgramTable programs)
     implements Engine {
 
+  private record MachineRecords(Store store) implements RecordSource {
+    @Override
+    public byte @Nullable [] get(Hash key) {
+      return store.get(RecordKind.MACHINE, key);
+    }
+
+    @Override
+    public Iterable<byte[]> all() {
+      return store.records(RecordKind.MACHINE);
+    }
+  }
+
   static Books open(Commons commons, Budget budget, Tariff tariff) {
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
     CarriedRuns carried = new CarriedRuns(store);
     store.records(RecordKind.RUNNING).forEach(carried::restore);
-    List<byte[]> terms = store.records(RecordKind.MACHINE);
-    Machine machine =
-        terms.isEmpty() ? new Machine(budget, tariff) : Machine.restore(budget, tariff, terms);
+    Machine machine = new Machine(budget, tariff, new MachineRecords(store), Machine.CACHE_BYTES);
     delayed.restore(store.records(RecordKind.DELAYED), machine);
     return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
   }

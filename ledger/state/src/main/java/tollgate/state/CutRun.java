@@ -59,6 +59,7 @@ final class CutRun {
 
   Applied apply(Helper helper) {
     books.judged().beginCut(cut.timeMs());
+    books.machine().beginCut();
     List<Candidate> order =
         MergeOrder.of(
             books.delayed().candidatesAt(cut.height(), pricing), takeInLanes(), cut.height());

@@ -1,5 +1,6 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,15 +10,25 @@ import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.state.TableKey.Part;
 
-/** The index of work to do: open runs by their standing, and each author's queue of tasks. */
+/**
+ * The index of work to do. Open runs are in memory, by their standing. Their tasks are in their own
+ * tables, and each author's queue is in the author's.
+ */
 public final class Agenda {
   /** The parts of an author's queue. Each is in order of rank, and then a run's calls in order. */
   public enum Tier {
-    SHORT_UNDER_WAY,
-    SHORT,
-    LONG_UNDER_WAY,
-    LONG;
+    SHORT_UNDER_WAY(Part.SHORT_UNDER_WAY),
+    SHORT(Part.SHORT),
+    LONG_UNDER_WAY(Part.LONG_UNDER_WAY),
+    LONG(Part.LONG);
+
+    private final Part part;
+
+    Tier(Part part) {
+      this.part = part;
+    }
 
     static Tier of(Run run, boolean isUnderWay) {
       if (run.standing() == Run.Standing.LONG) {
@@ -25,28 +36,6 @@ public final class Agenda {
       }
       return isUnderWay ? SHORT_UNDER_WAY : SHORT;
     }
-  }
-
-  /** A task's place in its author's queue. One with no task is a bound to search from. */
-  private record Entry(Tier tier, long rank, long run, @Nullable Task task)
-      implements Comparable<Entry> {
-    @Override
-    public int compareTo(Entry other) {
-      if (tier != other.tier) {
-        return tier.compareTo(other.tier);
-      }
-      if (run != other.run) {
-        return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(run, other.run);
-      }
-      return task == null || other.task == null
-          ? Boolean.compare(task != null, other.task != null)
-          : task.compareTo(other.task);
-    }
-  }
-
-  private static final class Queue {
-    final TreeSet<Entry> entries = new TreeSet<>();
-    int deliveries;
   }
 
   /** What one payer has open. */
@@ -70,15 +59,20 @@ public final class Agenda {
 
   private final SerialMap<Run> runs = new SerialMap<>();
   private final Map<Hash, Run> firstRuns = new HashMap<>();
-  private final SerialMap<Queue> queues = new SerialMap<>();
   private final Map<Hash, Backlog> backlogs = new HashMap<>();
   private final TreeSet<Run> prompt = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> waiting = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> slow =
       new TreeSet<>(Comparator.comparingLong(Run::turn).thenComparingLong(Run::serial));
-  private int tasks;
+  private final Pager pager;
+  private final Terms terms;
+  private final Tally tally;
 
-  Agenda() {}
+  Agenda(Pager pager, Terms terms, Tally tally) {
+    this.pager = pager;
+    this.terms = terms;
+    this.tally = tally;
+  }
 
   /** The run with this serial, unless it has ended. */
   public @Nullable Run run(long serial) {
@@ -121,44 +115,52 @@ public final class Agenda {
     return slow.size();
   }
 
-  public int tasks() {
-    return tasks;
+  public long tasks() {
+    return tally.tasks;
   }
 
   public Backlog backlog(Hash payer) {
     return backlogs.getOrDefault(payer, Backlog.NONE);
   }
 
-  /** How many tasks wait under an author. */
-  public int tasksOf(long author) {
-    Queue queue = queues.get(author);
-    return queue == null ? 0 : queue.entries.size();
+  public Task oldestTask(Run run) {
+    Table.Entry first = pager.table(run.serial()).first(Part.TASK.first(), 0);
+    return (Task) ((Stored) Objects.requireNonNull(first, "the run has no task").value()).term;
+  }
+
+  /** Whether any task waits under an author. The tiers are the last parts of a table. */
+  public boolean hasTasks(long author) {
+    return pager.table(author).first(Part.SHORT_UNDER_WAY.first(), TableKey.ANY_PART) != null;
   }
 
   public boolean hasDeliveries(long author) {
-    Queue queue = queues.get(author);
-    return queue != null && queue.deliveries > 0;
+    return pager.table(author).first(Part.DELIVERY.first(), 0) != null;
   }
 
   public @Nullable Task first(long author, Tier tier) {
-    Entry found = from(author, new Entry(tier, Long.MIN_VALUE, Term.NO_RUN, null));
-    return found == null ? null : found.task();
+    return taskOf(pager.table(author).first(tier.part.first(), 0));
   }
 
   /** The next task of the call that a run has under way in an author's code. */
   public @Nullable Task underWay(long author, Run run) {
-    Entry found = from(author, new Entry(Tier.of(run, true), run.rank(), run.serial(), null));
-    return found == null || found.run() != run.serial() ? null : found.task();
+    TableKey from = Tier.of(run, true).part.at(run.rank(), run.serial());
+    return taskOf(pager.table(author).first(from, 2));
   }
 
   /** Changes a run's place. The caller has it stored again. */
   public void move(Run run, Run.Standing standing, long turn) {
-    List<Task> refiled = standing == run.standing() ? List.of() : List.copyOf(run.tasks.values());
-    refiled.forEach(this::remove);
+    List<Task> refiled = new ArrayList<>();
+    if (standing == Run.Standing.LONG && run.standing() != standing) {
+      pager
+          .table(run.serial())
+          .from(Part.TASK.first(), 0)
+          .forEachRemaining(entry -> refiled.add((Task) ((Stored) entry.value()).term));
+    }
+    refiled.forEach(task -> file(task, false));
     file(run, -1);
     run.moveTo(standing, turn);
     file(run, 1);
-    refiled.forEach(this::add);
+    refiled.forEach(task -> file(task, true));
   }
 
   void add(Run run) {
@@ -175,25 +177,19 @@ public final class Agenda {
     file(run, -1);
   }
 
-  void add(Task task) {
+  void file(Task task, boolean isAdded) {
     Run run = runOf(task);
-    Queue queue = queues.getOrAdd(task.author(), Queue::new);
-    queue.entries.add(entryOf(task, run));
-    queue.deliveries += task.work() instanceof Task.Delivery ? 1 : 0;
-    run.tasks.put(task.serial(), task);
-    tasks++;
-  }
-
-  void remove(Task task) {
-    Run run = runOf(task);
-    Queue queue = Objects.requireNonNull(queues.get(task.author()), "a task is queued");
-    queue.entries.remove(entryOf(task, run));
-    queue.deliveries -= task.work() instanceof Task.Delivery ? 1 : 0;
-    if (queue.entries.isEmpty()) {
-      queues.remove(task.author());
+    run.tasks += isAdded ? 1 : -1;
+    tally.tasks += isAdded ? 1 : -1;
+    if (task.author() == Task.NO_AUTHOR) {
+      return;
     }
-    run.tasks.remove(task.serial());
-    tasks--;
+    Table queue = pager.table(task.author());
+    Part tier = Tier.of(run, task.isUnderWay()).part;
+    queue.file(tier.at(run.rank(), run.serial(), task.call(), task.serial()), 0, isAdded);
+    if (task.work() instanceof Task.Delivery) {
+      queue.file(Part.DELIVERY.at(task.serial()), 0, isAdded);
+    }
   }
 
   private void file(Run run, int sign) {
@@ -218,13 +214,7 @@ public final class Agenda {
     }
   }
 
-  private @Nullable Entry from(long author, Entry bound) {
-    Queue queue = queues.get(author);
-    Entry found = queue == null ? null : queue.entries.ceiling(bound);
-    return found != null && found.tier() == bound.tier() ? found : null;
-  }
-
-  private static Entry entryOf(Task task, Run run) {
-    return new Entry(Tier.of(run, task.isUnderWay()), run.rank(), run.serial(), task);
+  private @Nullable Task taskOf(Table.@Nullable Entry queued) {
+    return queued == null ? null : terms.task(queued.key().b(), queued.key().d());
   }
 }

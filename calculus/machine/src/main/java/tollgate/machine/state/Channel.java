@@ -1,20 +1,18 @@
 package tollgate.machine.state;
 
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
 
 /**
- * What waits on one port, oldest first.
+ * What waits on one port, oldest first. It is a view of a range of a table, and holds nothing.
  *
  * <p>Messages, and binds that ask for one value there, are also filed by a key of their first
- * field. So claiming one of ten thousand loads by its id passes over none of the others. Keys may
+ * field. So claiming one of a million loads by its id passes over none of the others. Keys may
  * collide, which only costs failed matches, and those are capped.
  */
 public final class Channel {
@@ -22,19 +20,24 @@ public final class Channel {
   public static final long NO_KEY = 0;
 
   private static final int KEYED_BYTES_MAX = 256;
+  private static final int ARITY_BITS = 5;
 
-  private final Port port;
-  private final Line<Message> messages = new Line<>();
-  private final Line<Continuation> unkeyedWaiting = new Line<>();
+  /** Every message is filed under no key, and again under its own if it has one. */
+  private static final int MESSAGES = 0;
 
-  /** Absent while no bind waits by key. */
-  private @Nullable NavigableMap<Place, Continuation> keyedWaiting;
+  private static final int WAITING = 1;
 
-  /** Built when a bind first asks by key, which on most channels none does. */
-  private @Nullable NavigableMap<Place, Message> messagesByKey;
+  private final Terms terms;
+  private final Table table;
+  private final long run;
+  private final long line;
 
-  Channel(Port port) {
-    this.port = port;
+  /** A fresh name's channels are in its owner's table. Any other name has a table of its own. */
+  Channel(Terms terms, Table table, long run, long index, int arity) {
+    this.terms = terms;
+    this.table = table;
+    this.run = run;
+    this.line = (index << ARITY_BITS | arity) << 1;
   }
 
   /** A number that equal values share, and that is the same on every JVM. */
@@ -51,18 +54,21 @@ public final class Channel {
     };
   }
 
-  /** The port as its first user made it. */
-  public Port port() {
-    return port;
+  /** The port as one of those who wait here made it. */
+  public Port port(Port.Id id) {
+    Table.Entry any = hasMessages() ? anyOn(MESSAGES) : anyOn(WAITING);
+    return termOf(Objects.requireNonNull(any, "nothing waits here")).ports().stream()
+        .filter(port -> port.id().equals(id))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The oldest message from a serial on that passes a test, of those that fit a bind's key. */
   public @Nullable Message firstMessage(long key, long fromSerial, Predicate<Message> test) {
-    Iterator<Message> candidates =
-        key == NO_KEY ? messages.from(fromSerial) : filedUnder(key, fromSerial, messagesByKey());
-    for (Message next = next(candidates); next != null; next = next(candidates)) {
-      if (test.test(next)) {
-        return next;
+    for (Table.Entry next = first(MESSAGES, key, fromSerial); next != null; next = after(next)) {
+      Message message = (Message) termOf(next);
+      if (test.test(message)) {
+        return message;
       }
     }
     return null;
@@ -71,95 +77,65 @@ public final class Channel {
   /** The oldest continuation from a serial on that passes a test, of those that fit a key. */
   public @Nullable Continuation firstWaiting(
       long key, long fromSerial, Predicate<Continuation> test) {
-    if (!hasWaiting()) {
-      return null;
-    }
-    Iterator<Continuation> unkeyed = unkeyedWaiting.from(fromSerial);
-    Iterator<Continuation> keyed = filedUnder(key, fromSerial, keyedWaiting);
-    Continuation any = next(unkeyed);
-    Continuation same = next(keyed);
+    Table.Entry any = first(WAITING, NO_KEY, fromSerial);
+    Table.Entry same = key == NO_KEY ? null : first(WAITING, key, fromSerial);
     while (true) {
-      boolean sameIsOlder = any == null || (same != null && same.serial() < any.serial());
-      Continuation oldest = sameIsOlder ? same : any;
-      if (oldest == null || test.test(oldest)) {
-        return oldest;
+      boolean sameIsOlder = any == null || (same != null && same.key().d() < any.key().d());
+      Table.Entry oldest = sameIsOlder ? same : any;
+      if (oldest == null) {
+        return null;
       }
-      same = sameIsOlder ? next(keyed) : same;
-      any = sameIsOlder ? any : next(unkeyed);
+      Continuation continuation = (Continuation) termOf(oldest);
+      if (test.test(continuation)) {
+        return continuation;
+      }
+      same = sameIsOlder ? after(oldest) : same;
+      any = sameIsOlder ? any : after(oldest);
     }
   }
 
   public boolean holds(Message message) {
-    return messages.holds(message);
-  }
-
-  void add(Message message) {
-    messages.add(message);
-    if (messagesByKey != null) {
-      messagesByKey.put(new Place(message.key(), message.serial()), message);
-    }
-  }
-
-  void remove(Message message) {
-    messages.remove(message);
-    if (messagesByKey != null) {
-      messagesByKey.remove(new Place(message.key(), message.serial()));
-    }
-  }
-
-  void add(Continuation continuation, int bind) {
-    long key = continuation.key(bind);
-    if (key == NO_KEY) {
-      unkeyedWaiting.add(continuation);
-    } else {
-      keyedWaiting = keyedWaiting == null ? new TreeMap<>() : keyedWaiting;
-      keyedWaiting.put(new Place(key, continuation.serial()), continuation);
-    }
-  }
-
-  void remove(Continuation continuation, int bind) {
-    long key = continuation.key(bind);
-    if (key == NO_KEY) {
-      unkeyedWaiting.remove(continuation);
-    } else if (keyedWaiting != null) {
-      keyedWaiting.remove(new Place(key, continuation.serial()));
-      keyedWaiting = keyedWaiting.isEmpty() ? null : keyedWaiting;
-    }
+    return table.get(keyAt(MESSAGES, NO_KEY, message.serial())) != null;
   }
 
   public boolean hasMessages() {
-    return !messages.isEmpty();
+    return anyOn(MESSAGES) != null;
   }
 
-  public boolean hasWaiting() {
-    return !unkeyedWaiting.isEmpty() || keyedWaiting != null;
+  public boolean isEmpty() {
+    return !hasMessages() && anyOn(WAITING) == null;
   }
 
-  boolean isEmpty() {
-    return !hasMessages() && !hasWaiting();
-  }
-
-  private NavigableMap<Place, Message> messagesByKey() {
-    if (messagesByKey == null) {
-      messagesByKey = new TreeMap<>();
-      for (Iterator<Message> all = messages.from(0); all.hasNext(); ) {
-        Message message = all.next();
-        messagesByKey.put(new Place(message.key(), message.serial()), message);
-      }
+  void file(Message message, boolean isAdded) {
+    long home = Terms.homeOf(message);
+    table.file(keyAt(MESSAGES, NO_KEY, message.serial()), home, isAdded);
+    long key = message.key();
+    if (key != NO_KEY) {
+      table.file(keyAt(MESSAGES, key, message.serial()), home, isAdded);
     }
-    return messagesByKey;
   }
 
-  private static <T> Iterator<T> filedUnder(
-      long key, long fromSerial, @Nullable NavigableMap<Place, T> filed) {
-    if (filed == null || filed.isEmpty()) {
-      return Collections.emptyIterator();
-    }
-    Place end = new Place(key, Long.MAX_VALUE);
-    return filed.subMap(new Place(key, fromSerial), end).values().iterator();
+  void file(Continuation parked, int bind, boolean isAdded) {
+    table.file(keyAt(WAITING, parked.key(bind), parked.serial()), Terms.homeOf(parked), isAdded);
   }
 
-  private static <T> @Nullable T next(Iterator<T> items) {
-    return items.hasNext() ? items.next() : null;
+  private Table.@Nullable Entry anyOn(int side) {
+    return table.first(keyAt(side, Long.MIN_VALUE, 0), 2);
+  }
+
+  private Table.@Nullable Entry first(int side, long key, long fromSerial) {
+    return table.first(keyAt(side, key, fromSerial), 3);
+  }
+
+  private Table.@Nullable Entry after(Table.Entry entry) {
+    return table.first(entry.key().next(), 3);
+  }
+
+  private TableKey keyAt(int side, long key, long serial) {
+    return Part.CHANNEL.at(run, line | side, key, serial);
+  }
+
+  private Term termOf(Table.Entry entry) {
+    return terms.find(entry.number(), entry.key().d());
   }
 }

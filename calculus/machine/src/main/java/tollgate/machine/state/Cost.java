@@ -1,64 +1,98 @@
 package tollgate.machine.state;
 
+import tollgate.machine.value.Code;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
 
 /**
- * The ticks of what a cut does after its programs have run: storing, hashing and writing receipts.
- * {@code tollgate bench dearest} measures how true they are.
+ * The ticks of what a cut does besides running programs: loading, storing, hashing and writing
+ * receipts. {@code tollgate bench dearest} measures how true they are.
  */
 public final class Cost {
-  /** Writing or removing one record of the ledger, and hashing its path to the root. */
+  /** Reading, writing or removing one record of the ledger. */
   public static final int RECORD_TICKS = 400;
 
   /** A byte of a receipt. It is dearer than its time, since every validator keeps it for hours. */
   public static final int RECEIPT_BYTE_TICKS = 8;
 
-  private static final int STORED_BYTES_PER_TICK = 2;
+  /** Decoding a program, checking its proof and analysing it. */
+  private static final int PROGRAM_BYTE_TICKS = 8;
+
+  private static final int NEW_BYTES_PER_TICK = 2;
+  private static final int PAGE_BYTES_PER_TICK = 4;
 
   /** About what a term takes besides its values. */
   private static final int TERM_BYTES = 192;
 
-  /** A change to a stack of any size rewrites about this much. */
-  private static final int STACK_BYTES_MAX = 2048;
+  /** At each level of a long stack, a change reads, writes and removes a node at either end. */
+  private static final int STACK_LEVEL_BYTES = 6 * RECORD_TICKS * NEW_BYTES_PER_TICK;
+
+  private static final int RUN_BYTES = 72;
 
   private Cost() {}
 
-  /** Storing a term as a record of its own. An open run has one in the ledger as well. */
-  static long ofRecord(Term term) {
-    return (term instanceof Run ? 2 * RECORD_TICKS : RECORD_TICKS) + ofContent(term);
-  }
-
-  /** Encoding and hashing a term that holds these values. */
+  /** Encoding and hashing a new term that holds these values. */
   public static long ofValues(Rope values) {
-    long bytes = values.bytes();
-    if (bytes > STACK_BYTES_MAX && values.tokens() > 0) {
-      for (Value value : values) {
-        bytes -= value instanceof Stack ? Math.max(0, value.bytes() - STACK_BYTES_MAX) : 0;
-      }
-    }
-    return (TERM_BYTES + bytes) / STORED_BYTES_PER_TICK;
+    return (TERM_BYTES + bytesOf(values)) / NEW_BYTES_PER_TICK;
   }
 
-  private static long ofContent(Term term) {
+  /** Storing a new term with its index entries. An open run has a record in the ledger as well. */
+  static long ofTerm(Term term) {
+    return (term instanceof Run ? 2 * RECORD_TICKS : RECORD_TICKS)
+        + bytesOf(term) / NEW_BYTES_PER_TICK;
+  }
+
+  static long ofReading(long weight) {
+    return RECORD_TICKS + weight / PAGE_BYTES_PER_TICK;
+  }
+
+  static long ofWriting(long weight) {
+    return RECORD_TICKS + weight / PAGE_BYTES_PER_TICK;
+  }
+
+  static long ofLoading(Code code) {
+    return RECORD_TICKS + (long) PROGRAM_BYTE_TICKS * code.program().bytes().length;
+  }
+
+  /** What a term weighs in its page. */
+  static long bytesOf(Term term) {
     if (!(term instanceof Task task)) {
-      return ofValues(term.values());
+      return TERM_BYTES + bytesOf(term.values()) + bytesOf(term.fuel());
     }
     return switch (task.work()) {
-      case Task.Start start -> ofValues(start.frame());
-      case Task.Firing firing -> ofContent(firing.continuation()) + ofAll(firing.messages());
-      case Task.Delivery delivery -> ofAll(delivery.terms());
-      case Task.Payment _ -> STACK_BYTES_MAX / STORED_BYTES_PER_TICK;
-      case Task.Cleanup cleanup -> ofValues(cleanup.escaped()) + ofValues(cleanup.unvisited());
+      case Task.Start start -> TERM_BYTES + bytesOf(start.frame()) + bytesOf(start.hand());
+      case Task.Firing firing -> bytesOf(firing.continuation()) + bytesOfAll(firing.messages());
+      case Task.Delivery delivery -> bytesOfAll(delivery.terms());
+      case Task.Payment payment -> TERM_BYTES + bytesOf(payment.stack());
+      case Task.Release release -> TERM_BYTES + bytesOf(release.stack());
+      case Task.Cleanup _ -> TERM_BYTES;
     };
   }
 
-  private static long ofAll(Iterable<? extends Term> terms) {
-    long ticks = 0;
-    for (Term term : terms) {
-      ticks += ofContent(term);
+  static long bytesOf(Stack stack) {
+    int runs = stack.runCount();
+    int levels =
+        Integer.SIZE - Integer.numberOfLeadingZeros((runs - 1) / RecordWriter.INLINE_RUNS_MAX);
+    return (long) RUN_BYTES * Math.min(runs, RecordWriter.INLINE_RUNS_MAX)
+        + (long) STACK_LEVEL_BYTES * levels;
+  }
+
+  private static long bytesOf(Rope values) {
+    long bytes = values.bytes();
+    if (bytes > RUN_BYTES * RecordWriter.INLINE_RUNS_MAX && values.tokens() > 0) {
+      for (Value value : values) {
+        bytes += value instanceof Stack stack ? bytesOf(stack) - stack.bytes() : 0;
+      }
     }
-    return ticks;
+    return bytes;
+  }
+
+  private static long bytesOfAll(Iterable<? extends Term> terms) {
+    long bytes = 0;
+    for (Term term : terms) {
+      bytes += bytesOf(term);
+    }
+    return bytes;
   }
 }

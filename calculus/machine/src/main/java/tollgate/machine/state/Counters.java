@@ -8,7 +8,6 @@ import tollgate.codec.Hash;
 public record Counters(
     long nextSerial, long spent, long reductions, Hash pairings, Usage usage, Pacing pacing) {
   static final Counters GENESIS = new Counters(1, 0, 0, Hash.ZERO, new Usage(0, 0), Pacing.AT_REST);
-  static final Hash KEY = Records.keyOf(0);
 
   static Counters read(Decoder in, boolean isOfRules3) {
     return new Counters(
@@ -24,9 +23,8 @@ public record Counters(
     return new Counters(nextSerial, spent, reductions, pairings, other, pacing);
   }
 
-  byte[] toRecord() {
-    Encoder body = new Encoder().nat(nextSerial).nat(spent).nat(reductions).hash(pairings);
-    body.nat(usage.keptUnits()).nat(usage.unpaidUnits());
-    return RecordType.COUNTERS.frame(new Hash[0], pacing.write(body).toArray());
+  Encoder write(Encoder out) {
+    out.nat(nextSerial).nat(spent).nat(reductions).hash(pairings);
+    return pacing.write(out.nat(usage.keptUnits()).nat(usage.unpaidUnits()));
   }
 }

@@ -1,90 +1,85 @@
 package tollgate.machine.state;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.state.Records.Family;
+import tollgate.machine.state.TableKey.Part;
+import tollgate.machine.value.Author;
 
-/** The index of what is looked up by name: publications, retirements and the registry. */
+/**
+ * The index of what is looked up by name: publications, retirements and the registry. Each name is
+ * a small record that points to its term.
+ */
 public final class Directory {
-  private final Map<Term.Placeholder.Subject, Term.Placeholder> placeholders = new HashMap<>();
+  private final Pager pager;
+  private final Terms terms;
 
-  /** It has an order so that chosen collisions cannot slow a hash map. */
-  private record Label(Hash publisher, String label) implements Comparable<Label> {
-    static Label of(Term.Published published) {
-      return new Label(published.name().owner().deployer(), published.label());
-    }
-
-    @Override
-    public int compareTo(Label other) {
-      int byPublisher = publisher.compareTo(other.publisher);
-      return byPublisher != 0 ? byPublisher : label.compareTo(other.label);
-    }
+  Directory(Pager pager, Terms terms) {
+    this.pager = pager;
+    this.terms = terms;
   }
-
-  private final Map<Label, Term.Published> published = new HashMap<>();
-  private final Map<Hash, Term.Retired> retired = new HashMap<>();
-  private final TreeMap<Long, Term.Retired> retiredByAge = new TreeMap<>();
-  private final Map<String, Term.Registered> registry = new HashMap<>();
-
-  Directory() {}
 
   public Term.@Nullable Published published(Hash publisher, String label) {
-    return published.get(new Label(publisher, label));
-  }
-
-  public Term.@Nullable Retired retired(Hash deployment) {
-    return retired.get(deployment);
-  }
-
-  public Term.@Nullable Retired oldestRetired() {
-    return retiredByAge.isEmpty() ? null : retiredByAge.firstEntry().getValue();
-  }
-
-  public int retirements() {
-    return retired.size();
+    return (Term.Published) find(labelKey(publisher, label));
   }
 
   public Term.@Nullable Registered registered(String uri) {
-    return registry.get(uri);
+    return (Term.Registered) find(uriKey(uri));
   }
 
-  void add(Term.Published term) {
-    published.put(Label.of(term), term);
+  public Term.@Nullable Retired retired(Author author) {
+    return retiredIn(author.serial());
   }
 
-  void remove(Term.Published term) {
-    published.remove(Label.of(term));
+  public boolean hasRetired(Hash deployment) {
+    return pager.table(Family.RETIRED.key(deployment)).first(Part.SOLE.first(), 0) != null;
   }
 
-  void add(Term.Retired term) {
-    retired.put(term.deployment(), term);
-    retiredByAge.put(term.serial(), term);
-  }
-
-  void remove(Term.Retired term) {
-    retired.remove(term.deployment());
-    retiredByAge.remove(term.serial());
-  }
-
-  void add(Term.Registered term) {
-    registry.put(term.uri(), term);
-  }
-
-  void remove(Term.Registered term) {
-    registry.remove(term.uri());
+  /** The oldest retirement, if it need not be remembered past a time. */
+  public Term.@Nullable Retired expiredAt(long timeMs) {
+    Table.Entry oldest = pager.table(Pager.RETIREMENTS).first(Part.KEPT.first(), 0);
+    return oldest == null || oldest.key().a() > timeMs ? null : retiredIn(oldest.number());
   }
 
   public Term.@Nullable Placeholder placeholder(Term.Placeholder.Subject subject) {
-    return placeholders.get(subject);
+    return terms.placeholder(subject);
   }
 
-  void add(Term.Placeholder placeholder) {
-    placeholders.put(placeholder.subject(), placeholder);
+  void file(Term.Published term, boolean isAdded) {
+    point(labelKey(term.name().owner().deployer(), term.label()), term, isAdded);
   }
 
-  void remove(Term.Placeholder placeholder) {
-    placeholders.remove(placeholder.subject());
+  void file(Term.Registered term, boolean isAdded) {
+    point(uriKey(term.uri()), term, isAdded);
+  }
+
+  void file(Term.Retired term, boolean isAdded) {
+    point(Family.RETIRED.key(term.deployment()), term, isAdded);
+    pager
+        .table(Pager.RETIREMENTS)
+        .file(Part.KEPT.at(term.untilMs(), term.serial()), term.author(), isAdded);
+  }
+
+  private Term.@Nullable Retired retiredIn(long author) {
+    return pager.table(author).get(Part.RETIRED.first()) instanceof Stored stored
+        ? (Term.Retired) stored.term
+        : null;
+  }
+
+  private void point(Hash name, Term term, boolean isAdded) {
+    pager.table(name).file(Part.SOLE.at(term.serial()), Terms.homeOf(term), isAdded);
+  }
+
+  private @Nullable Term find(Hash name) {
+    Table.Entry pointer = pager.table(name).first(Part.SOLE.first(), 0);
+    return pointer == null ? null : terms.find(pointer.number(), pointer.key().a());
+  }
+
+  private static Hash labelKey(Hash publisher, String label) {
+    return Family.LABEL.encoder().hash(publisher).text(label).digest();
+  }
+
+  private static Hash uriKey(String uri) {
+    return Family.URI.encoder().text(uri).digest();
   }
 }

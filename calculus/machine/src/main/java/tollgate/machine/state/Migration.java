@@ -2,9 +2,11 @@ package tollgate.machine.state;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.value.Stack;
+import tollgate.machine.value.Value;
 
 /**
  * Brings the machine's records from rules 3 to the current rules. It reads the terms in their old
@@ -18,20 +20,24 @@ public final class Migration {
 
   /** The records to write, and with no value those to remove. */
   public static Map<Hash, byte @Nullable []> fromRules3(Iterable<byte[]> records) {
-    Restoration old = new Restoration(records, RULES_3_LAYOUT);
-    State state = new State(old.counters().nextSerial());
+    Rules3Records old = new Rules3Records(records);
+    State state = new State(RecordSource.of(Map.of()), 0);
+    state.beginAt(old.counters().nextSerial());
     old.terms().forEach(term -> state.load(term, Stack.EMPTY));
     if (old.reserved().tokens() > 0) {
       var owed = new Term.Placeholder(state.takeSerial(), Term.Placeholder.Subject.OWED, 0);
       state.load(owed, old.reserved());
     }
-    Map<Hash, byte @Nullable []> changes = new HashMap<>();
-    old.keys().forEach(key -> changes.put(key, null));
-    changes.putAll(state.commit(state.counters()));
+    state.indexNames();
     // Rules 3 dropped nothing that went out of reach after its own run, so every name is suspect.
     for (References.Key name : state.references().takeChanged()) {
       state.add(new Term.Suspect(state.takeSerial(), name));
     }
+    state.commit();
+    Map<Hash, Long> held = new TreeMap<>();
+    old.terms().forEach(term -> term.stacks().forEach(stack -> count(stack, held)));
+    count(old.reserved(), held);
+    state.held().change(held);
     // Nothing was paid for what rules 3 kept. Callers pay as they rewrite it.
     long units = old.terms().stream().mapToLong(Term::units).sum();
     Counters was = old.counters();
@@ -43,7 +49,15 @@ public final class Migration {
             was.pairings(),
             new Usage(units, units),
             was.pacing());
-    changes.putAll(state.commit(counters));
+    Map<Hash, byte @Nullable []> changes = new HashMap<>();
+    old.keys().forEach(key -> changes.put(key, null));
+    changes.putAll(state.finish(counters));
     return changes;
+  }
+
+  private static void count(Stack stack, Map<Hash, Long> byHome) {
+    for (Value run : stack.runs()) {
+      byHome.merge(((Stack.Tokens) run).home(), run.tokens(), Long::sum);
+    }
   }
 }

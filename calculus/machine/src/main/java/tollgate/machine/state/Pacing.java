@@ -24,7 +24,7 @@ public record Pacing(
         in.nat(),
         in.nat(),
         in.nat(),
-        new Timetable.Alarm(in.nat(), in.nat(), in.nat(), 0, 0));
+        new Timetable.Alarm(in.nat(), in.nat(), in.nat(), 0));
   }
 
   Encoder write(Encoder out) {

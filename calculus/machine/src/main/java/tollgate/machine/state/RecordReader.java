@@ -1,8 +1,9 @@
 package tollgate.machine.state;
 
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -14,6 +15,7 @@ import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.RecordWriter.EntryForm;
 import tollgate.machine.state.RecordWriter.PortForm;
 import tollgate.machine.state.RecordWriter.RopeForm;
 import tollgate.machine.state.RecordWriter.WorkForm;
@@ -31,18 +33,49 @@ import tollgate.machine.value.Stack;
 import tollgate.machine.value.SystemName;
 import tollgate.machine.value.Value;
 
-/** Reads the body of a record that {@link RecordWriter} wrote, given what it refers to. */
+/** Reads a record that {@link RecordWriter} wrote, or one of rules 3. */
 final class RecordReader {
   private static final Kind[] KINDS = Kind.values();
+  private static final EntryForm[] ENTRY_FORMS = EntryForm.values();
+  private static final RecordType[] TYPES = RecordType.values();
+  private static final RopeForm[] ROPE_FORMS = RopeForm.values();
 
   private final Decoder in;
-  private final Iterator<Shared> references;
+  private final List<Hash> references;
+  private final Function<Hash, Shared> resolver;
   private final int layout;
+  private final List<Hash> hashes = new ArrayList<>();
 
-  RecordReader(Decoder in, List<Shared> references, int layout) {
-    this.in = in;
-    this.references = references.iterator();
+  /** Rules 3 listed a reference each time that it was used. */
+  private int referencesUsed;
+
+  RecordReader(Frame frame, Function<Hash, Shared> resolver) {
+    this(frame, resolver, RecordType.VERSION);
+  }
+
+  RecordReader(Frame frame, Function<Hash, Shared> resolver, int layout) {
+    this.in = frame.body();
+    this.references = frame.references();
+    this.resolver = resolver;
     this.layout = layout;
+  }
+
+  void read(Page page) {
+    page.isLeaf = in.bool();
+    TableKey key = TableKey.FIRST;
+    for (int left = in.count(in.remaining()); left > 0; left--) {
+      key = TableKey.read(in, key);
+      Object value =
+          switch (in.tag(ENTRY_FORMS)) {
+            case NUMBER -> in.signed();
+            case HELD -> Held.Entry.read(in);
+            case TERM -> {
+              Stack deposit = in.bool() ? new Stack(rope()) : null;
+              yield new Stored(term(in.tag(TYPES)), deposit);
+            }
+          };
+      page.insert(page.size(), key, value);
+    }
   }
 
   /** Whether the record is one that is being {@linkplain Migration migrated}. */
@@ -56,7 +89,7 @@ final class RecordReader {
       case TEXT -> new Value.Text(in.text(in.remaining()));
       case BLOB -> new Value.Blob(in.bytes(in.remaining()));
       case SHAPE -> new Port.OpenShape(ChannelType.read(in).shapes().getFirst());
-      case PROCESS -> (Quoted) (in.bool() ? closure() : Quoted.of(rope(), null));
+      case PROCESS -> quoted();
       case CODE -> {
         if (!(Checker.check(in.bytes(in.remaining())) instanceof VerifiedProgram program)) {
           throw new MalformedException("a stored program's proof does not hold");
@@ -69,17 +102,12 @@ final class RecordReader {
 
   private Author author() {
     long serial = in.nat();
-    Hash id = in.hash();
+    Hash id = hash();
     Code code = next(Code.class);
-    List<Hash> signers = in.list(in.remaining(), Decoder::hash);
+    List<Hash> signers = in.list(in.remaining(), _ -> hash());
     List<String> labels = in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX));
     Growth growth = isOfRules3() ? code.profile().growth() : Growth.read(in);
     return new Author(serial, id, code, signers, optional(), labels, growth);
-  }
-
-  /** What a term's record begins with. */
-  Stack deposit() {
-    return isOfRules3() ? Stack.EMPTY : new Stack(rope());
   }
 
   Term term(RecordType type) {
@@ -93,14 +121,19 @@ final class RecordReader {
       case TASK -> task();
       case RUN -> Run.read(in, isOfRules3());
       case PUBLISHED -> new Term.Published(in.nat(), in.text(Limits.LABEL_BYTES_MAX), name());
-      case RETIRED -> new Term.Retired(in.nat(), in.hash(), in.nat(), in.nat());
+      case RETIRED -> {
+        long serial = in.nat();
+        // Rules 3 did not say whose it was, so the migration finds out.
+        yield new Term.Retired(
+            serial, hash(), isOfRules3() ? serial : in.nat(), in.nat(), in.nat());
+      }
       case REGISTERED ->
           new Term.Registered(in.nat(), in.nat(), registrant(), in.text(in.remaining()), value());
-      case SUSPECT -> new Term.Suspect(in.nat(), new References.Key(in.nat(), in.nat()));
+      case SUSPECT -> new Term.Suspect(in.nat(), new References.Key(in.nat(), in.nat(), in.nat()));
       case PLACEHOLDER ->
           new Placeholder(
               in.nat(),
-              new Placeholder.Subject(in.tag(Placeholder.Kind.values()), in.hash()),
+              new Placeholder.Subject(in.tag(Placeholder.Kind.values()), hash()),
               in.nat());
       default -> new Term.Exposed(in.nat(), run(), rope());
     };
@@ -119,37 +152,53 @@ final class RecordReader {
   private long registrant() {
     long author = in.nat();
     if (isOfRules3()) {
-      in.hash();
+      hash();
     }
     return author;
   }
 
   /** An address that may be absent, as it always is under rules 3. */
   private @Nullable Hash optional() {
-    return !isOfRules3() && in.bool() ? in.hash() : null;
+    return !isOfRules3() && in.bool() ? hash() : null;
   }
 
   private void skipKeeper() {
     in.nat();
-    in.hash();
+    hash();
   }
 
   /** Of what rules 3 booked for a deployment, only the deposit is left. It follows the serial. */
   Stack reservedDeposit() {
     skipKeeper();
-    in.hash();
-    in.hash();
+    hash();
+    hash();
     in.nat();
-    in.list(in.remaining(), Decoder::hash);
+    in.list(in.remaining(), _ -> hash());
     return new Stack(rope());
   }
 
   private <T extends Shared> T next(Class<T> type) {
-    Shared reference = references.hasNext() ? references.next() : null;
+    Shared reference = resolver.apply(reference());
     if (!type.isInstance(reference)) {
       throw new MalformedException("a record lacks a reference to " + type.getSimpleName());
     }
     return type.cast(reference);
+  }
+
+  private Hash reference() {
+    int place = isOfRules3() ? referencesUsed++ : index();
+    if (place >= references.size()) {
+      throw new MalformedException("a record lacks a reference");
+    }
+    return references.get(place);
+  }
+
+  private Hash hash() {
+    int place = isOfRules3() ? hashes.size() : in.natUpTo(hashes.size());
+    if (place == hashes.size()) {
+      hashes.add(in.hash());
+    }
+    return hashes.get(place);
   }
 
   private int index() {
@@ -177,8 +226,9 @@ final class RecordReader {
           new Task.Delivery(
               in.list(in.remaining(), _ -> in.bool() ? message() : continuation()),
               new Task.Cursor(in.nat(), in.nat(), in.nat()));
-      case PAYMENT -> new Task.Payment(new Stack(rope()), in.bool() ? in.hash() : null);
-      case CLEANUP -> new Task.Cleanup(in.nat(), new Place(in.nat(), in.nat()), rope(), rope());
+      case PAYMENT -> new Task.Payment(new Stack(rope()), optional());
+      case RELEASE -> new Task.Release(new Stack(rope()), in.bool());
+      case CLEANUP -> new Task.Cleanup();
     };
   }
 
@@ -186,9 +236,9 @@ final class RecordReader {
     return new Message(
         in.nat(),
         in.nat(),
-        in.hash(),
+        hash(),
         new Message.Sender(
-            in.nat(), in.hash(), in.hash(), index(), optional(), isOfRules3() || in.bool()),
+            in.nat(), hash(), hash(), index(), optional(), isOfRules3() || in.bool()),
         port(),
         rope(),
         new Stack(rope()),
@@ -198,7 +248,7 @@ final class RecordReader {
   private Continuation continuation() {
     long serial = in.nat();
     long run = in.nat();
-    Hash cause = in.hash();
+    Hash cause = hash();
     Author author = next(Author.class);
     Proc.Receive receive = (Proc.Receive) site(author);
     List<Port> ports = in.list(Limits.JOIN_MAX, _ -> port());
@@ -217,14 +267,14 @@ final class RecordReader {
     if (form == PortForm.FRESH) {
       return Port.ofUnforgeable(name(), arity);
     }
-    Port.Id id = new Port.Id(in.hash(), arity);
+    Port.Id id = new Port.Id(hash(), arity);
     Port.OpenShape open = form == PortForm.SYSTEM ? null : next(Port.OpenShape.class);
     return new Port(id, form == PortForm.ANCHORED ? name() : null, open);
   }
 
   private Name name() {
     Author owner = next(Author.class);
-    return new Name(in.hash(), in.nat(), in.nat(), owner, owner.code().type(index()), in.bool());
+    return new Name(hash(), in.nat(), in.nat(), owner, owner.code().type(index()), in.bool());
   }
 
   private Value value() {
@@ -235,22 +285,29 @@ final class RecordReader {
       case INT -> new Value.Int(in.signed());
       case TEXT -> text();
       case URI -> new Value.Uri(text());
-      case BLOB -> in.bool() ? next(Value.Blob.class) : new Value.Blob(in.bytes(in.remaining()));
+      case BLOB ->
+          isOfRules3() && in.bool()
+              ? next(Value.Blob.class)
+              : new Value.Blob(in.bytes(in.remaining()));
       case LIST, TUPLE, SET, SEND, PERSISTENT_SEND -> new Value.Items(kind, rope());
       case MAP -> new Value.MapOf(rope(), rope());
       case NAME -> name();
-      case SYSTEM_NAME -> new SystemName(in.hash());
+      case SYSTEM_NAME -> new SystemName(hash());
       case BUNDLE -> new Bundle(value(), in.bool(), in.bool());
-      case PROCESS -> next(Quoted.class);
-      case OPAQUE -> new Quoted.Opaque(in.hash(), index(), index(), rope());
+      case PROCESS -> isOfRules3() ? next(Quoted.class) : quoted();
+      case OPAQUE -> new Quoted.Opaque(hash(), index(), index(), rope());
       case STACK -> new Stack(rope());
       case TOKENS -> {
-        Hash source = in.hash();
-        Hash home = in.hash();
+        Hash source = hash();
+        Hash home = hash();
         yield new Stack.Tokens(
             source, home, Objects.requireNonNullElse(optional(), home), in.nat());
       }
     };
+  }
+
+  private Quoted quoted() {
+    return (Quoted) (in.bool() ? closure() : Quoted.of(rope(), null));
   }
 
   private Value closure() {
@@ -259,14 +316,24 @@ final class RecordReader {
   }
 
   private Value.Text text() {
-    return in.bool() ? next(Value.Text.class) : new Value.Text(in.text(in.remaining()));
+    return isOfRules3() && in.bool()
+        ? next(Value.Text.class)
+        : new Value.Text(in.text(in.remaining()));
   }
 
   private Rope rope() {
-    return switch (in.tag(RopeForm.values())) {
+    return switch (in.tag(ROPE_FORMS)) {
       case LEAF -> Rope.of(in.list(Rope.LEAF_ITEMS_MAX, _ -> value()));
       case BRANCH -> new Rope.Branch(rope(), rope());
-      case REFERENCE -> next(Rope.class);
+      case REFERENCE -> isOfRules3() ? next(Rope.class) : storedNode(reference(), resolver);
     };
+  }
+
+  /** It keeps hold of the resolver alone, and not of this reader's bytes. */
+  private Rope storedNode(Hash key, Function<Hash, Shared> source) {
+    var outline = new Rope.Branch.Outline(index(), index(), in.nat(), in.nat(), in.nat());
+    Rope node = new Rope.Branch(outline, () -> (Rope.Branch) source.apply(key));
+    node.rememberRecordHash(key);
+    return node;
   }
 }

@@ -1,15 +1,15 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Node;
-import tollgate.machine.state.References.Rights;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Code;
@@ -21,16 +21,19 @@ import tollgate.machine.value.Stack;
 import tollgate.machine.value.SystemName;
 import tollgate.machine.value.Value;
 
-/** Writes the body of one record at a time, for {@link RecordReader} to read. */
+/**
+ * Writes one record, for {@link RecordReader} to read. A hash that recurs in it is written once.
+ */
 final class RecordWriter {
-  /**
-   * A record before the hashes of what it refers to are known.
-   *
-   * @param names the fresh names in its own body
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Draft(
-      RecordType type, byte[] body, List<Shared> references, Map<References.Key, Rights> names) {}
+  /** A stack's node with more runs is a record of its own. All other values are in their terms. */
+  static final int INLINE_RUNS_MAX = 32;
+
+  /** What a page's entry holds. */
+  enum EntryForm {
+    NUMBER,
+    TERM,
+    HELD
+  }
 
   /** How a rope's node is written. */
   enum RopeForm {
@@ -47,7 +50,8 @@ final class RecordWriter {
     ARRIVING_CONTINUATION,
     DELIVERY,
     PAYMENT,
-    CLEANUP
+    CLEANUP,
+    RELEASE
   }
 
   enum PortForm {
@@ -57,89 +61,144 @@ final class RecordWriter {
     ANCHORED
   }
 
-  private final Encoder out = new Encoder();
-  private List<Shared> references = new ArrayList<>();
-  private final Map<References.Key, Rights> names = new TreeMap<>();
+  private final Encoder out = new Encoder(1024);
+  private final SharedRecords shared;
+  private final Map<Hash, Shared> references = new LinkedHashMap<>(4);
+  private final Map<Hash, Integer> referencePlaces = new HashMap<>(4);
+  private final Map<Hash, Integer> hashPlaces = new LinkedHashMap<>();
 
-  Draft write(Shared shared) {
-    return switch (shared) {
-      case Rope rope -> draft(RecordType.ROPE, node(rope));
-      case Value.Text text -> draft(RecordType.TEXT, out.text(text.value()));
-      case Value.Blob blob -> draft(RecordType.BLOB, out.bytes(blob.array()));
-      case Quoted process -> draft(RecordType.PROCESS, quoted(process));
-      case Code code -> draft(RecordType.CODE, out.bytes(code.program().bytes()));
+  RecordWriter(SharedRecords shared) {
+    this.shared = shared;
+  }
+
+  /** What the record refers to, by key and in order. */
+  Map<Hash, Shared> references() {
+    return references;
+  }
+
+  /** The addresses and ids in the record. */
+  Collection<Hash> hashes() {
+    return hashPlaces.keySet();
+  }
+
+  byte[] write(Page page) {
+    out.bool(page.isLeaf).nat(page.size());
+    TableKey before = TableKey.FIRST;
+    for (int at = 0; at < page.size(); at++) {
+      page.keys.get(at).write(out, before);
+      before = page.keys.get(at);
+      switch (page.values.get(at)) {
+        case Stored stored -> write(stored);
+        case Held.Entry held -> held.write(out.tag(EntryForm.HELD));
+        case Object number -> out.tag(EntryForm.NUMBER).signed((Long) number);
+      }
+    }
+    return record(RecordType.PAGE);
+  }
+
+  byte[] write(Shared value) {
+    switch (value) {
+      case Rope runs -> {
+        node(runs, true);
+        return record(RecordType.ROPE);
+      }
+      case Code code -> {
+        out.bytes(code.program().bytes());
+        return record(RecordType.CODE);
+      }
       case Author author -> {
-        refer(author.code()).nat(author.serial()).hash(author.id());
-        out.list(author.signers(), (signer, _) -> out.hash(signer));
+        out.nat(author.serial());
+        hash(author.id());
+        refer(author.code()).list(author.signers(), (signer, _) -> hash(signer));
         out.list(author.labels(), (label, _) -> out.text(label));
         author.growth().write(out);
-        yield draft(RecordType.AUTHOR, optional(author.company()));
+        optional(author.company());
+        return record(RecordType.AUTHOR);
       }
       default -> {
-        ChannelType.of(((Port.OpenShape) shared).shape()).write(out);
-        yield draft(RecordType.SHAPE, out);
+        ChannelType.of(((Port.OpenShape) value).shape()).write(out);
+        return record(RecordType.SHAPE);
       }
-    };
+    }
   }
 
-  Draft write(Term term, Stack deposit) {
-    rope(deposit.runs());
-    return switch (term) {
-      case Message message -> draft(RecordType.MESSAGE, message(message));
-      case Continuation parked -> draft(RecordType.CONTINUATION, continuation(parked));
-      case Term.Timer timer -> draft(RecordType.TIMER, message(timer.message()).nat(timer.dueMs()));
+  private void write(Stored stored) {
+    out.tag(EntryForm.TERM).bool(stored.deposit != null);
+    if (stored.deposit != null) {
+      stack(stored.deposit);
+    }
+    switch (stored.term) {
+      case Message message -> {
+        out.tag(RecordType.MESSAGE);
+        message(message);
+      }
+      case Continuation parked -> {
+        out.tag(RecordType.CONTINUATION);
+        continuation(parked);
+      }
+      case Term.Timer timer -> {
+        out.tag(RecordType.TIMER);
+        message(timer.message()).nat(timer.dueMs());
+      }
       case Task task -> {
-        out.nat(task.serial())
-            .nat(task.run())
-            .nat(task.author())
-            .nat(task.call())
-            .bool(task.isUnderWay());
-        yield draft(RecordType.TASK, work(task.work()));
+        out.tag(RecordType.TASK).nat(task.serial()).nat(task.run()).nat(task.author());
+        out.nat(task.call()).bool(task.isUnderWay());
+        work(task.work());
       }
-      case Run run -> {
-        run.write(out);
-        yield draft(RecordType.RUN, out);
-      }
+      case Run run -> run.write(out.tag(RecordType.RUN));
       case Term.Published published -> {
-        out.nat(published.serial()).text(published.label());
-        yield draft(RecordType.PUBLISHED, name(published.name(), Rights.SEND));
+        out.tag(RecordType.PUBLISHED).nat(published.serial()).text(published.label());
+        name(published.name());
       }
       case Term.Retired retired -> {
-        out.nat(retired.serial()).hash(retired.deployment()).nat(retired.byRun());
-        yield draft(RecordType.RETIRED, out.nat(retired.untilMs()));
+        out.tag(RecordType.RETIRED).nat(retired.serial());
+        hash(retired.deployment())
+            .nat(retired.author())
+            .nat(retired.byRun())
+            .nat(retired.untilMs());
       }
       case Term.Registered entry -> {
-        out.nat(entry.serial()).nat(entry.run()).nat(entry.registrant()).text(entry.uri());
-        yield draft(RecordType.REGISTERED, value(entry.value()));
+        out.tag(RecordType.REGISTERED).nat(entry.serial()).nat(entry.run());
+        out.nat(entry.registrant()).text(entry.uri());
+        value(entry.value());
       }
       case Term.Placeholder it -> {
-        out.nat(it.serial()).tag(it.subject().kind()).hash(it.subject().id());
-        yield draft(RecordType.PLACEHOLDER, out.nat(it.units()));
+        out.tag(RecordType.PLACEHOLDER).nat(it.serial()).tag(it.subject().kind());
+        hash(it.subject().id()).nat(it.units());
       }
       case Term.Suspect(long serial, References.Key name) ->
-          draft(RecordType.SUSPECT, out.nat(serial).nat(name.run()).nat(name.index()));
+          out.tag(RecordType.SUSPECT)
+              .nat(serial)
+              .nat(name.owner())
+              .nat(name.run())
+              .nat(name.index());
       case Term.Exposed exposed -> {
-        out.nat(exposed.serial()).nat(exposed.run());
-        yield draft(RecordType.EXPOSED, rope(exposed.values()));
+        out.tag(RecordType.EXPOSED).nat(exposed.serial()).nat(exposed.run());
+        rope(exposed.values());
       }
-    };
+    }
   }
 
-  private Draft draft(RecordType type, Encoder body) {
-    Draft draft = new Draft(type, body.toArray(), references, Map.copyOf(names));
-    names.clear();
-    references = new ArrayList<>();
-    out.reset();
-    return draft;
+  private byte[] record(RecordType type) {
+    return type.frame(List.copyOf(references.keySet()), out.toArray());
   }
 
-  private Encoder refer(Shared shared) {
-    references.add(shared);
-    return out;
+  private Encoder refer(Shared value) {
+    Hash key = shared.keyOf(value);
+    references.putIfAbsent(key, value);
+    return out.nat(referencePlaces.computeIfAbsent(key, _ -> references.size() - 1));
+  }
+
+  /** Its place among the hashes so far, and then the hash itself if it is the next. */
+  private Encoder hash(Hash hash) {
+    int next = hashPlaces.size();
+    Integer known = hashPlaces.putIfAbsent(hash, next);
+    return known != null ? out.nat(known) : out.nat(next).hash(hash);
   }
 
   private Encoder optional(@Nullable Hash address) {
-    return address == null ? out.bool(false) : out.bool(true).hash(address);
+    out.bool(address != null);
+    return address == null ? out : hash(address);
   }
 
   private Encoder work(Task.Work work) {
@@ -148,7 +207,7 @@ final class RecordWriter {
         out.tag(WorkForm.START);
         site(start.author(), start.site());
         rope(start.frame());
-        yield rope(start.hand().runs()).nat(start.entrySteps());
+        yield stack(start.hand()).nat(start.entrySteps());
       }
       case Task.Firing firing -> {
         out.tag(WorkForm.FIRING);
@@ -160,15 +219,14 @@ final class RecordWriter {
       }
       case Task.Payment payment -> {
         out.tag(WorkForm.PAYMENT);
-        rope(payment.stack().runs()).bool(payment.purse() != null);
-        yield payment.purse() == null ? out : out.hash(payment.purse());
+        stack(payment.stack());
+        yield optional(payment.purse());
       }
-      case Task.Cleanup cleanup -> {
-        out.tag(WorkForm.CLEANUP).nat(cleanup.publicAfter());
-        out.nat(cleanup.after().key()).nat(cleanup.after().serial());
-        rope(cleanup.escaped());
-        yield rope(cleanup.unvisited());
+      case Task.Release release -> {
+        out.tag(WorkForm.RELEASE);
+        yield stack(release.stack()).bool(release.isSpent());
       }
+      case Task.Cleanup _ -> out.tag(WorkForm.CLEANUP);
     };
   }
 
@@ -179,19 +237,22 @@ final class RecordWriter {
 
   private Encoder message(Message message) {
     Message.Sender sender = message.sender();
-    out.nat(message.serial()).nat(message.run()).hash(message.cause());
-    out.nat(sender.author()).hash(sender.deployer()).hash(sender.program()).nat(sender.at());
+    out.nat(message.serial()).nat(message.run());
+    hash(message.cause()).nat(sender.author());
+    hash(sender.deployer());
+    hash(sender.program()).nat(sender.at());
     optional(sender.company()).bool(sender.isMeant());
     port(message.port());
-    node(message.values());
-    return rope(message.fuel().runs()).bool(message.persistent());
+    rope(message.values());
+    return stack(message.fuel()).bool(message.persistent());
   }
 
   private Encoder continuation(Continuation parked) {
-    out.nat(parked.serial()).nat(parked.run()).hash(parked.cause());
+    out.nat(parked.serial()).nat(parked.run());
+    hash(parked.cause());
     site(parked.author(), parked.receive()).list(parked.ports(), (port, _) -> port(port));
-    node(parked.values());
-    return rope(parked.fuel().runs()).nat(parked.deadlineMs());
+    rope(parked.values());
+    return stack(parked.fuel()).nat(parked.deadlineMs());
   }
 
   private Encoder site(Author author, Node site) {
@@ -202,29 +263,23 @@ final class RecordWriter {
     Name anchor = port.anchor();
     out.nat(port.id().arity());
     if (port.open() != null) {
-      refer(port.open()).tag(anchor == null ? PortForm.OPEN : PortForm.ANCHORED);
-      out.hash(port.id().name());
+      out.tag(anchor == null ? PortForm.OPEN : PortForm.ANCHORED);
+      hash(port.id().name());
+      refer(port.open());
     } else if (anchor == null) {
-      out.tag(PortForm.SYSTEM).hash(port.id().name());
+      out.tag(PortForm.SYSTEM);
+      hash(port.id().name());
     } else {
       out.tag(PortForm.FRESH);
     }
     if (anchor != null) {
-      name(anchor, Rights.BOTH);
+      name(anchor);
     }
   }
 
-  private Encoder inside(Bundle bundle) {
-    if (bundle.inside() instanceof Name name) {
-      out.tag(name.kind());
-      return name(name, Rights.of(bundle));
-    }
-    return value(bundle.inside());
-  }
-
-  private Encoder name(Name name, Rights rights) {
-    names.merge(References.Key.of(name), rights, Rights::and);
-    refer(name.owner()).hash(name.origin()).nat(name.run()).nat(name.index());
+  private Encoder name(Name name) {
+    refer(name.owner());
+    hash(name.origin()).nat(name.run()).nat(name.index());
     return out.nat(name.owner().code().indexOfType(name.type())).bool(name.published());
   }
 
@@ -234,25 +289,26 @@ final class RecordWriter {
       case Value.Nil _ -> out;
       case Value.Bool bool -> out.bool(bool.value());
       case Value.Int number -> out.signed(number.value());
-      case Value.Text text -> text(text);
-      case Value.Uri uri -> text(uri.text());
-      case Value.Blob blob -> isLarge(blob) ? refer(blob) : out.bytes(blob.array());
+      case Value.Text text -> out.text(text.value());
+      case Value.Uri uri -> out.text(uri.text().value());
+      case Value.Blob blob -> out.bytes(blob.array());
       case Value.Items list -> rope(list.items());
       case Value.MapOf map -> {
         rope(map.keys());
         yield rope(map.values());
       }
-      case Name name -> name(name, Rights.BOTH);
-      case SystemName name -> out.hash(name.id());
-      case Bundle bundle -> inside(bundle).bool(bundle.maySend()).bool(bundle.mayReceive());
-      case Quoted process -> refer(process);
+      case Name name -> name(name);
+      case SystemName name -> hash(name.id());
+      case Bundle bundle -> value(bundle.inside()).bool(bundle.maySend()).bool(bundle.mayReceive());
+      case Quoted process -> quoted(process);
       case Quoted.Opaque code -> {
-        out.hash(code.program()).nat(code.quote()).nat(code.ordinal());
+        hash(code.program()).nat(code.quote()).nat(code.ordinal());
         yield rope(code.captures());
       }
-      case Stack stack -> rope(stack.runs());
+      case Stack stack -> stack(stack);
       case Stack.Tokens run -> {
-        out.hash(run.source()).hash(run.home());
+        hash(run.source());
+        hash(run.home());
         yield optional(run.owner().equals(run.home()) ? null : run.owner()).nat(run.count());
       }
     };
@@ -269,32 +325,33 @@ final class RecordWriter {
     return rope(closure.captures());
   }
 
-  private Encoder text(Value.Text text) {
-    return isLarge(text) ? refer(text) : out.text(text.value());
-  }
-
-  /** Whether a text or blob gets a record of its own. It writes the answer too. */
-  private boolean isLarge(Value value) {
-    boolean isLarge = value.bytes() > Shared.INLINE_BYTES_MAX;
-    out.bool(isLarge);
-    return isLarge;
-  }
-
   private Encoder rope(Rope rope) {
-    return rope.bytes() > Shared.INLINE_BYTES_MAX
-        ? refer(rope).tag(RopeForm.REFERENCE)
-        : node(rope);
+    return node(rope, false);
   }
 
-  /** The top node of a rope, whatever it weighs. */
-  private Encoder node(Rope rope) {
+  private Encoder stack(Stack stack) {
+    return side(stack.runs(), true);
+  }
+
+  private Encoder side(Rope rope, boolean isStack) {
+    if (!isStack || rope.size() <= INLINE_RUNS_MAX) {
+      return node(rope, isStack);
+    }
+    out.tag(RopeForm.REFERENCE);
+    refer(rope).nat(rope.size()).nat(rope.height());
+    return out.nat(rope.bytes()).nat(rope.footprint()).nat(rope.tokens());
+  }
+
+  private Encoder node(Rope rope, boolean isStack) {
     if (rope instanceof Rope.Branch branch) {
       out.tag(RopeForm.BRANCH);
-      rope(branch.left());
-      return rope(branch.right());
+      side(branch.left(), isStack);
+      return side(branch.right(), isStack);
     }
     out.tag(RopeForm.LEAF).nat(rope.size());
-    rope.forEach(this::value);
+    for (int i = 0; i < rope.size(); i++) {
+      value(rope.get(i));
+    }
     return out;
   }
 }

@@ -1,171 +1,97 @@
 package tollgate.machine.state;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.machine.state.References.Rights;
-import tollgate.machine.value.Author;
-import tollgate.machine.value.Shared;
+import tollgate.codec.MalformedException;
 
-/**
- * Turns added and removed terms into changed records. It counts the references to each shared
- * record, so only the nodes that are new get encoded, and only those that no one holds get removed.
- */
+/** The records as a cut has left them so far, and their keys. */
 final class Records {
-  private static final int TERM_KEY_TAG = 0xFF;
-  private static final Hash[] NO_REFERENCES = {};
+  /** What a key is for. Constants may only be appended, since their order is in the keys. */
+  enum Family {
+    COUNTERS,
+    TABLE,
+    PAGE,
+    AUTHOR,
+    STACK,
+    CODE,
+    SHAPE,
+    HOLDERS,
+    OPEN_NAME,
+    LABEL,
+    URI,
+    PURSE,
+    RETIRED;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record StoredTerm(Term term, Hash[] references, Map<References.Key, Rights> names) {}
+    /** No digest has so many zero bits, and the store hashes every key again. */
+    Hash key(long number) {
+      return new Hash(0, ordinal(), 0, number);
+    }
 
-  private static final class StoredShared {
-    final Hash[] references;
-    final Map<References.Key, Rights> names;
-    final @Nullable Hash deployment;
-    int holders;
+    Hash key(Hash id) {
+      return encoder().hash(id).digest();
+    }
 
-    StoredShared(Hash[] references, @Nullable Hash deployment, Map<References.Key, Rights> names) {
-      this.names = names;
-      this.deployment = deployment;
-      this.references = references;
+    /** Begins the bytes whose digest is a key. */
+    Encoder encoder() {
+      return new Encoder(2 * Hash.BYTES).tag(this);
+    }
+
+    boolean hasNumbered(Hash key) {
+      return key.w0() == 0 && key.w1() == ordinal() && key.w2() == 0;
     }
   }
 
-  /** A record whose references are being stored first. */
-  private static final class Pending {
-    final @Nullable Shared source;
-    final RecordWriter.Draft draft;
-    final Hash[] references;
-    int done;
+  private final RecordSource source;
+  private Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
+  private Set<Hash> created = new HashSet<>();
 
-    Pending(@Nullable Shared source, RecordWriter.Draft draft) {
-      this.source = source;
-      this.draft = draft;
-      this.references =
-          draft.references().isEmpty() ? NO_REFERENCES : new Hash[draft.references().size()];
+  Records(RecordSource source) {
+    this.source = source;
+  }
+
+  byte @Nullable [] get(Hash key) {
+    return changes.containsKey(key) ? changes.get(key) : source.get(key);
+  }
+
+  /** A record that another refers to. */
+  byte[] require(Hash key) {
+    byte[] bytes = get(key);
+    if (bytes == null) {
+      throw new MalformedException("record " + key + " is missing");
     }
+    return bytes;
+  }
 
-    byte[] bytes() {
-      return draft.type().frame(references, draft.body());
+  Iterable<byte[]> all() {
+    return source.all();
+  }
+
+  void put(Hash key, byte[] bytes, boolean isNew) {
+    if (isNew && !changes.containsKey(key)) {
+      created.add(key);
     }
+    changes.put(key, bytes);
   }
 
-  private final SerialMap<StoredTerm> terms = new SerialMap<>();
-  private final Map<Hash, StoredShared> shared = new HashMap<>();
-  private final RecordWriter writer = new RecordWriter();
-  private final List<Hash> releasedAuthors = new ArrayList<>();
-  private final References mentions;
-
-  Records(References mentions) {
-    this.mentions = mentions;
-  }
-
-  /** No record starts with the tag, so this is never the key of a shared record. */
-  static Hash keyOf(long serial) {
-    return new Encoder(16).u8(TERM_KEY_TAG).nat(serial).digest();
-  }
-
-  Collection<Term> terms() {
-    return terms.values().stream().map(StoredTerm::term).toList();
-  }
-
-  boolean isStored(Author author) {
-    return author.recordHash() != null && shared.containsKey(author.recordHash());
-  }
-
-  List<Hash> takeReleasedAuthors() {
-    List<Hash> deployments = List.copyOf(releasedAuthors);
-    releasedAuthors.clear();
-    return deployments;
-  }
-
-  Map<Hash, byte @Nullable []> apply(
-      Collection<Term> added, Collection<Long> removedSerials, Storage storage) {
-    Map<Hash, byte @Nullable []> changes =
-        LinkedHashMap.newLinkedHashMap(2 * (added.size() + removedSerials.size()));
-    ArrayDeque<Hash[]> released = new ArrayDeque<>();
-    // Two loops, so that the cache misses of the first need not wait for the hashing.
-    for (Long serial : removedSerials) {
-      StoredTerm old = Objects.requireNonNull(terms.remove(serial), "a term was removed twice");
-      released.add(old.references());
-      mentions.remove(old.term(), old.names());
-    }
-    removedSerials.forEach(serial -> changes.put(keyOf(serial), null));
-    for (Term term : added) {
-      Pending record = new Pending(null, writer.write(term, storage.depositOf(term)));
-      storeReferences(record, changes);
-      terms.put(term.serial(), new StoredTerm(term, record.references, record.draft.names()));
-      mentions.add(term, record.draft.names());
-      changes.put(keyOf(term.serial()), record.bytes());
-    }
-    // Releasing comes last, so that what only changed hands is not removed and written again.
-    while (!released.isEmpty()) {
-      for (Hash reference : released.poll()) {
-        StoredShared stored = stored(reference);
-        if (--stored.holders == 0) {
-          shared.remove(reference);
-          changes.put(reference, null);
-          released.add(stored.references);
-          if (stored.deployment != null) {
-            releasedAuthors.add(stored.deployment);
-          }
-          mentions.remove(null, stored.names);
-        }
-      }
-    }
-    return changes;
-  }
-
-  /** Stores all that a record refers to, depth first and off the JVM's stack. */
-  private void storeReferences(Pending root, Map<Hash, byte @Nullable []> changes) {
-    List<Pending> path = new ArrayList<>(List.of(root));
-    while (!path.isEmpty()) {
-      Pending top = path.getLast();
-      if (top.done < top.references.length) {
-        Shared next = top.draft.references().get(top.done);
-        Hash known = next.recordHash();
-        if (known != null && shared.containsKey(known)) {
-          top.references[top.done++] = known;
-        } else {
-          path.add(new Pending(next, writer.write(next)));
-        }
-        continue;
-      }
-      path.removeLast();
-      if (top.source == null || isNewlyStored(top.source, top, changes)) {
-        for (Hash reference : top.references) {
-          stored(reference).holders++;
-        }
-      }
+  /** One that comes and goes within a cut is no change. */
+  void remove(Hash key) {
+    if (created.remove(key)) {
+      changes.remove(key);
+    } else {
+      changes.put(key, null);
     }
   }
 
-  private boolean isNewlyStored(
-      Shared source, Pending record, Map<Hash, byte @Nullable []> changes) {
-    byte[] bytes = record.bytes();
-    Hash hash = Hash.of(bytes);
-    source.rememberRecordHash(hash);
-    Hash deployment = source instanceof Author author ? author.id() : null;
-    boolean isNew =
-        shared.putIfAbsent(
-                hash, new StoredShared(record.references, deployment, record.draft.names()))
-            == null;
-    if (isNew) {
-      mentions.add(null, record.draft.names());
-      changes.put(hash, bytes);
-    }
-    return isNew;
-  }
-
-  private StoredShared stored(Hash hash) {
-    return Objects.requireNonNull(shared.get(hash), "a record refers to one that is not stored");
+  /** The records to write and, as null, those to remove. */
+  Map<Hash, byte @Nullable []> takeChanges() {
+    Map<Hash, byte @Nullable []> taken = changes;
+    changes = new LinkedHashMap<>();
+    created = new HashSet<>();
+    return taken;
   }
 }

@@ -1,26 +1,22 @@
 package tollgate.machine.state;
 
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedCollection;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 
-/**
- * The index of the committed records that mention each fresh name. It is filled from the names that
- * are met as a record is written, so it costs no walk of its own.
- */
+/** The index of the terms that mention each fresh name. It is in the table of the name's owner. */
 public final class References {
-  /** What tells fresh names apart. */
-  public record Key(long run, long index) implements Comparable<Key> {
+  /** What tells fresh names apart, and says whose they are. */
+  public record Key(long owner, long run, long index) implements Comparable<Key> {
     public static Key of(Name name) {
-      return new Key(name.run(), name.index());
+      return new Key(name.owner().serial(), name.run(), name.index());
     }
 
     @Override
@@ -29,7 +25,7 @@ public final class References {
     }
   }
 
-  /** What a record could do with a name: a bundle takes rights away. */
+  /** What a term could do with a name: a bundle takes rights away. */
   public enum Rights {
     SEND,
     RECEIVE,
@@ -51,81 +47,105 @@ public final class References {
 
   public record Mention(Term term, Rights rights) {}
 
-  private static final class Uses {
-    final TreeMap<Long, Mention> terms = new TreeMap<>();
-    int sharedRecords;
-  }
+  private static final Rights[] RIGHTS = Rights.values();
+  private static final int RIGHTS_BITS = 2;
+  private static final int NAME_TICKS = 16;
 
-  private final Map<Key, Uses> uses = new HashMap<>();
-  private final TreeMap<Long, Term.Suspect> suspectsByAge = new TreeMap<>();
-  private final Map<Key, Term.Suspect> suspects = new HashMap<>();
+  private final Pager pager;
+  private final Terms terms;
+  private final Tally tally;
   private SortedSet<Key> changed = new TreeSet<>();
 
-  References() {}
-
-  /** The terms that hold a name or wait on it, oldest first. */
-  public SequencedCollection<Mention> termsWith(Key name) {
-    Uses found = uses.get(name);
-    return found == null ? List.of() : found.terms.sequencedValues();
+  References(Pager pager, Terms terms, Tally tally) {
+    this.pager = pager;
+    this.terms = terms;
+    this.tally = tally;
   }
 
-  /** Whether a quote or a large collection holds a name. Who holds those is not indexed. */
-  public boolean isInSharedRecord(Key name) {
-    Uses found = uses.get(name);
-    return found != null && found.sharedRecords > 0;
+  /** The terms that hold a name or wait on it, oldest first. They may be removed meanwhile. */
+  public Iterator<Mention> termsWith(Key name) {
+    return mentions(null, name);
   }
 
-  /** The names whose records have changed since this was last asked, and that terms still have. */
+  /** The same, after the newest, which so comes twice. Both ends of a long line are then tried. */
+  public Iterator<Mention> termsWithNewestFirst(Key name) {
+    return mentions(newestEntry(name), name);
+  }
+
+  private Iterator<Mention> mentions(Table.@Nullable Entry lead, Key name) {
+    Iterator<Table.Entry> entries = pager.table(name.owner()).from(keyOf(name, 0), 2);
+    return new Iterator<>() {
+      private Table.@Nullable Entry first = lead;
+
+      @Override
+      public boolean hasNext() {
+        return entries.hasNext();
+      }
+
+      @Override
+      public Mention next() {
+        Table.Entry next = first != null ? first : entries.next();
+        first = null;
+        return mentionOf(next);
+      }
+    };
+  }
+
+  public @Nullable Term newestWith(Key name) {
+    Table.Entry last = newestEntry(name);
+    return last == null ? null : mentionOf(last).term();
+  }
+
+  /** The names whose terms have changed since this was last asked, and that terms still have. */
   public List<Key> takeChanged() {
-    List<Key> names = changed.stream().filter(name -> !termsWith(name).isEmpty()).toList();
-    changed = new TreeSet<>();
+    List<Key> names = changed.stream().filter(name -> termsWith(name).hasNext()).toList();
+    forgetChanges();
     return names;
   }
 
   public Term.@Nullable Suspect oldestSuspect() {
-    return suspectsByAge.isEmpty() ? null : suspectsByAge.firstEntry().getValue();
+    Table.Entry oldest = pager.table(Pager.SUSPECTS).first(Part.KEPT.first(), 0);
+    return oldest == null ? null : (Term.Suspect) ((Stored) oldest.value()).term;
   }
 
   public boolean isSuspect(Key name) {
-    return suspects.containsKey(name);
+    return pager.table(name.owner()).get(Part.SUSPECT.at(name.run(), name.index())) != null;
   }
 
-  void add(Term.Suspect suspect) {
-    suspectsByAge.put(suspect.serial(), suspect);
-    suspects.put(suspect.name(), suspect);
+  void forgetChanges() {
+    changed = new TreeSet<>();
   }
 
-  void remove(Term.Suspect suspect) {
-    suspectsByAge.remove(suspect.serial());
-    suspects.remove(suspect.name());
+  void fileSuspect(Term.Suspect suspect, boolean isAdded) {
+    Key name = suspect.name();
+    pager.table(name.owner()).file(Part.SUSPECT.at(name.run(), name.index()), 0, isAdded);
   }
 
-  /** Notes a new record: a term's, or with none a shared one. */
-  void add(@Nullable Term term, Map<Key, Rights> names) {
-    for (Map.Entry<Key, Rights> mentioned : names.entrySet()) {
-      Key name = mentioned.getKey();
-      Uses found = uses.computeIfAbsent(name, _ -> new Uses());
-      if (term == null) {
-        found.sharedRecords++;
-      } else {
-        found.terms.put(term.serial(), new Mention(term, mentioned.getValue()));
-        changed.add(name);
-      }
-    }
+  void file(Term term, boolean isAdded) {
+    Map<Key, Rights> names = new TreeMap<>();
+    long ticks =
+        Names.forEach(term, 1, (name, rights) -> names.merge(Key.of(name), rights, Rights::and));
+    tally.ticks += ticks + (long) NAME_TICKS * names.size();
+    long home = Terms.homeOf(term) << RIGHTS_BITS;
+    names.forEach(
+        (name, rights) -> {
+          pager
+              .table(name.owner())
+              .file(keyOf(name, term.serial()), home | rights.ordinal(), isAdded);
+          changed.add(name);
+        });
   }
 
-  void remove(@Nullable Term term, Map<Key, Rights> names) {
-    for (Key name : names.keySet()) {
-      Uses found = Objects.requireNonNull(uses.get(name), "a record was removed twice");
-      if (term == null) {
-        found.sharedRecords--;
-      } else {
-        found.terms.remove(term.serial());
-      }
-      if (found.sharedRecords == 0 && found.terms.isEmpty()) {
-        uses.remove(name);
-      }
-      changed.add(name);
-    }
+  private Table.@Nullable Entry newestEntry(Key name) {
+    return pager.table(name.owner()).last(keyOf(name, Long.MAX_VALUE), 2);
+  }
+
+  private Mention mentionOf(Table.Entry entry) {
+    Rights rights = RIGHTS[(int) entry.number() & ((1 << RIGHTS_BITS) - 1)];
+    return new Mention(terms.find(entry.number() >> RIGHTS_BITS, entry.key().c()), rights);
+  }
+
+  private static TableKey keyOf(Key name, long serial) {
+    return Part.MENTION.at(name.run(), name.index(), serial, 0);
   }
 }

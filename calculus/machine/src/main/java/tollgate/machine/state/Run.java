@@ -1,24 +1,18 @@
 package tollgate.machine.state;
 
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.machine.value.Name;
+import tollgate.machine.value.Stack;
 
 /**
  * All that follows from accepting a deployment, or from one of its timers, until no task is left.
  * It is the only term that changes, and is stored only if it outlasts a cut.
  */
 public final class Run implements Term {
-  /** The key under which it files those of its terms that others can wake or read. */
-  public static final long PUBLIC = 0;
-
   /** Its claim on the scheduler. It passes through these in order, and may skip some. */
   public enum Standing {
     /** It has yet to get a whole slice. Every later timer waits for it. */
@@ -40,6 +34,7 @@ public final class Run implements Term {
   /** How far the search for its garbage has come. */
   public enum Stage {
     OPEN,
+    MARKING,
     MARKED,
     SWEPT
   }
@@ -59,9 +54,10 @@ public final class Run implements Term {
   private long usedTicks;
   private long waitedTicks;
 
-  // Derived from the other terms.
-  final NavigableMap<Long, Task> tasks = new TreeMap<>();
-  private final NavigableMap<Place, Term> terms = new TreeMap<>();
+  // The state keeps these up.
+  long tasks;
+  Stack deposit = Stack.EMPTY;
+  boolean isStored;
 
   private Run(long serial, Hash deployment, long height, long timeMs, Hash payer, long rank) {
     this.serial = serial;
@@ -113,6 +109,7 @@ public final class Run implements Term {
       run.turn = in.nat();
       run.usedTicks = in.nat();
       run.waitedTicks = in.nat();
+      run.tasks = in.nat();
     }
     return run;
   }
@@ -125,7 +122,7 @@ public final class Run implements Term {
       out.hash(payer).nat(timeOf(rank));
     }
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
-    out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks);
+    out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
   }
 
   @Override
@@ -230,50 +227,10 @@ public final class Run implements Term {
   }
 
   public boolean hasTasks() {
-    return !tasks.isEmpty();
+    return tasks > 0;
   }
 
-  public Task oldestTask() {
-    return tasks.firstEntry().getValue();
-  }
-
-  /** Whether anything that it made is still in the state, tasks aside. */
-  public boolean hasTerms() {
-    return !terms.isEmpty();
-  }
-
-  /** The next of those. The {@link #PUBLIC} ones come first, and then those of each new name. */
-  public Map.@Nullable Entry<Place, Term> termAfter(Place place) {
-    return terms.higherEntry(place);
-  }
-
-  void file(Term term, boolean isAdded) {
-    boolean isPrivate = isPrivate(term);
-    for (int i = 0; i < (isPrivate ? term.ports().size() : 1); i++) {
-      Name anchor = isPrivate ? term.ports().get(i).anchor() : null;
-      Place place = new Place(anchor == null ? PUBLIC : keyOf(anchor), term.serial());
-      if (isAdded) {
-        terms.put(place, term);
-      } else {
-        terms.remove(place);
-      }
-    }
-  }
-
-  public static long keyOf(Name name) {
-    return name.index() + 1;
-  }
-
-  /** Whether only someone who knows one of the run's names can wake a term. */
-  private boolean isPrivate(Term term) {
-    if (!(term instanceof Message) && !(term instanceof Continuation c && !c.hasDeadline())) {
-      return false;
-    }
-    for (Port port : term.ports()) {
-      if (port.anchor() == null || port.anchor().run() != serial) {
-        return false;
-      }
-    }
-    return true;
+  public long tasks() {
+    return tasks;
   }
 }

@@ -1,61 +1,73 @@
 package tollgate.machine.state;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Code;
+import tollgate.machine.value.Fault;
 import tollgate.machine.value.Stack;
 
-/** The terms and their indexes, and how they differ from the last commit. */
+/**
+ * The terms and their indexes. It may be read at any time, and changed between {@link #begin} and
+ * either {@link #finish} or {@link #undo}.
+ */
 public final class State {
-  private static final int FLEETING_MAX = 8;
+  private static final Hash COUNTERS_KEY = Records.Family.COUNTERS.key(0);
 
-  /** A cut commits twice, so this is some eight minutes under load. */
-  public static final int HOLDERS_IDLE_COMMITS_MAX = 20_000;
+  private final Tally tally = new Tally();
+  private final Records records;
+  private final Pager pager;
+  private final Terms terms;
+  private final Space space;
+  private final Agenda agenda;
+  private final Directory directory;
+  private final References references;
+  private final Made made;
+  private final Held held;
+  private final Storage storage;
 
-  private final Space space = new Space();
-  private final Agenda agenda = new Agenda();
-  private final Directory directory = new Directory();
-  private final References references = new References();
-  private final Records records = new Records(references);
-  private final Storage storage = new Storage();
+  /** The terms since the last commit. Those from an index on have yet to have their names filed. */
+  private List<Stored> added = new ArrayList<>();
 
-  /** New tasks that only the agenda knows of. Most are done before anything else needs to. */
-  private final List<Task> fleeting = new ArrayList<>();
-
-  private Map<Long, Term> added = new LinkedHashMap<>();
-  private Map<Long, Term> removed = new LinkedHashMap<>();
-  private Counters committed = Counters.GENESIS;
+  private int indexed;
+  private SerialMap<Run> touchedRuns = new SerialMap<>();
+  private Counters counters = Counters.GENESIS;
+  private byte @Nullable [] countersRecord;
   private long nextSerial;
-  private long heldTokens;
-  private long writeTicks;
 
-  /** It changes no result and costs every cut, so it is kept only while someone asks. */
-  private @Nullable Holders holders;
-
-  private int holdersIdleCommits;
-
-  public State() {
-    this(Counters.GENESIS.nextSerial());
-  }
-
-  State(long nextSerial) {
-    this.nextSerial = nextSerial;
-  }
-
-  /** Rebuilds a state from all its records, in any order. */
-  public static State restore(Iterable<byte[]> recordBytes) {
-    Restoration found = new Restoration(recordBytes, RecordType.VERSION);
-    State state = new State(found.counters().nextSerial());
-    found.terms().forEach(term -> state.load(term, found.depositOf(term)));
-    found.checkAgainst(state.commit(found.counters()));
-    state.references.takeChanged();
-    return state;
+  /** Reads the counters and the open runs, and nothing else. */
+  public State(RecordSource source, long cacheBytes) {
+    records = new Records(source);
+    pager = new Pager(records, new Cache(cacheBytes), tally);
+    terms = new Terms(pager);
+    space = new Space(pager, terms);
+    agenda = new Agenda(pager, terms, tally);
+    directory = new Directory(pager, terms);
+    references = new References(pager, terms, tally);
+    made = new Made(pager, terms);
+    held = new Held(pager);
+    storage = new Storage(terms, tally);
+    countersRecord = records.get(COUNTERS_KEY);
+    readCounters();
+    for (var runs = pager.table(Pager.RUNS).from(Part.KEPT.first(), 0); runs.hasNext(); ) {
+      Stored stored = (Stored) runs.next().value();
+      Run run = (Run) stored.term;
+      run.deposit = stored.depositOrNone();
+      run.isStored = true;
+      agenda.add(run);
+    }
   }
 
   public Space space() {
@@ -74,47 +86,25 @@ public final class State {
     return storage;
   }
 
-  /** The tasks that have come since the last commit, and are still waiting. */
-  public List<Task> newTasks() {
-    enterFleeting();
-    List<Task> tasks = new ArrayList<>();
-    for (Term term : added.values()) {
-      if (term instanceof Task task && !storage.isCounted(task)) {
-        tasks.add(task);
-      }
-    }
-    return tasks;
-  }
-
-  /** Whether nothing that came since the last commit could keep a program. */
-  public boolean hasNoNewTerms() {
-    enterFleeting();
-    return added.values().stream()
-        .allMatch(term -> term instanceof Term.Placeholder || term instanceof Term.Retired);
-  }
-
-  /** Whether a committed term refers to a deployment's code or names. */
-  public boolean isStored(Author author) {
-    return records.isStored(author);
-  }
-
-  /** The deployments that have ceased to be stored since this was last asked. */
-  public List<Hash> takeReleasedAuthors() {
-    return records.takeReleasedAuthors();
-  }
-
   public References references() {
     return references;
   }
 
-  /** Whether a committed term has been removed since. */
-  public boolean isRemoved(Term term) {
-    return removed.containsKey(term.serial());
+  public Made made() {
+    return made;
   }
 
-  /** The counters as last committed. */
+  public Held held() {
+    return held;
+  }
+
+  public Code codeOf(VerifiedProgram program) {
+    return pager.shared().codeOf(program);
+  }
+
+  /** The counters as the last cut left them. */
   public Counters counters() {
-    return committed;
+    return counters;
   }
 
   /** The serial that {@link #takeSerial} gives next. */
@@ -126,181 +116,230 @@ public final class State {
     return nextSerial++;
   }
 
-  /** The tokens in all terms. */
+  /** The tokens in all terms and deposits. */
   public long heldTokens() {
-    enterFleeting();
-    return heldTokens + storage.tokens();
+    return tally.heldTokens;
   }
 
-  /** The work of storing the changes since the last commit. What is used up again costs none. */
-  public long writeTicks() {
-    return writeTicks;
+  /** This cut's work of loading and storing. A term that is used up again takes its part back. */
+  public long ticks() {
+    return tally.ticks;
   }
 
-  /** The committed terms, in no particular order. */
-  public Collection<Term> terms() {
-    return records.terms();
+  /** Runs something that changes nothing, and has it fault if its loads take more than so much. */
+  public <T extends @Nullable Object> T withLoadsUpTo(long ticks, Supplier<T> reading) {
+    pager.limitLoads(ticks);
+    try {
+      return reading.get();
+    } finally {
+      pager.unlimitLoads();
+    }
   }
 
-  /** Committed terms in no order, some twice, among which are all that hold a purse's tokens. */
-  public Iterator<Term> mayHold(Hash purse) {
-    if (holders == null) {
-      holders = new Holders();
-      for (Term term : terms()) {
-        holders.add(term, storage.depositOf(term));
+  /** Whether a fault is that of {@link #withLoadsUpTo}. */
+  public static boolean isOfLoads(Fault fault) {
+    return fault.detail().equals(Pager.TOO_MUCH);
+  }
+
+  /** The tasks that have come since the last commit, are still waiting, and have no deposit. */
+  public List<Task> newTasks() {
+    List<Task> tasks = new ArrayList<>();
+    for (Stored stored : added) {
+      if (!stored.isGone && stored.deposit == null && stored.term instanceof Task task) {
+        tasks.add(task);
       }
     }
-    holdersIdleCommits = 0;
-    return holders.of(purse);
+    return tasks;
+  }
+
+  /** Whether nothing that came since the last commit could keep a program. */
+  public boolean hasNoNewTerms() {
+    return added.stream()
+        .allMatch(
+            it ->
+                it.isGone
+                    || it.term instanceof Term.Placeholder
+                    || it.term instanceof Term.Retired);
+  }
+
+  /** Whether a committed term refers to the code or names of one of this cut's deployments. */
+  public boolean isStored(Author author) {
+    return pager.shared().isStored(author);
+  }
+
+  /** The serials of the deployments that have ceased to be stored since this was last asked. */
+  public List<Long> takeReleasedAuthors() {
+    return pager.shared().takeReleasedAuthors();
+  }
+
+  /** Reads every term and its deposit from the records, in no particular order. */
+  public void forEachTerm(BiConsumer<Term, Stack> action) {
+    pager.forEachStored(stored -> action.accept(stored.term, stored.depositOrNone()));
+  }
+
+  /** Offers the terms of the tables in which a purse's tokens were seen, while more are wanted. */
+  public void searchNear(Hash purse, BiPredicate<Term, Stack> wantsMore) {
+    for (Hash root : held.tablesOf(purse)) {
+      for (Part part : List.of(Part.SOLE, Part.TASK, Part.KEPT, Part.OWNED)) {
+        for (Iterator<Table.Entry> all = pager.table(root).from(part.first(), 0); all.hasNext(); ) {
+          if (all.next().value() instanceof Stored stored
+              && !wantsMore.test(stored.term, stored.depositOrNone())) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** Begins a cut or a dry run. */
+  public void begin() {
+    pager.begin(nextSerial);
+    tally.ticks = 0;
+  }
+
+  public void add(Term term) {
+    tally.ticks += Cost.ofTerm(term);
+    if (term instanceof Run run) {
+      agenda.add(run);
+      touchedRuns.put(run.serial(), run);
+      return;
+    }
+    Stored stored = new Stored(term, null);
+    stored.isNew = true;
+    stored.isIndexed = false;
+    added.add(stored);
+    terms.put(stored);
+    file(term, true);
+    storage.noteAdded(term);
+  }
+
+  public void remove(Term term) {
+    if (term instanceof Run run) {
+      agenda.remove(run);
+      tally.ticks -= touchedRuns.remove(run.serial()) == null ? 0 : Cost.ofTerm(run);
+      if (run.isStored) {
+        terms.remove(run);
+      }
+      return;
+    }
+    Stored stored = terms.remove(term);
+    stored.isGone = true;
+    tally.ticks -= stored.isNew ? Cost.ofTerm(term) : 0;
+    file(term, false);
+    if (stored.isIndexed) {
+      references.file(term, false);
+    }
+    storage.noteRemoved(stored);
+  }
+
+  /** Has an open run stored again, since it changed. This cannot be undone. */
+  public void touch(Run run) {
+    if (touchedRuns.get(run.serial()) == null) {
+      touchedRuns.put(run.serial(), run);
+      tally.ticks += Cost.ofTerm(run);
+    }
+  }
+
+  /** Files the names in the new terms. It is put off, since most terms are used up at once. */
+  public void indexNames() {
+    int kept = indexed;
+    for (Stored stored : added.subList(indexed, added.size())) {
+      if (!stored.isGone) {
+        stored.isIndexed = true;
+        references.file(stored.term, true);
+        added.set(kept++, stored);
+      }
+    }
+    added.subList(kept, added.size()).clear();
+    indexed = kept;
+  }
+
+  /** Turns the changes so far into records. */
+  public void commit() {
+    indexNames();
+    added.forEach(stored -> stored.isNew = false);
+    for (Run run : touchedRuns.values()) {
+      run.isStored = true;
+      terms.put(new Stored(run, run.deposit));
+    }
+    pager.commit();
+    startAfresh();
+  }
+
+  /** Ends a cut, and returns the records that it writes or, as null, removes. */
+  public Map<Hash, byte @Nullable []> finish(Counters next) {
+    commit();
+    Encoder body = tally.write(next.write(new Encoder()));
+    byte[] record = RecordType.COUNTERS.frame(List.of(), body.toArray());
+    boolean isAsAtGenesis = countersRecord == null && next.equals(Counters.GENESIS);
+    if (!isAsAtGenesis && !Arrays.equals(record, countersRecord)) {
+      records.put(COUNTERS_KEY, record, countersRecord == null);
+      countersRecord = record;
+    }
+    counters = next;
+    references.forgetChanges();
+    pager.end();
+    return records.takeChanges();
+  }
+
+  /** Ends a dry run, which has committed nothing and touched no older run. */
+  public void undo() {
+    touchedRuns.values().forEach(agenda::remove);
+    readCounters();
+    storage.undo();
+    references.forgetChanges();
+    startAfresh();
+    pager.end();
+  }
+
+  /** Begins a migration. */
+  void beginAt(long serial) {
+    begin();
+    nextSerial = serial;
   }
 
   /** Adds a term that is counted already. */
   void load(Term term, Stack deposit) {
     add(term);
-    enterFleeting();
     storage.takeArrivals();
-    storage.put(term, deposit);
-  }
-
-  public void add(Term term) {
-    writeTicks += Cost.ofRecord(term);
-    if (term instanceof Task task) {
-      if (fleeting.size() == FLEETING_MAX) {
-        enterFleeting();
-      }
-      agenda.add(task);
-      fleeting.add(task);
-    } else {
-      index(term);
-      storage.noteAdded(term);
-      added.put(term.serial(), term);
+    if (term.units() > 0 || deposit.tokens() > 0) {
+      storage.put(term, deposit);
     }
   }
 
-  public void remove(Term term) {
-    for (int i = 0; i < fleeting.size(); i++) {
-      if (fleeting.get(i).serial() == term.serial()) {
-        agenda.remove(fleeting.remove(i));
-        writeTicks -= Cost.ofRecord(term);
-        return;
-      }
-    }
-    unindex(term);
-    storage.noteRemoved(term);
-    if (added.remove(term.serial()) == null) {
-      removed.put(term.serial(), term);
-      writeTicks += Cost.RECORD_TICKS;
-    } else {
-      writeTicks -= Cost.ofRecord(term);
-    }
+  private void readCounters() {
+    Decoder body =
+        countersRecord == null
+            ? new Decoder(new Tally().write(Counters.GENESIS.write(new Encoder())).toArray())
+            : Frame.of(countersRecord).body();
+    counters = Counters.read(body, false);
+    tally.read(body);
+    nextSerial = counters.nextSerial();
   }
 
-  /** Has an open run stored again, since it changed. This cannot be undone. */
-  public void touch(Run run) {
-    if (added.putIfAbsent(run.serial(), run) == null) {
-      removed.put(run.serial(), run);
-      writeTicks += Cost.ofRecord(run);
-    }
-  }
-
-  /** Goes back to the last commit. */
-  public void undo() {
-    enterFleeting();
-    // Newest first, since a run's tasks must leave before it does.
-    List.copyOf(added.values()).reversed().forEach(this::unindex);
-    removed.values().forEach(this::index);
-    nextSerial = committed.nextSerial();
-    storage.undo();
-    startAfresh();
-  }
-
-  /** Makes the changes final, and returns the records that they write or, as null, remove. */
-  public Map<Hash, byte @Nullable []> commit(Counters counters) {
-    enterFleeting();
-    if (holders != null && ++holdersIdleCommits > HOLDERS_IDLE_COMMITS_MAX) {
-      holders = null;
-    }
-    if (holders != null) {
-      for (Term term : removed.values()) {
-        holders.remove(term, storage.committedDepositOf(term));
-      }
-      for (Term term : added.values()) {
-        holders.add(term, storage.depositOf(term));
-      }
-    }
-    Map<Hash, byte @Nullable []> changes = records.apply(added.values(), removed.keySet(), storage);
-    if (!counters.equals(committed)) {
-      changes.put(Counters.KEY, counters.toRecord());
-    }
-    committed = counters;
-    startAfresh();
-    return changes;
-  }
-
-  /** New maps, since clearing one costs as much as the largest cut that it ever held. */
+  /** New ones, since clearing costs as much as the largest cut that they ever held. */
   private void startAfresh() {
-    storage.commit();
-    space.closeEmptied();
-    writeTicks = 0;
-    added = new LinkedHashMap<>();
-    removed = new LinkedHashMap<>();
+    added = new ArrayList<>();
+    indexed = 0;
+    touchedRuns = new SerialMap<>();
   }
 
-  private void enterFleeting() {
-    for (int i = 0; i < fleeting.size(); i++) {
-      count(fleeting.get(i), 1);
-      added.put(fleeting.get(i).serial(), fleeting.get(i));
-    }
-    fleeting.clear();
-  }
-
-  private void count(Term term, int sign) {
-    heldTokens += sign * term.tokens();
-  }
-
-  private void index(Term term) {
-    count(term, 1);
+  private void file(Term term, boolean isAdded) {
+    tally.heldTokens += isAdded ? term.tokens() : -term.tokens();
     switch (term) {
-      case Task task -> agenda.add(task);
-      case Message message -> space.add(message);
-      case Continuation continuation -> space.add(continuation);
-      case Run run -> agenda.add(run);
-      case Term.Timer timer -> space.add(timer);
-      case Term.Published published -> directory.add(published);
-      case Term.Retired retired -> directory.add(retired);
-      case Term.Registered registered -> directory.add(registered);
-      case Term.Placeholder it -> directory.add(it);
-      case Term.Exposed _ -> {}
-      case Term.Suspect suspect -> references.add(suspect);
+      case Task task -> agenda.file(task, isAdded);
+      case Message message -> space.file(message, isAdded);
+      case Continuation continuation -> space.file(continuation, isAdded);
+      case Term.Timer timer -> space.timetable().file(timer, isAdded);
+      case Term.Published published -> directory.file(published, isAdded);
+      case Term.Retired retired -> directory.file(retired, isAdded);
+      case Term.Registered registered -> directory.file(registered, isAdded);
+      case Term.Suspect suspect -> references.fileSuspect(suspect, isAdded);
+      case Run _, Term.Exposed _, Term.Placeholder _ -> {}
     }
-    Run maker = makerOf(term);
+    Run maker = term instanceof Task || term.run() == Term.NO_RUN ? null : agenda.run(term.run());
     if (maker != null) {
-      maker.file(term, true);
+      made.file(maker, term, isAdded);
     }
-  }
-
-  private void unindex(Term term) {
-    count(term, -1);
-    switch (term) {
-      case Task task -> agenda.remove(task);
-      case Message message -> space.remove(message);
-      case Continuation continuation -> space.remove(continuation);
-      case Run run -> agenda.remove(run);
-      case Term.Timer timer -> space.remove(timer);
-      case Term.Published published -> directory.remove(published);
-      case Term.Retired retired -> directory.remove(retired);
-      case Term.Registered registered -> directory.remove(registered);
-      case Term.Placeholder it -> directory.remove(it);
-      case Term.Exposed _ -> {}
-      case Term.Suspect suspect -> references.remove(suspect);
-    }
-    Run maker = makerOf(term);
-    if (maker != null) {
-      maker.file(term, false);
-    }
-  }
-
-  private @Nullable Run makerOf(Term term) {
-    return term instanceof Task || term.run() == Term.NO_RUN ? null : agenda.run(term.run());
   }
 }

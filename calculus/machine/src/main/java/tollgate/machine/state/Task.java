@@ -20,7 +20,7 @@ import tollgate.machine.value.Weight;
  * @param isUnderWay whether that call has begun
  */
 public record Task(long serial, long run, long author, long call, boolean isUnderWay, Work work)
-    implements Term, Comparable<Task> {
+    implements Term {
 
   /** The author of the machine's own chores, which wait for no one. */
   public static final long NO_AUTHOR = 0;
@@ -36,7 +36,7 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
       return switch (this) {
         case Start start -> Weight.unitsOfTerm(start.frame(), start.hand(), 1);
         case Delivery delivery -> delivery.held().stream().mapToLong(Term::units).sum();
-        case Payment _, Cleanup _ -> 0;
+        case Payment _, Chore _ -> 0;
         case Firing firing -> {
           Continuation fired = firing.continuation();
           long units = fired.receive().persistent() ? 0 : fired.units();
@@ -158,25 +158,23 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
   }
 
   /**
-   * How far the search for a finished run's garbage has come.
-   *
-   * @param publicAfter the serial of the last term that others can reach which it has followed
-   * @param after the place of the last other term that it has followed, or has swept
-   * @param escaped the keys of the names that have escaped, in order
-   * @param unvisited those of them whose terms it has yet to follow
+   * The rest of a long stack that was burnt or given a new home. Its tokens are gone, and only the
+   * totals that are held for their old homes have yet to be lowered.
    */
-  public record Cleanup(long publicAfter, Place after, Rope escaped, Rope unvisited)
-      implements Work {
-    public static final Cleanup START =
-        new Cleanup(0, new Place(Run.PUBLIC, 0), Rope.EMPTY, Rope.EMPTY);
+  public record Release(Stack stack, boolean isSpent) implements Chore {}
 
+  /** What is left of clearing up after a run. */
+  public record Cleanup() implements Chore {}
+
+  /** Work that holds no tokens. */
+  public sealed interface Chore extends Work {
     @Override
-    public List<Stack> stacks() {
+    default List<Stack> stacks() {
       return List.of();
     }
 
     @Override
-    public long tokens() {
+    default long tokens() {
       return 0;
     }
   }
@@ -194,10 +192,5 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
   @Override
   public List<Stack> stacks() {
     return work.stacks();
-  }
-
-  @Override
-  public int compareTo(Task other) {
-    return call != other.call ? Long.compare(call, other.call) : Long.compare(serial, other.serial);
   }
 }

@@ -107,9 +107,11 @@ public sealed interface Term
   /**
    * The memory, for a while, that a deployment retired.
    *
+   * @param author its serial
    * @param byRun the run in which it did
    */
-  record Retired(long serial, Hash deployment, long byRun, long untilMs) implements Term {
+  record Retired(long serial, Hash deployment, long author, long byRun, long untilMs)
+      implements Term {
     @Override
     public long units() {
       return 0;
@@ -141,21 +143,16 @@ public sealed interface Term
       OWED
     }
 
-    /** A program goes by the id of its deployment, and a purse by its address. */
-    public record Subject(Kind kind, Hash id) implements Comparable<Subject> {
+    /** A program goes by the serial of its deployment, and a purse by its address. */
+    public record Subject(Kind kind, Hash id) {
       public static final Subject OWED = new Subject(Kind.OWED, Hash.ZERO);
 
-      public static Subject program(Hash deployment) {
-        return new Subject(Kind.PROGRAM, deployment);
+      public static Subject program(long author) {
+        return new Subject(Kind.PROGRAM, new Hash(0, 0, 0, author));
       }
 
       public static Subject purse(Hash address) {
         return new Subject(Kind.PURSE, address);
-      }
-
-      @Override
-      public int compareTo(Subject other) {
-        return kind != other.kind ? kind.compareTo(other.kind) : id.compareTo(other.id);
       }
     }
   }

@@ -2,12 +2,19 @@
  * All that the machine keeps between cuts, and its stored form.
  *
  * <p>The state is a set of {@link tollgate.machine.state.Term}s, each with a serial number, and a
- * few counters. Channels, timers and queues are only indexes over those terms. So one difference,
- * the terms added and removed, yields a cut's changed records and undoes a dry run, and restoring
- * is adding every term again.
+ * few counters. Channels, timers and queues are indexes over those terms.
  *
- * <p>Each term is one record. Programs, deployments and the large nodes of values and stacks are
- * records of their own, keyed by their hash, and kept while some record refers to them. A record is
- * a version, a type, the hashes of the records that it refers to, and a body.
+ * <p><b>Tables.</b> Terms and indexes are entries in ordered tables, whose pages are records. Each
+ * deployment has a table with its receives, what waits on its names, and the indexes over them. So
+ * an auction is one record, and an order book of a million offers is a tree. Open names, labels and
+ * purses have small tables of their own, and one table orders all timers.
+ *
+ * <p><b>Shared records.</b> Programs, deployments and the nodes of long stacks are records of their
+ * own, kept while some record refers to them. A record is a version, a type, the keys of the
+ * records that it refers to, and a body.
+ *
+ * <p><b>Memory is a cache.</b> Only open runs stay in it. A page's first touch in a cut costs the
+ * same ticks whether it was cached or not, and its layout follows from the cuts alone. So no result
+ * depends on the cache, and a restart reads only the counters and the open runs.
  */
 package tollgate.machine.state;

@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable sequence of values: a height-balanced tree with short arrays for leaves.
@@ -80,11 +83,11 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     Rope node = this;
     int rest = index;
     while (node instanceof Branch branch) {
-      if (rest < branch.left.size) {
-        node = branch.left;
+      if (rest < branch.left().size) {
+        node = branch.left();
       } else {
-        rest -= branch.left.size;
-        node = branch.right;
+        rest -= branch.left().size;
+        node = branch.right();
       }
     }
     return ((Leaf) node).items[rest];
@@ -101,11 +104,11 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     return switch (this) {
       case Leaf leaf -> new Leaf(Arrays.copyOfRange(leaf.items, from, to));
       case Branch branch -> {
-        int middle = branch.left.size;
+        int middle = branch.left().size;
         yield branch
-            .left
+            .left()
             .slice(from, Math.min(to, middle))
-            .concat(branch.right.slice(Math.max(from - middle, 0), to - middle));
+            .concat(branch.right().slice(Math.max(from - middle, 0), to - middle));
       }
     };
   }
@@ -120,10 +123,10 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     // A lone leaf always goes down to its neighbour, so that adding one item at a time fills
     // leaves.
     if (this instanceof Branch branch && (height > after.height + 1 || after.height == 0)) {
-      return balance(branch.left, branch.right.concat(after));
+      return balance(branch.left(), branch.right().concat(after));
     }
     if (after instanceof Branch branch && (after.height > height + 1 || height == 0)) {
-      return balance(concat(branch.left), branch.right);
+      return balance(concat(branch.left()), branch.right());
     }
     return new Branch(this, after);
   }
@@ -139,9 +142,11 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
         yield of(items);
       }
       case Branch branch ->
-          index < branch.left.size
-              ? branch.left.splice(index, removed, added).concat(branch.right)
-              : branch.left.concat(branch.right.splice(index - branch.left.size, removed, added));
+          index < branch.left().size
+              ? branch.left().splice(index, removed, added).concat(branch.right())
+              : branch
+                  .left()
+                  .concat(branch.right().splice(index - branch.left().size, removed, added));
     };
   }
 
@@ -179,9 +184,9 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
         yield count;
       }
       case Branch branch ->
-          tokensMax < branch.left.tokens
-              ? branch.left.itemsWithin(tokensMax)
-              : branch.left.size + branch.right.itemsWithin(tokensMax - branch.left.tokens);
+          tokensMax < branch.left().tokens
+              ? branch.left().itemsWithin(tokensMax)
+              : branch.left().size + branch.right().itemsWithin(tokensMax - branch.left().tokens);
     };
   }
 
@@ -193,21 +198,21 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   /** Joins two balanced trees whose heights differ by two at most. */
   private static Rope balance(Rope left, Rope right) {
     if (left.height > right.height + 1 && left instanceof Branch high) {
-      if (high.right.height > high.left.height && high.right instanceof Branch inner) {
-        return new Branch(new Branch(high.left, inner.left), new Branch(inner.right, right));
+      if (high.right().height > high.left().height && high.right() instanceof Branch inner) {
+        return new Branch(new Branch(high.left(), inner.left()), new Branch(inner.right(), right));
       }
-      return new Branch(high.left, new Branch(high.right, right));
+      return new Branch(high.left(), new Branch(high.right(), right));
     }
     if (right.height > left.height + 1 && right instanceof Branch high) {
-      if (high.left.height > high.right.height && high.left instanceof Branch inner) {
-        return new Branch(new Branch(left, inner.left), new Branch(inner.right, high.right));
+      if (high.left().height > high.right().height && high.left() instanceof Branch inner) {
+        return new Branch(new Branch(left, inner.left()), new Branch(inner.right(), high.right()));
       }
-      return new Branch(new Branch(left, high.left), high.right);
+      return new Branch(new Branch(left, high.left()), high.right());
     }
     return new Branch(left, right);
   }
 
-  final int height() {
+  public final int height() {
     return height;
   }
 
@@ -250,8 +255,23 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
 
   /** Two ropes, neither empty, whose heights differ by one at most. */
   public static final class Branch extends Rope {
-    private final Rope left;
-    private final Rope right;
+    /** What a stack's node adds up to, which is all that is known of it until it is loaded. */
+    public record Outline(int size, int height, long bytes, long footprint, long tokens) {}
+
+    private @Nullable Rope left;
+    private @Nullable Rope right;
+    private @Nullable Supplier<Branch> stored;
+
+    /** A node of a stack that is loaded when its sides are first asked for. */
+    public Branch(Outline outline, Supplier<Branch> stored) {
+      this.stored = stored;
+      super.size = outline.size();
+      super.height = outline.height();
+      super.depth = 1;
+      super.bytes = outline.bytes();
+      super.footprint = outline.footprint();
+      super.tokens = outline.tokens();
+    }
 
     public Branch(Rope left, Rope right) {
       this.left = left;
@@ -266,11 +286,22 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     }
 
     public Rope left() {
-      return left;
+      load();
+      return Objects.requireNonNull(left);
     }
 
     public Rope right() {
-      return right;
+      load();
+      return Objects.requireNonNull(right);
+    }
+
+    private void load() {
+      if (stored != null) {
+        Branch loaded = stored.get();
+        left = loaded.left;
+        right = loaded.right;
+        stored = null;
+      }
     }
   }
 
@@ -296,8 +327,8 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       if (next == items.length) {
         Rope node = ahead.pop();
         while (node instanceof Branch branch) {
-          ahead.push(branch.right);
-          node = branch.left;
+          ahead.push(branch.right());
+          node = branch.left();
         }
         items = ((Leaf) node).items;
         next = 0;
