@@ -50,6 +50,8 @@ The cost is in [what one token buys](machine-scheduling.md#what-one-token-buys):
 were equal and the store keeps equal values once. With distinct slices one cut stored 4 MB; metering stored bytes as work brought that to
 about half a megabyte. So the rate of growth is bounded, but the total only by tokens: about 14,000 keep 400 MiB. That is still open.
 
+Formulas and products came later: see [business programs](business-programs.md).
+
 ## Two traps in the size rules
 
 Both turned up in working through the soundness argument, and both are now weakenings that a test must catch.

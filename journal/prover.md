@@ -30,7 +30,7 @@ The plain analysis proves 32 of RChain's 38 examples. Each row turns one remedy 
 | all four | 32 | 30 | |
 
 Rejected without being built: a hidden counter that each turn tests. It would bound any loop whose turns can be counted in advance, but it
-is a run-time test of funds that the author did not write.
+is a run-time test of funds that the author did not write. We later [built it after all](business-programs.md), where the prover can show that the test never fails.
 
 ## The count
 

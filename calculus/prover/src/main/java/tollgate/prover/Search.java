@@ -333,7 +333,7 @@ final class Search {
               "checker-refused",
               refusal.at(),
               "the checker refused the proof that was found: " + refusal.message(),
-              "Try one `if` for each test that bounds a loop, in place of `and` or `or`.");
+              "Try one `if` for each test that bounds a loop, in place of `and` or `or`. If a counter takes very long strides, as a time does, count the turns in a field of their own.");
     };
   }
 }
