@@ -59,6 +59,19 @@ class SubmitTest {
   }
 
   @Test
+  void aPrunedDeploymentIsAnsweredByAnArchiveOrElseSaidToBePruned() {
+    MockNetwork.Script archive = network.get(3).onSubmit;
+    network.all(MockNetwork.says(ErrorCode.PRUNED));
+    assertThat(client.submit(deployment()).join().fate())
+        .isInstanceOfSatisfying(
+            Fate.Unknown.class,
+            fate -> assertThat(fate.lastProblem().code()).isEqualTo(ErrorCode.PRUNED));
+
+    network.get(3).onSubmit = archive;
+    assertThat(client.submit(deployment(), IN_ORDER).join().fate()).isInstanceOf(Fate.Final.class);
+  }
+
+  @Test
   void aDeadValidatorIsPassedOverAndThenAvoided() {
     network.get(0).server.stop(0);
     assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(1, 2);

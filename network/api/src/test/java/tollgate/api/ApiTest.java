@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -248,6 +249,33 @@ class ApiTest {
     String poll = "/history?order=oldest&waitMs=60000&cursor=" + oldest.get("cursor").text();
     assertThat(idsIn(api.get(path + poll).json())).containsExactly(fourth.id());
     assertThat(resumed.next().get("id").hash()).isEqualTo(fourth.id());
+  }
+
+  @Test
+  void aStreamMissesNothingWhetherItsNewsIsInMemoryOrHasLeftIt() throws Exception {
+    String path = "/v1/purses/" + purse(11) + "/events";
+    Iterator<JsonValue> live = api.follow(path);
+    String source =
+        "param text: String\n" + String.join(" | ", Collections.nCopies(8, "emit(text)"));
+    List<Hash> ids = new ArrayList<>();
+    List<String> cursors = new ArrayList<>();
+    for (long bytes = 0; bytes < 2 * RecentNews.BYTES_MAX; bytes += 8 * 50_000) {
+      ids.add(api.post(SUBMIT, body(call(11, source, "x".repeat(50_000)))).json().get("id").hash());
+      JsonValue heard = live.next();
+      while (heard.get("status").text().equals("running")) {
+        heard = live.next();
+      }
+      assertThat(heard.get("id").hash()).isEqualTo(ids.getLast());
+      cursors.add(heard.get("cursor").text());
+    }
+
+    Iterator<JsonValue> late = api.follow(path + "?cursor=" + cursors.getFirst());
+    assertThat(
+            Stream.generate(late::next)
+                .filter(each -> !each.get("status").text().equals("running"))
+                .limit(ids.size() - 1L))
+        .map(each -> each.get("id").hash())
+        .isEqualTo(ids.subList(1, ids.size()));
   }
 
   @Test
