@@ -118,6 +118,7 @@ final class Leftovers {
 
   /** Ends a run that has no task left, or queues what must still be done for that. */
   void end(Run run) {
+    cut.deposits().settle(run);
     if (run.stage() != Run.Stage.SWEPT) {
       cleanUp(run);
     }

@@ -116,6 +116,7 @@ final class Worker {
       work = new Task.Firing(expired, List.of());
     }
     leftovers.noteTaken(timed, run);
+    cut.deposits().settle(run);
     cut.queues().add(run, alarm.author(), work);
     return run;
   }
@@ -125,7 +126,6 @@ final class Worker {
         Run.ofTimer(state.takeSerial(), cause, cut.height(), cut.timeMs(), signer, alarm.dueMs());
     state.add(run);
     cut.books().turnTo(run);
-    cut.deposits().settle(run);
     return run;
   }
 
