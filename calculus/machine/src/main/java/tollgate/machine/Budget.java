@@ -38,6 +38,7 @@ public record Budget(
   /** In a cut with more deployments, they share this many least slices. */
   private static final int LEAST_SLICES_MAX = 1024;
 
+  private static final int BUSY_WORK = 640_000;
   private static final int DRY_RUN_WORK = 400_000;
 
   public Budget {
@@ -64,6 +65,11 @@ public record Budget(
   /** A prompt run holds every timer up, so that bucket is never too small to end one. */
   int promptWork() {
     return Math.max(sharedWork, sliceWorkMax);
+  }
+
+  /** Past this, a cut has no time for long runs. */
+  long busyTicks() {
+    return ticks(BUSY_WORK);
   }
 
   long dryRunTicks() {

@@ -19,6 +19,7 @@ import tollgate.kernel.check.Instance;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Counters;
+import tollgate.machine.state.Directory;
 import tollgate.machine.state.Pacing;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.RecordSource;
@@ -61,11 +62,6 @@ public final class Machine {
     }
   }
 
-  /** The work of what has been read since {@link #beginCut}, cached or not. */
-  public long readTicks() {
-    return state.ticks();
-  }
-
   /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
     beginCut();
@@ -106,6 +102,11 @@ public final class Machine {
   public Optional<Publication> published(Hash publisher, String label) {
     return Optional.ofNullable(state.directory().published(publisher, label))
         .map(found -> new Publication(found.name()));
+  }
+
+  /** The program that {@link #published} would have to load. */
+  public Optional<Directory.ProgramSize> programBehind(Hash publisher, String label) {
+    return Optional.ofNullable(state.directory().programBehind(publisher, label));
   }
 
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */

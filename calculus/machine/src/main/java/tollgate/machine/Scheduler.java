@@ -10,6 +10,9 @@ import tollgate.machine.state.Run;
  * get a whole slice, one for timers, and one for the runs that need more.
  */
 final class Scheduler {
+  /** A cut that its deployments have filled leaves long runs out, but not for ever. */
+  private static final int BUSY_CUTS_IN_A_ROW = 16;
+
   private static final int COLLECTOR_TICKS = 512;
   private static final int COLLECTOR_SHARES_MIN = 16;
 
@@ -53,11 +56,13 @@ final class Scheduler {
       promptWork.spend(Math.max(0, slice.ticks() - start - launched - leastTicks));
     }
     servePrompt(0);
-    timers.fire(timerWork);
-    serveSlow(slowWork);
-    // Each kind of carried work may use what the other has left.
-    timers.fire(slowWork);
-    serveSlow(timerWork);
+    if (slice.ticks() < budget.busyTicks() || cut.height() % BUSY_CUTS_IN_A_ROW == 0) {
+      timers.fire(timerWork);
+      serveSlow(slowWork);
+      // Each kind of carried work may use what the other has left.
+      timers.fire(slowWork);
+      serveSlow(timerWork);
+    }
     collectGarbage(accepted.size());
     return new Pacing(
         promptWork.fullAt(),

@@ -14,6 +14,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
+import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
@@ -21,6 +22,8 @@ import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
@@ -94,7 +97,7 @@ final class CutRun {
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
     EntryLookahead lookahead = new EntryLookahead(cut);
     List<Cut.Entry> entries = cut.lanes().stream().flatMap(it -> it.entries().stream()).toList();
-    BitSet crowdedOut = Intake.crowdedOut(entries, cut.height(), this::programBytes);
+    BitSet crowdedOut = Intake.crowdedOut(entries, cut.height(), this::programsOf);
     int position = 0;
     int lastIndex = -1;
     for (Cut.Lane lane : cut.lanes()) {
@@ -150,9 +153,19 @@ final class CutRun {
     return kept != null ? kept : attached.get(hash);
   }
 
-  private int programBytes(Hash hash) {
-    VerifiedProgram program = program(hash);
-    return program == null ? 0 : program.bytes().length;
+  private List<ProgramSize> programsOf(Intent intent) {
+    List<ProgramSize> programs = new ArrayList<>(1 + intent.imports().size());
+    VerifiedProgram own = program(intent.program());
+    if (own != null) {
+      programs.add(ProgramSize.of(own));
+    }
+    for (Import wanted : intent.imports()) {
+      books
+          .machine()
+          .programBehind(wanted.name().publisher(), wanted.name().label())
+          .ifPresent(programs::add);
+    }
+    return programs;
   }
 
   private void enact(Ruling ruling, Candidate candidate, int position) {

@@ -6,9 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.machine.Budget;
+import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Intent;
 
 /**
@@ -25,25 +26,33 @@ final class Intake {
   /** And so many purses and imports, each of which is read from the state. */
   private static final int LOOKUPS_PER_WEIGHT = 4;
 
+  /**
+   * Only a lying leader makes a cut with more entries. The programs of the rest are not weighed.
+   */
+  private static final int WEIGHED_MAX = 4 * WEIGHT_MAX;
+
   private Intake() {}
 
   /**
    * The entries that must come again, by their position in the cut.
    *
-   * @param programBytes the size of a program, or 0 if it is unknown
+   * @param programsOf a deployment's own program and those that it imports from, if they are known
    */
-  static BitSet crowdedOut(List<Cut.Entry> entries, long height, ToIntFunction<Hash> programBytes) {
+  static BitSet crowdedOut(
+      List<Cut.Entry> entries, long height, Function<Intent, List<ProgramSize>> programsOf) {
     int[] weights = new int[entries.size()];
-    Set<Hash> programs = new HashSet<>();
+    Set<ProgramSize> programs = new HashSet<>();
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
-      int bytes = programs.add(intent.program()) ? programBytes.applyAsInt(intent.program()) : 0;
+      int bytes = intent.arguments().length();
+      for (ProgramSize program :
+          i < WEIGHED_MAX ? programsOf.apply(intent) : List.<ProgramSize>of()) {
+        bytes += programs.add(program) ? program.bytes() : 0;
+      }
       int lookups = intent.purses().size() + intent.imports().size();
       weights[i] =
-          1
-              + (bytes + intent.arguments().length()) / BYTES_PER_WEIGHT
-              + lookups / LOOKUPS_PER_WEIGHT;
+          Math.min(WEIGHT_MAX / 2, 1 + bytes / BYTES_PER_WEIGHT + lookups / LOOKUPS_PER_WEIGHT);
       total += weights[i];
     }
     return total <= WEIGHT_MAX ? new BitSet(0) : pastTheShares(entries, weights, height);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.machine.Budget;
+import tollgate.machine.state.Directory.ProgramSize;
 
 class IntakeTest {
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
@@ -33,7 +34,9 @@ class IntakeTest {
   void aLargeProgramWeighsMore() {
     List<Cut.Entry> entries =
         IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
-    assertThat(Intake.crowdedOut(entries, 1, _ -> 0)).isEqualTo(new BitSet());
-    assertThat(Intake.crowdedOut(entries, 1, _ -> 60_000).cardinality()).isGreaterThan(100);
+    assertThat(Intake.crowdedOut(entries, 1, _ -> List.of())).isEqualTo(new BitSet());
+    assertThat(
+            Intake.crowdedOut(entries, 1, _ -> List.of(new ProgramSize(1, 60_000))).cardinality())
+        .isGreaterThan(100);
   }
 }

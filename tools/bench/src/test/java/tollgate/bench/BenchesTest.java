@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import tollgate.bench.dearest.Specimen;
+import tollgate.bench.dearest.Trial;
 import tollgate.bench.ledger.LedgerBench;
 import tollgate.bench.merge.GrowthPlot;
 import tollgate.bench.merge.MergeBench;
@@ -41,5 +45,14 @@ class BenchesTest {
     assertThat(report.outcomes())
         .doesNotContainKeys("invalid", "unknown_program", "early", "stale");
     assertThat(LedgerBench.run(plan, _ -> {}).stateHash()).isEqualTo(report.stateHash());
+  }
+
+  /** Its first cuts are the dearest, since deployments and carried work then come together. */
+  @ParameterizedTest
+  @FieldSource("tollgate.bench.dearest.Specimen#SEEDS")
+  void noKnownDearProgramTakesACutPastItsBounds(Specimen specimen) {
+    List<Trial.Bill> cuts = Trial.run(specimen, 5);
+    assertThat(cuts.stream().mapToLong(Trial.Bill::tokens).sum()).isPositive();
+    assertThat(cuts).allMatch(cut -> cut.ticks() < 12_000_000 && cut.receiptBytes() < 2 << 20);
   }
 }

@@ -2,6 +2,7 @@ package tollgate.machine.state;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Author;
@@ -11,6 +12,17 @@ import tollgate.machine.value.Author;
  * a small record that points to its term.
  */
 public final class Directory {
+  /**
+   * What a label tells of its program, so that the cost of loading that is known beforehand.
+   *
+   * @param id the first word of its hash
+   */
+  public record ProgramSize(long id, int bytes) {
+    public static ProgramSize of(VerifiedProgram program) {
+      return new ProgramSize(program.hash().w0(), program.bytes().length);
+    }
+  }
+
   private final Pager pager;
   private final Terms terms;
 
@@ -23,6 +35,11 @@ public final class Directory {
     return (Term.Published) find(labelKey(publisher, label));
   }
 
+  public @Nullable ProgramSize programBehind(Hash publisher, String label) {
+    Table.Entry pointer = pointer(labelKey(publisher, label));
+    return pointer == null ? null : new ProgramSize(pointer.key().b(), (int) pointer.key().c());
+  }
+
   public Term.@Nullable Registered registered(String uri) {
     return (Term.Registered) find(uriKey(uri));
   }
@@ -32,7 +49,7 @@ public final class Directory {
   }
 
   public boolean hasRetired(Hash deployment) {
-    return pager.table(Family.RETIRED.key(deployment)).first(Part.SOLE.first(), 0) != null;
+    return pointer(Family.RETIRED.key(deployment)) != null;
   }
 
   /** The oldest retirement, if it need not be remembered past a time. */
@@ -46,7 +63,12 @@ public final class Directory {
   }
 
   void file(Term.Published term, boolean isAdded) {
-    point(labelKey(term.name().owner().deployer(), term.label()), term, isAdded);
+    Author owner = term.name().owner();
+    ProgramSize program = ProgramSize.of(owner.code().program());
+    pager
+        .table(labelKey(owner.deployer(), term.label()))
+        .file(
+            Part.SOLE.at(term.serial(), program.id(), program.bytes(), 0), owner.serial(), isAdded);
   }
 
   void file(Term.Registered term, boolean isAdded) {
@@ -71,8 +93,12 @@ public final class Directory {
   }
 
   private @Nullable Term find(Hash name) {
-    Table.Entry pointer = pager.table(name).first(Part.SOLE.first(), 0);
+    Table.Entry pointer = pointer(name);
     return pointer == null ? null : terms.find(pointer.number(), pointer.key().a());
+  }
+
+  private Table.@Nullable Entry pointer(Hash name) {
+    return pager.table(name).first(Part.SOLE.first(), 0);
   }
 
   private static Hash labelKey(Hash publisher, String label) {

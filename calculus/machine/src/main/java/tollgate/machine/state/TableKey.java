@@ -16,7 +16,7 @@ record TableKey(Part part, long a, long b, long c, long d) implements Comparable
     KEPT,
     /** Serial: a task of the run. */
     TASK,
-    /** None: the one term, or the one pointer, that its table is there for. */
+    /** The one placeholder that its table has, or a serial: the one term that it points to. */
     SOLE,
     /** None: that the owner has retired. */
     RETIRED,
