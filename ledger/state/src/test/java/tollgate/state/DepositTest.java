@@ -72,6 +72,28 @@ class DepositTest {
   }
 
   @Test
+  void aPoolThatGoesHomeOverSeveralCutsGivesBackItsDepositToo() {
+    String source =
+        """
+        new pay, pot, bin in {
+          publish pay | pot!(()) | bin!(*pot) at now() + 5000 |
+          contract pay(@s: Stack) = { for (@all <- pot) { pot!(join(all, s)) } } |
+          for (_ <- bin & @all <- pot) {
+            new lost in { lost!(all) | bin!(*lost) at now() + 1000 | for (_ <- bin) { Nil } }
+          }
+        }""";
+    Cut.Entry pool = run(exchange.deploy(0, source));
+    for (int payment = 0; payment < 40; payment++) {
+      run(call(1 + payment % 7, pool, "pay", "pay!(draw(payer, 50))"));
+    }
+    exchange.runOut();
+
+    for (int user = 1; user < Exchange.USERS; user++) {
+      assertThat(exchange.ledger.held(main(user).address())).isZero();
+    }
+  }
+
+  @Test
   void eachCallerPaysForItsOwnEntryAndGetsItBackWhoeverTakesIt() {
     Cut.Entry board = run(exchange.deploy(0, BOARD));
     long owners = deposits(0);

@@ -54,7 +54,7 @@ final class Exchange {
   static final long CUT_MS = 50;
   static final long LIFETIME_MS = 60_000;
 
-  private static final Domain NETWORK = new Domain(Hash.ofText("test"), 0);
+  private static final Domain NEThasCarriedWork = new Domain(Hash.ofText("test"), 0);
   private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
 
   private static final Helper SECOND_THREAD =
@@ -135,9 +135,13 @@ final class Exchange {
 
   /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
   Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
-    VerifiedProgram program = programOf(source);
+    return deploy(user, programOf(source), more);
+  }
+
+  Cut.Entry deploy(int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
     Intent.Builder builder =
-        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
+        Intent.builder(
+            NEThasCarriedWork, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
     builder.signer(key(user).publicKey()).purse(main(user));
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     return attach(Deployment.unsigned(more.apply(builder).build()).signedBy(key(user)), program);
@@ -147,7 +151,8 @@ final class Exchange {
   Cut.Entry sweep(int from, long amount, int to) {
     VerifiedProgram program = programOf(example("transfer.rho"));
     Intent intent =
-        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++)
+        Intent.builder(
+                NEThasCarriedWork, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++)
             .signer(key(to).publicKey())
             .signer(key(from).publicKey())
             .purse(main(to))
@@ -159,7 +164,7 @@ final class Exchange {
 
   private static Cut.Entry attach(Deployment signed, VerifiedProgram program) {
     Deployment deployment = signed.withProgram(Bytes.wrap(program.bytes()));
-    return new Cut.Entry(Authorized.check(deployment, NETWORK).orThrow(), program);
+    return new Cut.Entry(Authorized.check(deployment, NEThasCarriedWork).orThrow(), program);
   }
 
   Cut.Entry deploy(int user, String source, Data... arguments) {
@@ -267,6 +272,18 @@ final class Exchange {
       assertThat(cuts).as("cuts taken to settle").isLessThan(2000);
       cut();
     }
+  }
+
+  /** Lets time pass, until no timer and no work is left. */
+  void runOut() {
+    for (int cuts = 0; cut().hasCarriedWork() || isBusy(); cuts++) {
+      assertThat(cuts).as("cuts taken to run out").isLessThan(5000);
+      nowMs = Math.max(nowMs, ledger.nextTimerMs().orElse(0));
+    }
+  }
+
+  private boolean isBusy() {
+    return ledger.nextTimerMs().isPresent() || ledger.sizes().delayed() > 0;
   }
 
   Receipt answer(Cut.Entry entry) {

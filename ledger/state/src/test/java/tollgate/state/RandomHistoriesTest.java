@@ -105,18 +105,10 @@ class RandomHistoriesTest {
       exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
       assertThat(exchange.ledger.storageUse()).isEqualTo(exchange.restored().storageUse());
     }
-    runOut();
+    exchange.runOut();
   }
 
-  private void runOut() {
-    do {
-      exchange.nowMs += RandomHistory.LASTS_MS_MAX;
-      exchange.cut();
-      exchange.settle();
-    } while (exchange.ledger.nextTimerMs().isPresent() || exchange.ledger.census().tasks() > 0);
-  }
-
-  private static void check(Receipt receipt) {
+  static void check(Receipt receipt) {
     assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode)).isEqualTo(receipt);
     assertThat(Exchange.faults(receipt)).doesNotContain("ran-dry");
     long debited = receipt.movements().debits().stream().mapToLong(Amount::tokens).sum();
