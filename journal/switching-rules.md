@@ -34,6 +34,9 @@ shared machine, while the live machine still kept all its terms in memory:
 | 4,682 messages, most with 16,000 characters | 2.4 s | out of heap | enough |
 | 126,646 small messages | 6.8 s | enough, but not 384 | enough |
 
+With the live machine on disk, the same three switch in 384 MiB with 1.4 to 3.4 s of CPU. After that rewrite only two small classes were still the same in both
+machines, and are shared again. About 7,900 lines stay frozen.
+
 ## Where the version lives
 
 A released client decodes a checkpoint, encodes it again and hashes it, so there is no room for a field.
@@ -92,7 +95,7 @@ Four validators on one shared machine. `tools/upgrade` is the first row.
 
 | Run | Result |
 |---|---|
-| 0.3.0 at 100 deployments a second from its own generator, upgraded one at a time | 10,000 sent, none unserved, the longest wait under 1 s in each of three runs. No drift or held lane, and a clean audit. The audit of 0.3.0 itself takes the deposits of rules 4 for overcharges |
+| 0.3.0 at 100 deployments a second from its own generator, upgraded one at a time | 10,000 sent, none unserved, the longest wait under 1 s in each of four runs. No drift or held lane, and a clean audit. The audit of 0.3.0 itself takes the deposits of rules 4 for overcharges |
 | Three upgraded with a wait of 15 s, one left on 0.3.0 | The three switched and served. The fourth drifted, refused every snapshot by its version, and was ready 2 s after its upgrade |
 | 0.3.0 out of heap after 1,000 deployments that print, then this release with 6 GiB | All were ready under rules 4 after 20 s, and 11 s in a second run |
 | Founded on rules 1, taken to rules 3 by 0.3.0 under load, then upgraded | Refused until `rules3FromMs` had passed. Then it switched, with none of 10,200 unserved and a clean audit |

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import tollgate.codec.Hash;
+import tollgate.machine.Notice;
 import tollgate.machine.value.Fault;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -16,7 +17,6 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
-import tollgate.rules3.machine.Notice;
 import tollgate.rules3.machine.Progress;
 
 /** Writes the receipts of one cut from what the merge and the machine report. */

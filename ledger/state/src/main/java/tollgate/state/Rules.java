@@ -23,10 +23,10 @@ public interface Rules {
     if (program.version() <= programVersionMax()) {
       return new Verdict.Valid<>(program);
     }
-    String detail = "it has version %d, and this network's rules %d run none after version %d";
-    return new Invalid.BadProgram(
-            detail.formatted(program.version(), version(), programVersionMax()))
-        .verdict();
+    String detail =
+        "it has version %d, and this network's rules %d run none after version %d"
+            .formatted(program.version(), version(), programVersionMax());
+    return new Invalid.BadProgram(detail).verdict();
   }
 
   /** Rewrites the records that the rules before these left, so that {@link #open} takes them. */

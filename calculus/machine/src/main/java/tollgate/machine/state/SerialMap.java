@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A hash map from serials in two flat arrays. A {@code HashMap} boxes the key of each look-up, and
  * gives the collector two more objects to copy for each entry.
  */
-final class SerialMap<V> {
+public final class SerialMap<V> {
   // Secret, so that no one can choose which serials to keep and make them collide. It reaches no
   // result.
   private static final long SALT = new SecureRandom().nextLong();
@@ -22,11 +22,11 @@ final class SerialMap<V> {
   private @Nullable Object[] values = new Object[SLOTS_MIN];
   private int size;
 
-  @Nullable V get(long serial) {
+  public @Nullable V get(long serial) {
     return at(slotFor(serial));
   }
 
-  void put(long serial, V value) {
+  public void put(long serial, V value) {
     int slot = slotFor(serial);
     size += values[slot] == null ? 1 : 0;
     serials[slot] = serial;
@@ -36,7 +36,7 @@ final class SerialMap<V> {
     }
   }
 
-  V getOrAdd(long serial, Supplier<V> first) {
+  public V getOrAdd(long serial, Supplier<V> first) {
     V value = get(serial);
     if (value == null) {
       value = first.get();
@@ -45,7 +45,7 @@ final class SerialMap<V> {
     return value;
   }
 
-  @Nullable V remove(long serial) {
+  public @Nullable V remove(long serial) {
     int slot = slotFor(serial);
     V removed = at(slot);
     if (removed != null) {
@@ -56,7 +56,7 @@ final class SerialMap<V> {
   }
 
   /** A copy in order of serial, since the order of the slots differs between validators. */
-  List<V> values() {
+  public List<V> values() {
     return IntStream.range(0, values.length)
         .filter(slot -> values[slot] != null)
         .mapToLong(slot -> serials[slot])

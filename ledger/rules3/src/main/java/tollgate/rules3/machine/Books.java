@@ -12,6 +12,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.Position;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.Notice;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;

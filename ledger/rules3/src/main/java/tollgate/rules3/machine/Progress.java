@@ -2,6 +2,7 @@ package tollgate.rules3.machine;
 
 import java.util.List;
 import tollgate.codec.Hash;
+import tollgate.machine.Notice;
 
 /**
  * What one deployment set off in one cut, whoever prepaid it.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.Notice;
 import tollgate.machine.value.Author;
 import tollgate.rules3.machine.state.Account;
 import tollgate.rules3.machine.state.Account.Fate;

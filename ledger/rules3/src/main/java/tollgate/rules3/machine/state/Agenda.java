@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.state.SerialMap;
 
 /**
  * The index of work to do: open runs, each author's queue of tasks, and the carry queue's turns.

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.state.SerialMap;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Code;
 import tollgate.machine.value.Footprint;

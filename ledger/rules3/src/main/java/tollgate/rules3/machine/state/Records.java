@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.state.SerialMap;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Shared;
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.state.SerialMap;
 
 /** The index of reservations: by deployment, by the addresses that they pin, and by age. */
 public final class Reserved {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import tollgate.machine.state.SerialMap;
 
 /**
  * The index of timers, and of continuations with deadlines. They are filed by the author of their
