@@ -23,6 +23,7 @@ import tollgate.schema.Problem;
  */
 final class Delivery implements Dispatch.Job {
   private static final Set<String> REBUFFS = Set.of("short-of-funds", "too-early");
+  private static final Set<String> NO_ROOM = Set.of("busy", "throttled");
   private static final int QUICK_RETRIES = 3;
   private static final long PAUSE_MS_MIN = 50;
   private static final long PAUSE_MS_MAX = 1_000;
@@ -45,6 +46,7 @@ final class Delivery implements Dispatch.Job {
   private @Nullable Problem pruned;
   private int lastValidator;
   private long hedgeMs;
+  private long sentNanos;
   private int attempts;
   private int setbacks;
   private int rebuffs;
@@ -99,6 +101,13 @@ final class Delivery implements Dispatch.Job {
     if (!isLate && !result.isDone()) {
       dispatch.onPromptReceipt();
     }
+    if (!result.isDone()) {
+      // A later attempt may find its receipt ready, which says nothing of the usual wait.
+      if (attempts == 1) {
+        peer.onWait(System.nanoTime() - sentNanos);
+      }
+      dispatch.retries().onReceipt(!isLate && peer.isPrompt(System.nanoTime() - sentNanos));
+    }
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
     }
@@ -139,8 +148,22 @@ final class Delivery implements Dispatch.Job {
     if (REBUFFS.contains(problem.reason()) && ++rebuffs >= dispatch.options().rebuffsMax()) {
       giveUp();
     } else {
-      retryIfCurrent(peer);
+      retryIfCurrent(peer, NO_ROOM.contains(problem.reason()) ? this::awaitRetry : this::tryNext);
     }
+  }
+
+  private void awaitRetry() {
+    after(dispatch.options().patienceMs(), this::giveUp);
+    dispatch
+        .retries()
+        .retry(
+            () -> {
+              boolean isWanted = !result.isDone() && current == null;
+              if (isWanted) {
+                tryNext();
+              }
+              return isWanted;
+            });
   }
 
   private void onCalledInvalid(Peer peer, Problem problem) {
@@ -200,6 +223,10 @@ final class Delivery implements Dispatch.Job {
   }
 
   private void retryIfCurrent(Peer peer) {
+    retryIfCurrent(peer, this::tryNext);
+  }
+
+  private void retryIfCurrent(Peer peer, Runnable retry) {
     if (!peer.equals(current)) {
       return;
     }
@@ -207,7 +234,7 @@ final class Delivery implements Dispatch.Job {
     int doublings = Math.min(setbacks++ - QUICK_RETRIES, Integer.SIZE);
     long pauseMs = doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN << doublings, PAUSE_MS_MAX);
     // Those who were turned away together must not all come back together.
-    after(pauseMs / 2 + ThreadLocalRandom.current().nextLong(pauseMs + 1), this::tryNext);
+    after(pauseMs / 2 + ThreadLocalRandom.current().nextLong(pauseMs + 1), retry);
   }
 
   private void hedge(Peer slow, int round) {
@@ -245,6 +272,7 @@ final class Delivery implements Dispatch.Job {
   private void send(Peer peer, Deployment copy) {
     current = peer;
     attempts++;
+    sentNanos = System.nanoTime();
     after(dispatch.options().silenceMs(), () -> onSilence(peer));
     peer.send(new Attempt(this, peer, Bytes.wrap(copy.toBytes()), copy.programBytes().isPresent()));
   }

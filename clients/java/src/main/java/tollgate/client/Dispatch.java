@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 
@@ -31,6 +32,7 @@ final class Dispatch {
   private final Threads threads;
   private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
   private final Set<Job> open = new HashSet<>();
+  private final RetryBudget retries;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
   Dispatch(List<Peer> peers, Domain domain, Options options, Threads threads) {
@@ -38,6 +40,12 @@ final class Dispatch {
     this.domain = domain;
     this.options = options;
     this.threads = threads;
+    this.retries =
+        new RetryBudget((ms, task) -> threads.loop().schedule(task, ms, TimeUnit.MILLISECONDS));
+  }
+
+  RetryBudget retries() {
+    return retries;
   }
 
   Options options() {
