@@ -15,14 +15,18 @@ final class Backlog {
   /** Clients send a copy to a second validator after about this long. */
   static final long WAIT_MICROS = 1_200_000;
 
-  /** There is always room for this much, about 2,400 deployments, so that a burst can begin. */
+  /** So that a burst can begin, there is room for about 2,400 deployments, unless that is slow. */
   static final long COST_MIN = 400_000;
+
+  /** Of an even part. */
+  private static final double OWN_PART = 0.125;
 
   private final Loop loop;
   private final int lanes;
   private final long[] inAllLanes = new long[Shares.RANKS];
   private final long[] inOurLane = new long[Shares.RANKS];
   private final DecayingSum lastWait = new DecayingSum(WAIT_MICROS);
+  private final DecayingSum slow = new DecayingSum(10 * WAIT_MICROS);
 
   Backlog(Loop loop, int lanes) {
     this.loop = loop;
@@ -30,15 +34,16 @@ final class Backlog {
   }
 
   /**
-   * Half an even part of the room is ours whatever other lanes hold, so liars cannot close a door.
+   * A little of the room is ours whatever other lanes hold, so liars cannot close a door.
    *
    * @param lateMicros how long a final cut has waited here. Blocks that are not checked yet are not
    *     counted, so that much of the wait is gone already
    */
   boolean hasRoomFor(int rank, long lateMicros) {
-    double room = Math.max(COST_MIN, lastWait.get(loop.nowMicros()));
+    double least = COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(loop.nowMicros()));
+    double room = Math.max(least, lastWait.get(loop.nowMicros()));
     return upTo(rank, inAllLanes) < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
-        || upTo(rank, inOurLane) < room / lanes / 2;
+        || upTo(rank, inOurLane) < room * OWN_PART / lanes;
   }
 
   void add(int rank, long cost, boolean isOurs) {
@@ -46,7 +51,8 @@ final class Backlog {
     inOurLane[rank] += isOurs ? cost : 0;
   }
 
-  void onCertified(long cost) {
+  void onCertified(long cost, long waitedMicros) {
+    slow.add(waitedMicros > 2 * WAIT_MICROS ? cost : 0, loop.nowMicros());
     lastWait.add(cost, loop.nowMicros());
   }
 

@@ -11,6 +11,10 @@ enum Denial {
       Count.DENIED_LAGGING,
       Reason.BUSY,
       "this validator is slower than the others now; try another"),
+  CROWDED(
+      Count.DENIED_CROWDED,
+      Reason.BUSY,
+      "the name that it calls is not published yet, and too many calls wait for theirs"),
   QUEUE_FULL(Count.DENIED_QUEUE_FULL, Reason.BUSY, Unavailable.BUSY.message()),
   NO_SPARE_ROOM(
       Count.DENIED_SHARE,

@@ -106,13 +106,13 @@ public final class Door {
   }
 
   /**
-   * Whether any deployment would have had this answer, before any check. A stall gives it to every
-   * honest client, and no sender can bring it on itself, as it can a full queue.
+   * Whether a stall or an overload gives honest clients this answer, before any signature is
+   * checked.
    */
   public static boolean isShut(Unavailable why) {
     return switch (why.reason()) {
       case STALE, BEHIND -> !why.equals(UNDECIDED);
-      default -> why.equals(Denial.BACKLOG.answer);
+      default -> why.equals(Denial.BACKLOG.answer) || why.equals(Denial.CROWDED.answer);
     };
   }
 
@@ -263,6 +263,7 @@ public final class Door {
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
+        metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
         if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
           metrics.count(Count.DENIED_UNFUNDED);
           didLastPass.put(source, false);

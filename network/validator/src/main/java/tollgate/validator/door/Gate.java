@@ -113,7 +113,7 @@ final class Gate {
     while (!uncertified.isEmpty() && uncertified.element().height() <= height) {
       Landed landed = uncertified.remove();
       release(landed.flight());
-      backlog.onCertified(landed.flight().claim().cost());
+      backlog.onCertified(landed.flight().claim().cost(), now() - landed.flight().sinceMicros());
       spare.onWait(now() - landed.finalMicros());
     }
   }

@@ -1,10 +1,13 @@
 package tollgate.validator.door;
 
+import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.merge.Merge;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
 import tollgate.protocol.Verdict;
 import tollgate.state.Ledger;
 import tollgate.state.Rules;
@@ -34,6 +37,9 @@ sealed interface Inspection {
     Hash id = deployment.id();
     if (ledger.isJudged(deployment) || ledger.isDelayed(id)) {
       return new Answered(submission, new Admission.Admitted(id, false));
+    }
+    if (mustWaitInACrowd(ledger, deployment)) {
+      return new Answered(submission, new Admission.NotAdmitted(Denial.CROWDED.answer));
     }
     return new Fresh(
         submission,
@@ -68,6 +74,15 @@ sealed interface Inspection {
               ? shortOfFunds(submission, balance)
               : new Passed(submission, balance, pending);
     };
+  }
+
+  /** Shipping it would cost every validator, only for the merge to drop it. */
+  private static boolean mustWaitInACrowd(Ledger ledger, Deployment deployment) {
+    List<Import> imports = deployment.intent().imports();
+    return !imports.isEmpty()
+        && ledger.sizes().delayed() >= Merge.DELAYED_MAX / 2
+        && imports.stream()
+            .anyMatch(it -> ledger.published(it.name()).isEmpty() && !ledger.isJudged(it.pin()));
   }
 
   private static Verdict<Pending> price(

@@ -38,6 +38,17 @@ class BacklogTest {
   }
 
   @Test
+  void aNetworkFarSlowerThanTheLeastRoomStillKeepsItsWaitsShort() {
+    Traffic slow = new Traffic(1, 4, 60_000);
+    slow.freight(2_000);
+    slow.run(15);
+    slow.doors.longestQueueMicros = 0;
+    slow.run(15);
+
+    assertThat(slow.doors.longestQueueMicros).isLessThan(5 * SECOND);
+  }
+
+  @Test
   void aFiveFoldBurstIsServedWhole() {
     Flow usual = traffic.freight(PEAK);
     traffic.run(5);
@@ -68,7 +79,7 @@ class BacklogTest {
   void aWorseRankNeverTakesRoomFromABetterAndOtherLanesCannotTakeOurPart() {
     Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
     backlog.add(5, Backlog.COST_MIN, false);
-    backlog.add(5, Backlog.COST_MIN / 200 - 1, true);
+    backlog.add(5, Backlog.COST_MIN / 800 - 1, true);
     assertThat(backlog.hasRoomFor(5, 0)).isTrue();
     backlog.add(5, 1, true);
     assertThat(backlog.hasRoomFor(5, 0)).isFalse();

@@ -8,12 +8,12 @@ import tollgate.validator.Phase;
 
 class DoorTest {
   @Test
-  void itIsShutInAStallAndNeverByWhatASenderDid() {
+  void itIsShutOnlyByAStallOrAnOverload() {
     assertThat(Stream.of(Phase.values()).flatMap(phase -> phase.whyClosed().stream()))
         .isNotEmpty()
         .allMatch(Door::isShut);
     assertThat(Stream.of(Denial.values()).filter(denial -> Door.isShut(denial.answer)))
-        .containsExactly(Denial.BACKLOG);
+        .containsExactly(Denial.BACKLOG, Denial.CROWDED);
     assertThat(Door.isShut(Door.UNDECIDED)).isFalse();
   }
 }

@@ -60,6 +60,23 @@ class CrowdedOutTest {
     assertThat(rig.receipt(0, call.id()).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
   }
 
+  @Test
+  void onceHalfOfAllTheRoomIsTakenACallWaitsWithItsClientUntilThePublisherHasRun() {
+    Import ring = new Import(Deployments.address(2), "ring", bell.id());
+    for (int i = Merge.DELAYED_PER_PURSE_MAX; i <= Merge.DELAYED_MAX / 2; i++) {
+      Deployment early = rig.deployments.call(ringing, 10 + i / 4, ring, rig.window(60_000));
+      rig.at(i % 4).submit(0, early.toBytes(), _ -> {});
+      rig.world.runFor(SECOND / 1_000);
+    }
+    rig.world.runFor(SECOND);
+    Deployment call = rig.deployments.call(ringing, 3, ring, rig.window(60_000));
+
+    assertThat(rig.submit(0, call)).isInstanceOf(Admission.NotAdmitted.class);
+    assertThat(rig.count(0, Count.DENIED_CROWDED)).isOne();
+    rig.deploy(0, bell);
+    assertThat(rig.deploy(0, call).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
   private Deployment submitCall() {
     Import ring = new Import(Deployments.address(2), "ring", bell.id());
     Deployment call = rig.deployments.call(ringing, 1, ring, rig.window(60_000));
