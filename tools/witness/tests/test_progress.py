@@ -154,9 +154,9 @@ class RecoveryTest(unittest.TestCase):
 
 class RotaTest(unittest.TestCase):
     def test_regions_take_turns_but_for_remote_ones(self) -> None:
-        rota = Rota.of(["east", "east", "far", "west", "east", "west"], remote=["far"])
-        self.assertEqual(rota.order, [0, 3, 1, 5, 4])
-        self.assertEqual(rota.coming(4 * TERM_VIEWS - 1, 3), [5, 4, 0])
+        rota = Rota.of(list("eefweweeew"), remote=["f"])
+        self.assertEqual(rota.order, [0, 5, 8, 9, 7, 3, 6, 4, 1])
+        self.assertEqual(rota.coming(8 * TERM_VIEWS - 1, 3), [4, 1, 0])
 
     def test_the_leaders_that_a_fault_passed_are_told_by_the_views(self) -> None:
         evidence = Outage(leaders=[3, 3, 0, 1], terms={3_000: 3, 30_000: 4}).evidence()

@@ -1,9 +1,16 @@
 """Who leads which view, as docs/protocol.md tells it."""
 
 from dataclasses import dataclass
-from itertools import zip_longest
+from math import gcd
 
 TERM_VIEWS = 1_024
+
+
+def _scattered(members: list[int], first: int) -> list[int]:
+    stride = max(1, int(0.382 * len(members)))
+    while gcd(stride, len(members)) != 1:
+        stride += 1
+    return [members[(first + i * stride) % len(members)] for i in range(len(members))]
 
 
 @dataclass(frozen=True)
@@ -12,13 +19,20 @@ class Rota:
 
     @staticmethod
     def of(regions: list[str], remote: list[str]) -> "Rota":
-        """Regions take turns in the order of first mention, and so do each one's members."""
+        """The order since rules 4: next is the region with the most left, but for the last."""
         members = [
             [validator for validator, own in enumerate(regions) if own == region]
             for region in dict.fromkeys(regions)
             if region not in remote
         ]
-        return Rota([each for turn in zip_longest(*members) for each in turn if each is not None])
+        members.sort(key=len, reverse=True)
+        left = [_scattered(own, i * len(own) // len(members)) for i, own in enumerate(members)]
+        order: list[int] = []
+        last: list[int] = []
+        while any(left):
+            last = max((own for own in left if own and own is not last), key=len, default=last)
+            order.append(last.pop(0))
+        return Rota(order)
 
     def coming(self, view: int, count: int) -> list[int]:
         """The leader of a view, and those of the terms after it."""

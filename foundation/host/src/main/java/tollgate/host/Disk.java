@@ -16,6 +16,12 @@ public interface Disk {
 
     void append(byte[] bytes);
 
+    /**
+     * A hint that the file will grow to a size. Syncing bytes that overwrite zeros is quicker than
+     * syncing a longer file. Those zeros may be found at its end when it is next opened.
+     */
+    default void reserve(long size) {}
+
     byte[] read(long offset, int length);
 
     /** Says that some bytes will soon be read. It does not wait for them. */

@@ -128,6 +128,14 @@ public final class Log {
     synced = written;
   }
 
+  /** Makes the next syncs quicker. Opening cuts off what is left of the room, as a torn tail. */
+  public synchronized void reserve(int bytes) {
+    if (!segments.isEmpty()) {
+      Disk.File file = segments.lastEntry().getValue();
+      file.reserve(Math.min(segmentBytes, file.size() + bytes));
+    }
+  }
+
   /** Syncs and lets go of the files. */
   public synchronized void close() {
     sync();

@@ -15,6 +15,7 @@ import tollgate.crypto.Votes;
 /** Agreement on cuts: takes in proposals, votes and certificates, and has us vote and lead. */
 final class Agreement {
   private static final long REMIND_MICROS = 600_000;
+  private static final int BEHIND_CUTS = 16;
 
   private final Context context;
   private final Order order;
@@ -27,8 +28,7 @@ final class Agreement {
   private final Relay relay;
   private final OwnVotes ownVotes;
   private final Voter voter;
-  private final Patience patience;
-  private final Resignation resignation;
+  private final Pacemaker pacemaker;
   private final Attendance attendance;
   private final Proposer proposer;
   private List<Ballot> votesToResend = List.of();
@@ -54,11 +54,10 @@ final class Agreement {
     relay = new Relay(context, certificates, lanes.rosters(), this::onCertificate);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
     voter = new Voter(context, order, voteLog, ownVotes, vigil.record());
-    patience = new Patience(context, order);
-    resignation = new Resignation(context, certificates, patience);
+    pacemaker = new Pacemaker(context, order);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
-    patience.onView(certificates.currentView());
+    pacemaker.onView(certificates.currentView());
   }
 
   /** Binds us to the votes of earlier runs. They are sent again if we come to vote from our log. */
@@ -72,6 +71,17 @@ final class Agreement {
     return context.terms().leaderOf(certificates.currentView());
   }
 
+  /**
+   * If that changes the leader in mid-term, a skip is quicker than sorting out whose cuts count.
+   */
+  void spreadLeaders() {
+    int before = leader();
+    context.terms().spreadLeaders();
+    if (wasVoting && leader() != before) {
+      pacemaker.abandonTerm();
+    }
+  }
+
   void hurry() {
     proposer.hurry();
   }
@@ -81,7 +91,7 @@ final class Agreement {
   }
 
   void onDecline(int sender, Decline decline) {
-    patience.onDecline(sender, decline.term());
+    pacemaker.onDecline(sender, decline.term());
   }
 
   void onProposal(int sender, Proposal proposal) {
@@ -93,8 +103,11 @@ final class Agreement {
     if (known != null && !proposal.shouldForward()) {
       return;
     }
-    if (!isSignedByLeader(proposal)) {
-      context.peers().blame(sender, "a forged proposal");
+    if (!isSignedBy(context.terms().leaderOf(cut.view()), proposal)) {
+      // One of us may have yet to run the cut at which the order of leaders changes.
+      if (!isSignedBy(context.terms().leaderInOtherOrder(cut.view()), proposal)) {
+        context.peers().blame(sender, "a forged proposal");
+      }
       return;
     }
     lanes.take(sender, proposal.blocks());
@@ -110,7 +123,7 @@ final class Agreement {
   void onVotes(int sender, Votes votes) {
     attendance.onVote(sender, votes);
     if (votes.ballot().kind() == Kind.SKIP && votes.count() == 1) {
-      resignation.onSkip(sender, votes.ballot().number());
+      pacemaker.onSkipVote(sender, votes.ballot().number());
     }
     if (votes.count() >= context.committee().quorum()) {
       takeCertificates(sender, List.of(votes));
@@ -138,7 +151,8 @@ final class Agreement {
       if (certificates.isNews(votes.ballot())) {
         var certificate = context.committee().certify(votes);
         if (certificate.isEmpty()) {
-          context.peers().blame(sender, "a certificate that does not verify");
+          context.peers().blameForSum(sender);
+          relay.beCareful();
           return false;
         }
         onCertificate(certificate.get());
@@ -170,7 +184,7 @@ final class Agreement {
     }
     if (recovery.mayVote() && !wasVoting) {
       wasVoting = true;
-      patience.restart();
+      pacemaker.restart();
       votesToResend.stream()
           .filter(certificates::isOpen)
           .map(ownVotes::sign)
@@ -188,35 +202,44 @@ final class Agreement {
   void act() {
     if (!wasVoting || !recovery.mayVote()) {
       if (recovery.standing() != Standing.READY && recovery.hasUnlostQuorum()) {
-        resignation.announce();
+        pacemaker.resign();
       }
       return;
     }
-    if (resignation.isTermLost()) {
-      resignation.announce();
+    if (!isCatchingUp() || pacemaker.isWaitingForVotes()) {
+      voter.voteToFinalize(recovery.firstVotableView());
     }
-    voter.voteToFinalize(recovery.firstVotableView());
-    if (patience.takeTurnToSkip()) {
+    if (pacemaker.takeTurnToSkip()) {
       voter.voteToSkip();
     }
     proposer.next().ifPresent(this::lead);
-    if (leader() == context.self() || !patience.isNeglected(lanes.neglectedMicros())) {
+    if (leader() == context.self() || !pacemaker.isNeglected(lanes.neglectedMicros())) {
       voter.voteOnProposals();
     }
   }
 
-  /** The proposal leaves after the sync of our own vote for it, which holds it and its blocks. */
+  /** Votes to finalize would put us on the rosters, when we have no time for a relay's work. */
+  private boolean isCatchingUp() {
+    Chain chain = order.chain();
+    return chain.backlogCuts() > BEHIND_CUTS
+        || certificates.finalView() - chain.tip().cut().view() > BEHIND_CUTS;
+  }
+
+  /**
+   * The proposal leaves before our vote for it is synced. A crash in between can make us propose
+   * twice in a view, which voters are built to survive.
+   */
   private void lead(Proposal proposal) {
+    proposer.send(proposal, lanes.rosters().onCut(proposal.cut()));
     hold(proposal.cut());
     voter.voteOnProposals();
-    voteLog.whenSynced(() -> proposer.send(proposal, lanes.rosters().onCut(proposal.cut())));
     context.loop().after(Math.max(0, proposer.microsToNext()), this::act);
   }
 
   private void hold(Cut cut) {
     order.chain().addProposal(cut);
     lanes.onProposal(cut);
-    patience.onProposal(cut.view());
+    pacemaker.onProposal(cut);
     relay.onRoster(Kind.NOTARIZE, cut.view());
     relay.onRoster(Kind.FINALIZE, cut.view());
   }
@@ -244,13 +267,13 @@ final class Agreement {
       voteLog.append(new VoteLog.Entry.Certified(certificate.votes()));
       vigil.onCertificate(certificate);
       recovery.onCertificate(certificate.votes());
-      patience.onView(certificates.currentView());
+      pacemaker.onView(certificates.currentView());
     }
     if (ballot.kind() == Kind.FINALIZE) {
       voter.onFinalization(ballot.number());
-      patience.onFinalization(ballot.number());
+      pacemaker.onFinalization(ballot.number());
     } else if (ballot.kind() == Kind.NOTARIZE) {
-      patience.onNotarization(ballot.number());
+      pacemaker.onNotarization(ballot.number());
       Ballot next = new Ballot(Kind.FINALIZE, ballot.number(), ballot.digest());
       if (recovery.mayVote() && relay.placeFor(next) >= 0) {
         attendance.reportSoon();
@@ -277,12 +300,12 @@ final class Agreement {
         : context.terms().isNear(ballot.number(), certificates.currentView());
   }
 
-  private boolean isSignedByLeader(Proposal proposal) {
+  private boolean isSignedBy(int member, Proposal proposal) {
     return context
         .committee()
         .scheme()
         .isSignedBy(
-            context.terms().leaderOf(proposal.cut().view()),
+            member,
             Proposal.statement(proposal.cut(), context.committee().domain()),
             proposal.signature());
   }

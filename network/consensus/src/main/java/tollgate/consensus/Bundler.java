@@ -2,7 +2,9 @@ package tollgate.consensus;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -18,6 +20,9 @@ import tollgate.consensus.Roster.Duty;
  * member of each group, who passes it on. Only the leader needs blocks early. So small bundles all
  * go to each group's own bundler, who passes them on as one when the next cut comes. Large ones
  * would be too much for one member, and are passed on at once by any.
+ *
+ * <p>What goes to a bundler also goes to a spare one, who steps in if the group does not soon get
+ * it. So a bundler that has stopped costs one short wait.
  */
 final class Bundler {
   private static final int BYTES_MAX = 1 << 20;
@@ -25,6 +30,14 @@ final class Bundler {
 
   /** The longest that a small bundle waits for others to join it, if no cut comes first. */
   private static final long HOLD_MICROS = 25_000;
+
+  /** How much longer than a bundler should take its spare waits. */
+  private static final long SPARE_MICROS = 20_000;
+
+  /**
+   * Under a light load the forwarders join bundles up, so only the leader pays for more of them.
+   */
+  private static final int QUICKER = 4;
 
   /** With more groups than this, bundles go less often, so that their total rate stays the same. */
   private static final int GROUPS_AT_FULL_PACE = 4;
@@ -34,6 +47,7 @@ final class Bundler {
   private final IntSupplier leader;
   private final Batch outward = new Batch(this::sendOut);
   private final Batch inward = new Batch(this::sendIn);
+  private final Set<Block.Id> awaited = new HashSet<>();
 
   Bundler(Context context, Supplier<Roster> roster, IntSupplier leader) {
     this.context = context;
@@ -52,6 +66,7 @@ final class Bundler {
       passOn(Hop.TO_BUNDLER, blocks);
     } else {
       context.peers().send(bundler, new Blocks(Hop.TO_BUNDLER, blocks));
+      sendToSpares(IntStream.of(context.ownGroup()), Hop.TO_SPARE_BUNDLER, blocks);
     }
   }
 
@@ -71,13 +86,26 @@ final class Bundler {
 
   /** Passes on blocks that we have verified, as their sender asked. */
   void passOn(Hop hop, List<Block> blocks) {
-    if (hop == Hop.TO_BUNDLER) {
-      outward.add(blocks, Math.max(0, outwardMicros() - context.microsSince(outward.sentMicros)));
-    } else if (hop == Hop.TO_FORWARDER) {
-      inward.add(blocks, context.pace().stretch(HOLD_MICROS));
-      if (!isSmall(blocks)) {
-        inward.send();
+    switch (hop) {
+      case LAST -> {}
+      case TO_BUNDLER ->
+          outward.add(
+              blocks, Math.max(0, outwardMicros() - context.microsSince(outward.sentMicros)));
+      case TO_FORWARDER -> {
+        inward.add(blocks, context.pace().stretch(HOLD_MICROS));
+        if (!isSmall(blocks)) {
+          inward.send();
+        }
       }
+      case TO_SPARE_BUNDLER -> standBy(Hop.TO_BUNDLER, blocks);
+      case TO_SPARE_FORWARDER -> standBy(Hop.TO_FORWARDER, blocks);
+    }
+  }
+
+  /** Notes that a member of our group has passed these on to it. */
+  void onPassedOn(List<Block> blocks) {
+    if (!awaited.isEmpty()) {
+      blocks.forEach(block -> awaited.remove(block.id()));
     }
   }
 
@@ -85,8 +113,34 @@ final class Bundler {
     inward.send();
   }
 
+  private void standBy(Hop hop, List<Block> blocks) {
+    blocks.forEach(block -> awaited.add(block.id()));
+    long waitMicros = outwardMicros() + context.pace().stretch(HOLD_MICROS + SPARE_MICROS);
+    context.loop().after(waitMicros, () -> stepIn(hop, blocks));
+  }
+
+  private void stepIn(Hop hop, List<Block> blocks) {
+    List<Block> missed = blocks.stream().filter(block -> awaited.remove(block.id())).toList();
+    if (!missed.isEmpty()) {
+      context.counters().count("bundles_hedged");
+      passOn(hop, missed);
+    }
+  }
+
+  /** Only small ones, since twice the bytes would cost more than a rare fetch. */
+  private void sendToSpares(IntStream groups, Hop hop, List<Block> blocks) {
+    if (context.peers().areAllUpgraded() && isSmall(blocks)) {
+      int[] spares = groups.flatMap(group -> linkedBundlersOf(group).skip(1)).toArray();
+      context.peers().send(spares, new Blocks(hop, blocks));
+      if (Arrays.stream(spares).anyMatch(spare -> spare == context.self())) {
+        passOn(hop, blocks);
+      }
+    }
+  }
+
   private long outwardMicros() {
-    return context.pace().stretch(context.tuning().bundleMicros())
+    long paceMicros = context.tuning().bundleMicros();
+    return (context.pace().isLight() ? paceMicros / QUICKER : context.pace().stretch(paceMicros))
         * Math.max(GROUPS_AT_FULL_PACE, context.groups().count())
         / GROUPS_AT_FULL_PACE;
   }
@@ -94,10 +148,9 @@ final class Bundler {
   private void sendOut(List<Block> blocks) {
     boolean isSmall = isSmall(blocks);
     int[] forwarders =
-        IntStream.range(0, context.groups().count())
-            .filter(group -> group != context.ownGroup())
-            .map(group -> isSmall ? bundlerOf(group) : anyOf(group))
-            .toArray();
+        otherGroups().map(group -> isSmall ? bundlerOf(group) : anyOf(group)).toArray();
+    // First, in case the leader is a spare: no one stands by for what it already holds.
+    sendToSpares(otherGroups(), Hop.TO_SPARE_FORWARDER, blocks);
     int leading = leader.getAsInt();
     if (Arrays.stream(forwarders).noneMatch(forwarder -> forwarder == leading)) {
       context.peers().send(leading, new Blocks(Hop.LAST, blocks));
@@ -113,10 +166,16 @@ final class Bundler {
   }
 
   private int bundlerOf(int group) {
-    return Arrays.stream(roster.get().onDuty(group, Duty.BUNDLE))
-        .filter(context.peers()::isLinked)
-        .findFirst()
-        .orElseGet(() -> anyOf(group));
+    return linkedBundlersOf(group).findFirst().orElseGet(() -> anyOf(group));
+  }
+
+  private IntStream linkedBundlersOf(int group) {
+    return Arrays.stream(roster.get().onDuty(group, Duty.BUNDLE)).filter(context.peers()::isLinked);
+  }
+
+  private IntStream otherGroups() {
+    return IntStream.range(0, context.groups().count())
+        .filter(group -> group != context.ownGroup());
   }
 
   private int anyOf(int group) {

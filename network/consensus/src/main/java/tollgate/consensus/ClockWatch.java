@@ -20,6 +20,7 @@ final class ClockWatch {
   /** The time of a final cut is a little old, and more so under faults. */
   private static final long LEDGER_OFF_MS = 5_000;
 
+  private static final int REVIEWS_OFF_MIN = 3;
   private static final long NOT_ASKED = Long.MAX_VALUE;
   private static final int NAMED_MAX = 10;
 
@@ -37,7 +38,7 @@ final class ClockWatch {
   private long reviewedOwnMs;
   private long reviewedView;
   private long loggedMicros = Peers.LONG_AGO;
-  private long lastLeadMs;
+  private int reviewsOff;
   private long leadMs;
   private List<Integer> differing = List.of();
 
@@ -52,6 +53,7 @@ final class ClockWatch {
     lastAskMicros = context.nowMicros();
     reviewedMicros = lastAskMicros;
     reviewedOwnMs = clocks.ownMs();
+    reviewedView = order.chain().tip().cut().view();
   }
 
   /** The peers whose clocks are seconds from ours. */
@@ -131,16 +133,15 @@ final class ClockWatch {
     }
   }
 
-  /** Only while cuts keep coming, and twice in a row, since the first after a stall is old. */
+  /** Only while cuts keep coming, and for a few seconds, since the first after a stall are old. */
   private void measureLead(long ownMs) {
     Cut tip = order.chain().tip().cut();
     boolean isMoving = tip.view() > reviewedView && order.chain().isLinkedUp();
-    long nowLeadMs = isMoving ? ownMs - tip.timeMs() : 0;
-    if (isMoving) {
-      boolean isOff = Math.min(Math.abs(nowLeadMs), Math.abs(lastLeadMs)) > LEDGER_OFF_MS;
-      leadMs = isOff ? nowLeadMs : 0;
+    boolean isOff = Math.abs(ownMs - tip.timeMs()) > LEDGER_OFF_MS;
+    reviewsOff = isMoving && isOff ? reviewsOff + 1 : 0;
+    if (!isOff || reviewsOff >= REVIEWS_OFF_MIN) {
+      leadMs = isOff ? ownMs - tip.timeMs() : 0;
     }
-    lastLeadMs = nowLeadMs;
     reviewedView = tip.view();
   }
 

@@ -25,14 +25,14 @@ public final class Consensus {
             .orElseThrow(
                 () -> new MalformedException(signer.identity() + " is not in the committee"));
     Groups groups = new Groups(committee);
-    Peers peers = new Peers(host, self, committee.size(), groups);
+    Counters counters = new Counters();
+    Peers peers = new Peers(host, self, committee.size(), groups, counters);
     Terms terms = new Terms(committee, tuning);
     this.host = host;
     this.application = application;
     Pace pace = new Pace(host.loop());
     context =
-        new Context(
-            host.loop(), committee, signer, tuning, terms, groups, peers, pace, new Counters());
+        new Context(host.loop(), committee, signer, tuning, terms, groups, peers, pace, counters);
   }
 
   /**
@@ -55,6 +55,22 @@ public final class Consensus {
    */
   public void expectVoteIn(long view) {
     votedView = view;
+  }
+
+  /**
+   * Says that the ledger has left the rules of release 0.3.0, so that no validator which matters
+   * runs that any more. Every validator must say so as soon as it knows.
+   */
+  public void upgrade() {
+    if (context.peers().areAllUpgraded()) {
+      return;
+    }
+    context.peers().upgradeAll();
+    if (run == null) {
+      context.terms().spreadLeaders();
+    } else {
+      run.spreadLeaders();
+    }
   }
 
   /** Stops for good. Nothing more is sent, decided or delivered. */

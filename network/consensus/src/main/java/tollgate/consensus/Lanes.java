@@ -53,6 +53,9 @@ final class Lanes {
   }
 
   void onBlocks(int sender, Blocks message) {
+    if (message.hop() == Message.Hop.LAST && context.groups().of(sender) == context.ownGroup()) {
+      bundler.onPassedOn(message.blocks());
+    }
     bundler.passOn(message.hop(), take(sender, message.blocks()));
   }
 

@@ -28,7 +28,11 @@ public sealed interface Message {
     /** Add them to its group's next bundle. */
     TO_BUNDLER,
     /** Pass them on to its group. */
-    TO_FORWARDER
+    TO_FORWARDER,
+    /** As {@link #TO_BUNDLER}, unless the first bundler is soon heard to pass them on. */
+    TO_SPARE_BUNDLER,
+    /** The same, for {@link #TO_FORWARDER}. */
+    TO_SPARE_FORWARDER
   }
 
   record Blocks(Hop hop, List<Block> blocks) implements Message {}

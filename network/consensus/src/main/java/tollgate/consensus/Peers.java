@@ -13,6 +13,7 @@ final class Peers {
 
   private static final System.Logger LOG = System.getLogger(Peers.class.getName());
   private static final long IGNORE_MICROS = 10_000_000;
+  private static final int FALSE_SUMS_MAX = 8;
 
   /** What all peers together may ask of us in a second, though each may have a megabyte. */
   private static final int ALL_REPLY_BYTES_PER_SECOND = 128 << 20;
@@ -21,6 +22,7 @@ final class Peers {
   private static final long REPLY_BURST_MICROS = 4_000_000;
 
   private final Host host;
+  private final Counters counters;
   private final int self;
   private final int[] everyone;
   private final int[] nearby;
@@ -30,9 +32,12 @@ final class Peers {
   private final long[] paidUntilMicros;
   private final int replyBytesPerSecond;
   private final BitSet knowNewFrames = new BitSet();
+  private final long[] forgivenUntilMicros;
+  private boolean areAllUpgraded;
   private boolean isMuted;
 
-  Peers(Host host, int self, int size, Groups groups) {
+  Peers(Host host, int self, int size, Groups groups, Counters counters) {
+    this.counters = counters;
     this.host = host;
     this.self = self;
     everyone = IntStream.range(1, size).map(i -> (self + i) % size).toArray();
@@ -44,6 +49,7 @@ final class Peers {
     Arrays.fill(heardMicros, LONG_AGO);
     Arrays.fill(blamedMicros, LONG_AGO);
     paidUntilMicros = heardMicros.clone();
+    forgivenUntilMicros = heardMicros.clone();
     replyBytesPerSecond = Math.max(1 << 20, ALL_REPLY_BYTES_PER_SECOND / size);
   }
 
@@ -80,6 +86,14 @@ final class Peers {
   /** Release 0.3.0 knows frames 1 to 11, and ignores for a while whoever sends it another. */
   boolean knowsNewFrames(int peer) {
     return knowNewFrames.get(peer);
+  }
+
+  void upgradeAll() {
+    areAllUpgraded = true;
+  }
+
+  boolean areAllUpgraded() {
+    return areAllUpgraded;
   }
 
   /** Nothing more leaves, not even a vote that waits for its sync. */
@@ -144,7 +158,19 @@ final class Peers {
   void blame(int peer, String offence) {
     if (peer != self && !isBlamed(peer)) {
       LOG.log(Level.WARNING, "ignoring validator {0}, which sent {1}", peer, offence);
+      counters.count("peers_ignored");
       blamedMicros[peer] = host.loop().nowMicros();
+    }
+  }
+
+  /** An honest relay can pass on a few false sums, before it finds the vote that spoilt them. */
+  void blameForSum(int peer) {
+    counters.count("false_sums");
+    long now = host.loop().nowMicros();
+    if (forgivenUntilMicros[peer] - now > FALSE_SUMS_MAX * IGNORE_MICROS) {
+      blame(peer, "sums of votes that do not verify");
+    } else {
+      forgivenUntilMicros[peer] = Math.max(forgivenUntilMicros[peer], now) + IGNORE_MICROS;
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,7 +23,8 @@ import tollgate.crypto.Votes;
  *
  * <p>When we are on duty for a ballot, we also send our group's sum to the other groups' relays,
  * and the certificate to our group. That gives the latency of votes to everyone, at a cost to each
- * validator that does not grow with the committee.
+ * validator that does not grow with the committee. Whoever uses a sum verifies it, so until we meet
+ * a false vote we pass sums on unverified, which takes two pairings off each round's path.
  */
 final class Relay {
   /** How long to wait for a group's stragglers before sending what we have. */
@@ -30,6 +32,8 @@ final class Relay {
 
   /** How long to wait when a third of the group is missing, which may be for good. */
   private static final long GIVE_UP_MICROS = 100_000;
+
+  private static final long CAREFUL_MICROS = 600_000_000;
 
   /** How many open ballots of one kind a sender may vote on, beside those that we vote on. */
   private static final int BALLOTS_EACH_MAX = 64;
@@ -39,14 +43,22 @@ final class Relay {
   private static final Comparator<Slot> BY_KIND_AND_NUMBER =
       Comparator.comparing(Slot::kind).thenComparingLong(Slot::number);
 
-  private static final class Count {
+  private final class Count {
     final Tally tally;
     final BitSet senders = new BitSet();
     int sharedVoters;
     long waitMicros = Long.MAX_VALUE;
+    boolean isHandedOn;
 
-    Count(Tally tally) {
-      this.tally = tally;
+    Count(Ballot ballot) {
+      tally = new Tally(context, ballot, this::onLie);
+    }
+
+    /** What we have passed on may have been false, so it all goes again. */
+    private void onLie() {
+      beCareful();
+      sharedVoters = 0;
+      isHandedOn = false;
     }
   }
 
@@ -56,6 +68,7 @@ final class Relay {
   private final Consumer<Certificate> onFormed;
   private final NavigableMap<Slot, Map<Hash, Count>> counts = new TreeMap<>(BY_KIND_AND_NUMBER);
   private final int[][] ballotsByKindAndSender;
+  private long liedMicros = Peers.LONG_AGO;
 
   Relay(
       Context context, Certificates certificates, Rosters rosters, Consumer<Certificate> onFormed) {
@@ -79,7 +92,24 @@ final class Relay {
       return;
     }
     count.tally.add(sender, votes);
-    count.tally.certificate().ifPresentOrElse(this::onQuorum, () -> considerSharing(count));
+    if (count.isHandedOn) {
+      return;
+    }
+    int place = isCareful() ? -1 : placeFor(ballot);
+    Optional<Votes> draft = place < 0 ? Optional.empty() : count.tally.certificateDraft();
+    if (draft.isPresent()) {
+      count.isHandedOn = true;
+      context.peers().sendToGroup(new Vote(draft.get()), place);
+      // In a later turn, so that the frames leave first.
+      context.loop().after(0, () -> settle(count));
+    } else {
+      settle(count);
+    }
+  }
+
+  /** Someone sends false votes, so for a long while we verify before we pass anything on. */
+  void beCareful() {
+    liedMicros = context.nowMicros();
   }
 
   /** Votes can arrive before the cut that puts us on duty for them. */
@@ -90,7 +120,8 @@ final class Relay {
   /** Hands a new certificate to our group, if we are on duty, and forgets the ballots it closes. */
   void onCertificate(Certificate certificate) {
     int place = placeFor(certificate.ballot());
-    if (place >= 0) {
+    Count own = find(certificate.ballot());
+    if (place >= 0 && (own == null || !own.isHandedOn)) {
       context.peers().sendToGroup(new Vote(certificate.votes()), place);
     }
     for (Ballot.Kind kind : Ballot.Kind.values()) {
@@ -118,8 +149,7 @@ final class Relay {
 
   /** Null if the sender has had its share, so that liars cannot fill our memory with tallies. */
   private @Nullable Count countFor(int sender, Ballot ballot) {
-    Slot slot = new Slot(ballot.kind(), ballot.number());
-    Count count = counts.getOrDefault(slot, Map.of()).get(ballot.digest());
+    Count count = find(ballot);
     if (count != null && count.senders.get(sender)) {
       return count;
     }
@@ -130,12 +160,31 @@ final class Relay {
       return null;
     }
     if (count == null) {
-      count = new Count(new Tally(context, ballot));
-      counts.computeIfAbsent(slot, _ -> new LinkedHashMap<>()).put(ballot.digest(), count);
+      count = new Count(ballot);
+      counts
+          .computeIfAbsent(new Slot(ballot.kind(), ballot.number()), _ -> new LinkedHashMap<>())
+          .put(ballot.digest(), count);
     }
     count.senders.set(sender);
     ballots[sender]++;
     return count;
+  }
+
+  private @Nullable Count find(Ballot ballot) {
+    return counts
+        .getOrDefault(new Slot(ballot.kind(), ballot.number()), Map.of())
+        .get(ballot.digest());
+  }
+
+  /** Release 0.3.0 would ignore us for a single false sum. */
+  private boolean isCareful() {
+    return !context.peers().areAllUpgraded() || context.microsSince(liedMicros) < CAREFUL_MICROS;
+  }
+
+  private void settle(Count count) {
+    if (certificates.isOpen(count.tally.ballot())) {
+      count.tally.certificate().ifPresentOrElse(this::onQuorum, () -> considerSharing(count));
+    }
   }
 
   private void onQuorum(Certificate certificate) {
@@ -179,7 +228,8 @@ final class Relay {
     count.waitMicros = Long.MAX_VALUE;
     if (certificates.isOpen(count.tally.ballot())
         && count.tally.nearbyVoters().cardinality() > count.sharedVoters) {
-      count.tally.nearbySum().ifPresent(this::sendToOtherRelays);
+      (isCareful() ? count.tally.nearbySum() : count.tally.nearbyDraft())
+          .ifPresent(this::sendToOtherRelays);
       count.sharedVoters = count.tally.nearbyVoters().cardinality();
       context.counters().count("sums_sent");
     }

@@ -110,6 +110,10 @@ final class Run implements Recovery.Progress {
     }
   }
 
+  void spreadLeaders() {
+    agreement.spreadLeaders();
+  }
+
   void hurry() {
     agreement.hurry();
   }

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import tollgate.codec.Bytes;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Certificate;
-import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 
 /**
@@ -23,12 +22,15 @@ final class Tally {
 
   private final Context context;
   private final Ballot ballot;
+  private final Runnable onLie;
   private final Map<Integer, Part> singles = new TreeMap<>();
   private final Map<Integer, Part> sumsBySender = new TreeMap<>();
   private final BitSet singleVoters = new BitSet();
   private final BitSet covered = new BitSet();
 
-  Tally(Context context, Ballot ballot) {
+  /** {@code onLie} hears of each false vote or sum that is dropped. */
+  Tally(Context context, Ballot ballot, Runnable onLie) {
+    this.onLie = onLie;
     this.context = context;
     this.ballot = ballot;
   }
@@ -45,7 +47,8 @@ final class Tally {
       singleVoters.set(sender);
       covered.set(sender);
     } else {
-      sumsBySender.merge(sender, part, Tally::larger);
+      // A smaller one may mend the last.
+      sumsBySender.put(sender, part);
       recount();
     }
   }
@@ -58,7 +61,7 @@ final class Tally {
   /** The verified sum of {@link #nearbyVoters}. */
   Optional<Votes> nearbySum() {
     while (true) {
-      List<Part> parts = nearbyVoters().stream().mapToObj(singles::get).toList();
+      List<Part> parts = nearbyParts();
       Optional<Votes> sum = sumOf(parts).filter(context.committee()::verifies);
       if (sum.isPresent() || parts.isEmpty()) {
         return sum;
@@ -67,17 +70,34 @@ final class Tally {
     }
   }
 
+  /** The same sum, unverified. */
+  Optional<Votes> nearbyDraft() {
+    return sumOf(nearbyParts());
+  }
+
+  /** What {@link #certificate} is if no one has lied. */
+  Optional<Votes> certificateDraft() {
+    return isQuorate() ? sumOf(disjointParts()) : Optional.empty();
+  }
+
   Optional<Certificate> certificate() {
-    Committee committee = context.committee();
-    while (covered.cardinality() >= committee.quorum()) {
+    while (isQuorate()) {
       List<Part> parts = disjointParts();
-      Optional<Certificate> certificate = sumOf(parts).flatMap(committee::certify);
+      Optional<Certificate> certificate = sumOf(parts).flatMap(context.committee()::certify);
       if (certificate.isPresent()) {
         return certificate;
       }
       dropLies(parts);
     }
     return Optional.empty();
+  }
+
+  private boolean isQuorate() {
+    return covered.cardinality() >= context.committee().quorum();
+  }
+
+  private List<Part> nearbyParts() {
+    return nearbyVoters().stream().mapToObj(singles::get).toList();
   }
 
   private List<Part> disjointParts() {
@@ -99,12 +119,15 @@ final class Tally {
   private void dropLies(List<Part> parts) {
     if (parts.size() == 1) {
       Part lie = parts.getFirst();
-      context.peers().blame(lie.sender, "a vote that does not verify");
-      sumsBySender.remove(lie.sender, lie);
       if (singles.remove(lie.sender, lie)) {
         singleVoters.clear(lie.sender);
+        context.peers().blame(lie.sender, "a vote that does not verify");
+      } else {
+        sumsBySender.remove(lie.sender);
+        context.peers().blameForSum(lie.sender);
       }
       recount();
+      onLie.run();
       return;
     }
     List<Part> front = parts.subList(0, parts.size() / 2);

@@ -1,7 +1,6 @@
 package tollgate.consensus;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 
@@ -12,18 +11,38 @@ public final class Terms {
 
   private final int termViews;
   private final int aheadViews;
-  private final int[] leaders;
+  private int[] leaders;
+  private int[] otherLeaders;
+  private boolean isSpread;
 
   public Terms(Committee committee, Tuning tuning) {
     termViews = tuning.termViews();
     aheadViews = tuning.aheadViews();
-    // Regions take turns, so the loss of one never costs two terms in a row.
-    List<List<Integer>> regions = Groups.byRegion(committee);
-    leaders =
-        IntStream.range(0, committee.size())
-            .flatMap(i -> regions.stream().filter(r -> i < r.size()).mapToInt(r -> r.get(i)))
-            .filter(i -> !tuning.remoteRegions().contains(committee.members().get(i).region()))
-            .toArray();
+    List<List<Integer>> regions =
+        Groups.byRegion(committee).stream()
+            .filter(
+                region ->
+                    !tuning
+                        .remoteRegions()
+                        .contains(committee.members().get(region.getFirst()).region()))
+            .toList();
+    leaders = LeaderOrder.asListed(regions);
+    otherLeaders = LeaderOrder.spread(regions);
+  }
+
+  /** Leaves release 0.3.0's order of leaders, for all terms. */
+  public void spreadLeaders() {
+    if (!isSpread) {
+      isSpread = true;
+      int[] spread = otherLeaders;
+      otherLeaders = leaders;
+      leaders = spread;
+    }
+  }
+
+  /** Who leads a view in the eyes of a peer on the other side of {@link #spreadLeaders}. */
+  int leaderInOtherOrder(long view) {
+    return otherLeaders[(int) (termOf(view) % otherLeaders.length)];
   }
 
   public long termOf(long view) {

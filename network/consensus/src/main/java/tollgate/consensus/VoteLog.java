@@ -34,6 +34,7 @@ final class VoteLog {
   private static final String NAME = "votes";
   private static final String INTACT_MARK = "votes-intact";
   private static final long SEGMENT_BYTES = 4 << 20;
+  private static final int RESERVE_BYTES = 256 << 10;
   private static final int VERSION = 1;
 
   /** No entry before the position concerns a view above this one. */
@@ -47,6 +48,7 @@ final class VoteLog {
   private List<Runnable> waiting = new ArrayList<>();
   private boolean isSyncing;
   private long highestView;
+  private long reservedPosition;
 
   /** Opens the log, and adds what it holds to {@code entries}. */
   VoteLog(Context context, Disk disk, List<Entry> entries) {
@@ -130,8 +132,18 @@ final class VoteLog {
               isSyncing = !waiting.isEmpty();
               if (isSyncing) {
                 sync();
+              } else {
+                reserveIfDue();
               }
             });
+  }
+
+  /** Just after a sync, when the next is furthest off. It writes all twice, so not under load. */
+  private void reserveIfDue() {
+    if (log.end() - reservedPosition > RESERVE_BYTES * 3 / 4 && context.pace().isLight()) {
+      reservedPosition = log.end();
+      context.loop().work(Worker.SYNC, () -> log.reserve(RESERVE_BYTES), () -> {});
+    }
   }
 
   private void mark(Entry entry, long position) {

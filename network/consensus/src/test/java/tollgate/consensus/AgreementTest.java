@@ -24,7 +24,7 @@ final class AgreementTest {
     Cluster cluster = ready(size);
     cluster.load(100, 3);
     cluster.assertAllServed();
-    assertThat(cluster.waitsMicros).hasSize(300);
+    assertThat(cluster.waits).hasSize(300);
     assertThat(cluster.waitMs(0.99)).isLessThan(700);
   }
 
@@ -111,7 +111,7 @@ final class AgreementTest {
     Cluster cluster = ready(7);
     cluster.extraDelayMicros = 3 * SECOND;
     cluster.load(2, 180);
-    assertThat(cluster.waitsMicros).hasSizeGreaterThan(100);
+    assertThat(cluster.waits).hasSizeGreaterThan(100);
   }
 
   @Test

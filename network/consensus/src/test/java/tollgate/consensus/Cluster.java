@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -41,14 +43,17 @@ final class Cluster {
 
   private static final int BATCH_BYTES = 32 << 10;
 
+  record Wait(int member, long sentMicros, long micros) {}
+
   private record Slot(int voter, Ballot.Kind kind, long number) {}
 
   final World world;
   final FakeLinks links;
   final List<Member> members;
-  final List<Long> waitsMicros = new ArrayList<>();
+  final List<Wait> waits = new ArrayList<>();
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   @Nullable BiPredicate<Integer, Message> isDropped;
+  Predicate<Member> isDoor = _ -> true;
   long extraDelayMicros;
   long bytesSent;
   boolean seemAllLinked;
@@ -94,7 +99,9 @@ final class Cluster {
   }
 
   Terms terms() {
-    return new Terms(committee, tuning);
+    Terms terms = new Terms(committee, tuning);
+    terms.spreadLeaders();
+    return terms;
   }
 
   long height() {
@@ -118,7 +125,7 @@ final class Cluster {
 
   /** Forgets the waits of all that has been submitted, and the cores' work so far. */
   void measureFromNow() {
-    waitsMicros.clear();
+    waits.clear();
     measuredFromMicros = world.nowMicros();
     members.forEach(member -> member.core.busyMicros = 0);
   }
@@ -126,7 +133,7 @@ final class Cluster {
   /** Submits to live members at a steady rate, and far more to the first than to the last. */
   void load(int perSecond, double seconds) {
     for (int i = 0; i < perSecond * seconds; i++) {
-      List<Member> live = live();
+      List<Member> live = live().stream().filter(isDoor).toList();
       if (!live.isEmpty()) {
         live.get((int) (Math.pow(world.random().nextDouble(), 2) * live.size())).submit();
       }
@@ -143,7 +150,22 @@ final class Cluster {
   }
 
   long waitMs(double quantile) {
-    List<Long> sorted = waitsMicros.stream().sorted().toList();
+    return waitMs(quantile, waits);
+  }
+
+  /** The highest p99 among the seconds in which these were sent. */
+  long worstSecondMs(List<Wait> among) {
+    return among.stream()
+        .collect(Collectors.groupingBy(wait -> (wait.sentMicros - measuredFromMicros) / SECOND))
+        .values()
+        .stream()
+        .mapToLong(second -> waitMs(0.99, second))
+        .max()
+        .orElseThrow();
+  }
+
+  static long waitMs(double quantile, List<Wait> among) {
+    List<Long> sorted = among.stream().map(Wait::micros).sorted().toList();
     return sorted.get((int) (quantile * (sorted.size() - 1))) / 1000;
   }
 
@@ -163,7 +185,7 @@ final class Cluster {
         : get(from).core.taskMicros()
             + extraDelayMicros
             + ROUND_TRIP_MS[from % 4][to % 4] * 500L
-            + world.random().nextLong(2_000);
+            + world.random().nextLong(costs.scale() > 0 ? Costs.JITTER_MICROS : 2_000);
   }
 
   private void note(int sender, Votes votes) {
@@ -187,6 +209,7 @@ final class Cluster {
     Consensus consensus;
     long executedHeight;
     long skewMicros;
+    boolean isUpgraded = true;
 
     /** Execution seems to go no further than this, as if it were slow. */
     long executableHeight = Long.MAX_VALUE;
@@ -205,6 +228,9 @@ final class Cluster {
     void start() {
       loop = new FakeLoop(world);
       loop.setClockSkewMicros(skewMicros);
+      if (costs.scale() > 0) {
+        loop.setJobMicros(_ -> Costs.syncMicros(world.random()));
+      }
       core = new Core(loop, costs);
       Host host = new Host(core, this, disk, world.random().split());
       consensus =
@@ -222,6 +248,9 @@ final class Cluster {
                     costs.charge(Costs.RECEIVE_MICROS + Costs.BYTE_MICROS * frame.length);
                     consensus.onFrame(peer, frame);
                   }));
+      if (isUpgraded) {
+        consensus.upgrade();
+      }
       consensus.start(snapshot);
       collectGarbage();
     }
@@ -320,7 +349,7 @@ final class Cluster {
         if (heights.getOrDefault(payload, Long.MAX_VALUE) <= certificate.ballot().number()) {
           long sentMicros = waiting.remove(payload);
           if (sentMicros >= measuredFromMicros) {
-            waitsMicros.add(core.nowMicros() - sentMicros);
+            waits.add(new Wait(index, sentMicros, core.nowMicros() - sentMicros));
           }
         }
       }

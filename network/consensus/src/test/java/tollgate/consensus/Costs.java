@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
@@ -11,6 +12,7 @@ import tollgate.crypto.Signer;
 
 /** What a validator's work takes on one core, as measured piece by piece on an AMD EPYC. */
 final class Costs {
+  static final long JITTER_MICROS = 400;
   static final double WAKE_MICROS = 100;
   static final double HAND_OFF_MICROS = 100;
   static final double SEND_MICROS = 28;
@@ -32,6 +34,11 @@ final class Costs {
   /** A scale of 0 makes all work free, and one of 2 stands for a core half as fast. */
   Costs(double scale) {
     this.scale = scale;
+  }
+
+  /** On a disk that several validators share: 7 ms on average, with a long tail. */
+  static long syncMicros(RandomGenerator random) {
+    return 3_000 + (long) (4_000 * random.nextExponential());
   }
 
   double scale() {

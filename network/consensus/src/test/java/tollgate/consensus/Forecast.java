@@ -5,6 +5,7 @@ import static tollgate.consensus.Cluster.SECOND;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.logging.LogManager;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.Test;
  * machines, with execution as a cost alone. Run it with {@code tools/forecast}.
  */
 final class Forecast {
-  private static final int FAULT_SECONDS = 10;
   private static final Map<String, Tuning> DESIGNS =
       Map.of(
           "standard", Tuning.STANDARD,
@@ -24,48 +24,41 @@ final class Forecast {
   /** Takes validators, rate, seconds, the scale of costs, a design, a fault and a seed. */
   @Test
   void print() {
-    String[] args = System.getProperty("forecast").split(" ", -1);
+    main(System.getProperty("forecast").split(" ", -1));
+  }
+
+  public static void main(String[] args) {
     LogManager.getLogManager().reset();
     int size = Integer.parseInt(args[0]);
     int rate = Integer.parseInt(args[1]);
     int seconds = Integer.parseInt(args[2]);
     Costs costs = new Costs(Double.parseDouble(args[3]));
-    Cluster cluster = new Cluster(Long.parseLong(args[6]), size, DESIGNS.get(args[4]), costs);
+    Tuning tuning = DESIGNS.get(args[4]).withRemoteRegions(Set.of("a"));
+    Cluster cluster = new Cluster(Long.parseLong(args[6]), size, tuning, costs);
     cluster.awaitReady();
-    cluster.load(rate, 2);
-    if (!args[5].equals("none")) {
-      strike(new Outage(cluster, rate), args[5].split(":", -1));
-    }
+    cluster.load(rate, 3);
+    new Outage(cluster, rate).begin(args[5].split(":", -1));
     cluster.measureFromNow();
     long frames = cluster.links.framesSent();
+    long height = cluster.height();
     cluster.load(rate, seconds);
     List<Cluster.Member> live = cluster.live();
     long framesEach = (cluster.links.framesSent() - frames) / live.size() / seconds;
+    long cuts = (cluster.height() - height) / seconds;
     long[] busy = live.stream().mapToLong(each -> each.core.busyMicros).sorted().toArray();
     cluster.assertAllServed();
+    var lastSeconds = cluster.waits.subList(cluster.waits.size() - 2 * rate, cluster.waits.size());
     System.out.printf(
         Locale.ROOT,
-        "p50 %d ms, p99 %d ms, %d frames a second each, core used: median %d%%, most %d%%%n",
+        "p50 %d ms, p99 %d, worst second's p99 %d, longest %d, p99 at the end %d; a second: %d cuts, %d frames each; core used: median %d%%, most %d%%%n",
         cluster.waitMs(0.5),
         cluster.waitMs(0.99),
+        cluster.worstSecondMs(cluster.waits),
+        cluster.waitMs(1),
+        Cluster.waitMs(0.99, lastSeconds),
+        cuts,
         framesEach,
         100 * busy[busy.length / 2] / (seconds * SECOND),
         100 * busy[busy.length - 1] / (seconds * SECOND));
-  }
-
-  /** Takes kill or silence, for the leader's region, or either with a count of leaders. */
-  private static void strike(Outage outage, String[] fault) {
-    if (fault.length == 1) {
-      outage.takeRegion();
-    } else {
-      outage.takeLeaders(Integer.parseInt(fault[1]));
-    }
-    outage.cluster().seemAllLinked = fault[0].equals("silence");
-    Outage.Silences silences = outage.watch(FAULT_SECONDS);
-    System.out.printf(
-        Locale.ROOT,
-        "first receipt after %d ms, longest silence after it %d ms; then ",
-        silences.firstMicros() / 1000,
-        silences.laterMicros() / 1000);
   }
 }

@@ -4,7 +4,9 @@ import static tollgate.consensus.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -15,6 +17,28 @@ record Outage(Cluster cluster, int perSecond) {
    * @param laterMicros the longest time without another, after that
    */
   record Silences(long firstMicros, long laterMicros) {}
+
+  /** Starts a fault by the name that {@code tools/forecast} gives it. Users avoid its victims. */
+  void begin(String... fault) {
+    switch (fault[0]) {
+      case "none" -> {}
+      case "kill", "silence" -> {
+        if (fault.length == 1) {
+          takeRegion();
+        } else {
+          takeLeaders(Integer.parseInt(fault[1]));
+        }
+        cluster.seemAllLinked = fault[0].equals("silence");
+      }
+      case "pause" -> pause(shuffled().subList(0, cluster.members.size() / 10), 5 * SECOND);
+      case "pause-leader" -> pause(List.of(cluster.leader()), 5 * SECOND);
+      case "slow-leader" -> stutter(cluster.leader());
+      case "restart" -> restart(cluster.members);
+      case "rejoin" -> rejoin((cluster.members.size() - 1) / 3);
+      case "split" -> rejoin(cluster.members.size() / 2);
+      default -> throw new IllegalArgumentException("no fault is called " + fault[0]);
+    }
+  }
 
   /** The leader's whole region, and others at random. */
   void takeRegion() {
@@ -40,15 +64,54 @@ record Outage(Cluster cluster, int perSecond) {
     long lastMicros = cluster.world.nowMicros();
     long endMicros = lastMicros + seconds * SECOND;
     while (cluster.world.nowMicros() < endMicros) {
-      int served = cluster.waitsMicros.size();
+      int served = cluster.waits.size();
       cluster.load(perSecond, 1.0 / perSecond);
-      if (cluster.waitsMicros.size() > served) {
+      if (cluster.waits.size() > served) {
         gaps.add(cluster.world.nowMicros() - lastMicros);
         lastMicros = cluster.world.nowMicros();
       }
     }
     gaps.add(cluster.world.nowMicros() - lastMicros);
     return new Silences(gaps.removeFirst(), gaps.stream().max(Long::compare).orElse(0L));
+  }
+
+  private void pause(List<Cluster.Member> victims, long micros) {
+    cluster.isDoor = member -> !victims.contains(member);
+    victims.forEach(victim -> victim.loop.pause());
+    cluster.world.after(micros, () -> victims.forEach(victim -> victim.loop.resume()));
+  }
+
+  /** It runs for 50 ms in every 900. */
+  private void stutter(Cluster.Member victim) {
+    pause(List.of(victim), 850_000);
+    cluster.world.after(900_000, () -> stutter(victim));
+  }
+
+  /** A twentieth at a time, from the leader on, each down for 2 s. */
+  private void restart(List<Cluster.Member> left) {
+    List<Cluster.Member> batch =
+        left.subList(0, Math.min(left.size(), Math.ceilDiv(cluster.members.size(), 19)));
+    cluster.isDoor = member -> member.consensus.isReady();
+    batch.forEach(victim -> victim.loop.kill());
+    cluster.world.after(2 * SECOND, () -> batch.forEach(Cluster.Member::start));
+    cluster.world.after(4 * SECOND, () -> restart(left.subList(batch.size(), left.size())));
+  }
+
+  /** Cuts some off for a while, their doors open for the first 3 s, and then lets them back. */
+  private void rejoin(int count) {
+    Set<Integer> minority = new HashSet<>();
+    shuffled().subList(0, count).forEach(member -> minority.add(member.index));
+    cluster.isCut = (from, to) -> minority.contains(from) != minority.contains(to);
+    cluster.load(perSecond, 3);
+    cluster.isDoor = member -> !minority.contains(member.index);
+    cluster.load(perSecond, 6);
+    cluster.isCut = (_, _) -> false;
+  }
+
+  private List<Cluster.Member> shuffled() {
+    List<Cluster.Member> all = new ArrayList<>(cluster.members);
+    Collections.shuffle(all, cluster.world.random());
+    return all;
   }
 
   private void take(List<Cluster.Member> first, List<Cluster.Member> spared) {

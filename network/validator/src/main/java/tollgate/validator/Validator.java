@@ -54,6 +54,7 @@ import tollgate.validator.snapshot.Recovery;
 /** One validator. It joins the parts, and holds no rule of its own. */
 public final class Validator implements Network.Receiver {
   private static final System.Logger LOG = System.getLogger(Validator.class.getName());
+  private static final int RULES_OF_0_3_0 = 3;
   private static final long TICK_MICROS = 100_000;
 
   private final Host host;
@@ -266,6 +267,7 @@ public final class Validator implements Network.Receiver {
 
   private void onExecuted(Executed cut) {
     long height = cut.height();
+    onRules(cut.checkpoint().rules());
     consensus.signCheckpoint(height, cut.checkpoint().hash());
     if (cut.applied().hasCarriedWork()) {
       consensus.hurry();
@@ -277,6 +279,12 @@ public final class Validator implements Network.Receiver {
       keeper.oldCertificates.seek(height);
     }
     certifier.onExecuted(cut);
+  }
+
+  private void onRules(int rules) {
+    if (rules > RULES_OF_0_3_0) {
+      consensus.upgrade();
+    }
   }
 
   private void onCertified(Certified certified) {
@@ -391,6 +399,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public void install(Ledger ledger) {
       hasDrifted = false;
+      onRules(ledger.checkpoint().rules());
       executor.install(
           ledger, keeper.snapshots.pinner(settings.snapshotIntervalMs(), ledger.checkpoint()));
     }

@@ -92,6 +92,7 @@ public final class FileDisk implements Disk {
     private final Path path;
     private final FileChannel channel;
     private volatile long size;
+    private long reserved;
     private @Nullable ReadAhead readAhead;
 
     OpenFile(Path path, FileChannel channel) throws IOException {
@@ -108,6 +109,21 @@ public final class FileDisk implements Disk {
     @Override
     public void append(byte[] bytes) {
       long start = size;
+      write(start, bytes);
+      size = start + bytes.length;
+    }
+
+    @Override
+    public void reserve(long wanted) {
+      long start = Math.max(size, reserved);
+      if (wanted > start) {
+        write(start, new byte[Math.toIntExact(wanted - start)]);
+        sync();
+        reserved = wanted;
+      }
+    }
+
+    private void write(long start, byte[] bytes) {
       try {
         for (int done = 0; done < bytes.length; ) {
           done += channel.write(piece(bytes, done), start + done);
@@ -115,7 +131,6 @@ public final class FileDisk implements Disk {
       } catch (IOException e) {
         throw failure("write", path, e);
       }
-      size = start + bytes.length;
     }
 
     @Override
@@ -145,6 +160,7 @@ public final class FileDisk implements Disk {
     public void truncate(long newSize) {
       attempt("truncate", path, () -> channel.truncate(newSize));
       size = Math.min(size, newSize);
+      reserved = Math.min(reserved, newSize);
     }
 
     @Override

@@ -5,13 +5,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.host.Disk;
+import tollgate.host.Log;
 
 class FileDiskTest {
+  @Test
+  void aLogOpensWholeAndUndamagedWhateverRoomWasReserved(@TempDir Path logs) {
+    List<Integer> written = new ArrayList<>();
+    for (int run = 0; run < 20; run++) {
+      List<Integer> read = new ArrayList<>();
+      Log log =
+          Log.open(
+              new FileDisk(logs),
+              "log",
+              1_000,
+              (_, record) -> read.add(record.length),
+              () -> read.add(-1));
+      assertThat(read).isEqualTo(written);
+      for (int length = run; length < 200; length += 50) {
+        log.append(new byte[length]);
+        written.add(length);
+        log.sync();
+        log.reserve(400);
+      }
+      log.close();
+    }
+  }
+
   @TempDir Path folder;
 
   @Test

@@ -40,6 +40,7 @@ public final class Liar implements Member.Mouth {
     this.lie = lie;
     this.random = cluster.world().random();
     this.terms = new Terms(cluster.committee(), cluster.settings().tuning());
+    terms.spreadLeaders();
     this.forgery = new Forgery(self);
     this.edgeMessages = new EdgeMessages(cluster, self, terms);
     this.edgeRequests = new EdgeRequests(cluster, self);

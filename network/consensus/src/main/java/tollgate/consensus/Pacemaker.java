@@ -1,0 +1,229 @@
+package tollgate.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+import tollgate.consensus.Message.Decline;
+
+/**
+ * Says when to give up on the leader. A leader owes cuts at a pace, and finalizations. It runs up a
+ * debt while its next cut is overdue, and works it off slowly, so one that stutters goes like one
+ * that stops. The verdicts cost or save time, and never bear on safety.
+ */
+final class Pacemaker {
+  /** When the next cut is overdue, after one that held blocks: the slowest pace. */
+  private static final long BUSY_GAP_MICROS = 200_000;
+
+  /** After an empty cut: the idle pace, and some. */
+  private static final long IDLE_GAP_MICROS = 450_000;
+
+  /** From the start of a term. With the debt, it is the widest round trip and some. */
+  private static final long FIRST_GAP_MICROS = 300_000;
+
+  private static final long DEBT_MICROS_MAX = 150_000;
+  private static final int REPAYMENT_SLOWNESS = 4;
+
+  /** A longer time between two looks is our own stall, and no fault of the leader's. */
+  private static final long STEP_MICROS_MAX = 50_000;
+
+  /** How long a term may go without a finalization. Twice that, once it has a notarized cut. */
+  private static final long STALL_MICROS = 1_000_000;
+
+  private static final long NEGLECT_MICROS = 3_000_000;
+  private static final long LATE_TIME_MS = 5_000;
+  private static final long REPEAT_MICROS = 250_000;
+
+  private final Context context;
+  private final Order order;
+  private final RollCall rollCall;
+  private final Backoff backoff;
+
+  /** While we lead: who has voted to skip, and in which view. */
+  private final Map<Integer, Long> skippedViews = new HashMap<>();
+
+  private long term = -1;
+  private long termStartMicros;
+  private long finalizedMicros;
+  private long lookedMicros;
+  private long untilDueMicros;
+  private long debtMicros;
+  private long newestCutView;
+  private long notarizedTerm = -1;
+  private long abandonedTerm = -1;
+  private long skippedMicros = Peers.LONG_AGO;
+  private long resignedMicros = Peers.LONG_AGO;
+
+  Pacemaker(Context context, Order order) {
+    this.context = context;
+    this.order = order;
+    rollCall = new RollCall(context);
+    backoff = new Backoff(context);
+  }
+
+  /** Starts the clocks again, as when we begin to vote. */
+  void restart() {
+    termStartMicros = context.nowMicros();
+    finalizedMicros = termStartMicros;
+    lookedMicros = termStartMicros;
+    untilDueMicros = stretchForCuts(FIRST_GAP_MICROS);
+    debtMicros = 0;
+  }
+
+  void onView(long view) {
+    if (context.terms().termOf(view) == term) {
+      return;
+    }
+    if (term >= 0 && mayHaveBeenHasty()) {
+      backoff.grow(hasCut() ? 2 : 1);
+    }
+    term = context.terms().termOf(view);
+    skippedMicros = Peers.LONG_AGO;
+    skippedViews.clear();
+    restart();
+  }
+
+  void onProposal(Cut cut) {
+    if (context.terms().termOf(cut.view()) <= term + 1) {
+      onCut(cut.view(), cut.blocks().isEmpty() ? IDLE_GAP_MICROS : BUSY_GAP_MICROS);
+    }
+  }
+
+  /** A cut that we did not see was lost on its way, and so may the next be. */
+  void onNotarization(long view) {
+    notarizedTerm = Math.max(notarizedTerm, context.terms().termOf(view));
+    onCut(view, IDLE_GAP_MICROS);
+  }
+
+  void onFinalization(long view) {
+    onNotarization(view);
+    finalizedMicros = context.nowMicros();
+    skippedViews.values().removeIf(skipped -> skipped <= view);
+    backoff.shrink();
+  }
+
+  void onDecline(int sender, long declined) {
+    if (declined == term && sender == leader()) {
+      abandonTerm();
+    }
+  }
+
+  void abandonTerm() {
+    abandonedTerm = term;
+  }
+
+  /** Takes a member's word that it has voted to skip a view. */
+  void onSkipVote(int member, long view) {
+    if (leader() == context.self()
+        && context.terms().termOf(view) == term
+        && view > order.certificates().finalView()) {
+      skippedViews.put(member, view);
+    }
+  }
+
+  /** Whether to vote to skip now. A validator that is alone in this repeats it only so often. */
+  boolean takeTurnToSkip() {
+    if (isOwnTermLost()) {
+      resign();
+    }
+    settleDebt();
+    boolean isInDebt = debtMicros > stretchForCuts(DEBT_MICROS_MAX);
+    if (isInDebt || isStalled(STALL_MICROS / 2)) {
+      rollCall.callFrom(term);
+    }
+    boolean hasRunOut =
+        abandonedTerm == term
+            || isInDebt
+            || (!hasCut() && isLeaderAway())
+            || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
+    if (!hasRunOut || context.microsSince(skippedMicros) < REPEAT_MICROS) {
+      return false;
+    }
+    skippedMicros = context.nowMicros();
+    return true;
+  }
+
+  /** Whether finalizations have paused, so that any vote may be the one that they lack. */
+  boolean isWaitingForVotes() {
+    return context.microsSince(finalizedMicros) > BUSY_GAP_MICROS;
+  }
+
+  /** Tells everyone to skip the term, if it is ours. They would only learn it by their timeouts. */
+  void resign() {
+    if (leader() == context.self()
+        && context.microsSince(resignedMicros) > context.forCommittee(REPEAT_MICROS)) {
+      resignedMicros = context.nowMicros();
+      context.peers().sendToAll(new Decline(term));
+      abandonTerm();
+    }
+  }
+
+  /**
+   * Whether to withhold our votes from a leader that keeps cuts coming but leaves our blocks out,
+   * or holds time back. Once more than a third do, its term stalls and is skipped. A term that has
+   * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
+   */
+  boolean isNeglected(long ownBlockWaitedMicros) {
+    return finalizedMicros > termStartMicros
+        && context.microsSince(termStartMicros) > NEGLECT_MICROS
+        && (ownBlockWaitedMicros > NEGLECT_MICROS
+            || order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+  }
+
+  private void onCut(long view, long gapMicros) {
+    if (view > newestCutView) {
+      settleDebt();
+      newestCutView = view;
+      untilDueMicros = stretchForCuts(gapMicros);
+      debtMicros = Math.min(debtMicros, stretchForCuts(DEBT_MICROS_MAX));
+      rollCall.end();
+    }
+  }
+
+  /** A leader owes nothing while it waits for votes. One that seems away owes a cut at once. */
+  private void settleDebt() {
+    long stepMicros = Math.min(STEP_MICROS_MAX, context.microsSince(lookedMicros));
+    lookedMicros = context.nowMicros();
+    boolean mayCut = newestCutView < context.terms().reachOf(order.certificates().currentView());
+    untilDueMicros -= mayCut ? stepMicros : 0;
+    boolean isOverdue = (mayCut && untilDueMicros < 0) || isLeaderAway();
+    debtMicros =
+        Math.max(0, debtMicros + (isOverdue ? stepMicros : -stepMicros / REPAYMENT_SLOWNESS));
+  }
+
+  /** Those who vote to skip cast no other vote. Too few are left: for certain, or it seems so. */
+  private boolean isOwnTermLost() {
+    return skippedViews.size() > context.committee().faultsMax()
+        || (!skippedViews.isEmpty() && isStalled(STALL_MICROS * 3 / 4));
+  }
+
+  /** Whether the term that is ending failed early, under a leader who may be up. */
+  private boolean mayHaveBeenHasty() {
+    boolean hasFailed =
+        finalizedMicros == termStartMicros
+            || context.microsSince(finalizedMicros) > STALL_MICROS
+            || (debtMicros > DEBT_MICROS_MAX
+                && context.microsSince(termStartMicros) < NEGLECT_MICROS);
+    return hasFailed && (hasCut() ? context.peers().isLinked(leader()) : !isLeaderAway());
+  }
+
+  private boolean hasCut() {
+    return newestCutView > 0 && context.terms().termOf(newestCutView) >= term;
+  }
+
+  private boolean isStalled(long micros) {
+    return context.microsSince(finalizedMicros) > backoff.stretch(micros);
+  }
+
+  private boolean isLeaderAway() {
+    return !context.peers().isLinked(leader())
+        || rollCall.isUnanswered(leader(), backoff.stretch(FIRST_GAP_MICROS + DEBT_MICROS_MAX));
+  }
+
+  /** These are short, so they must grow faster to outlast a slow network's round trip. */
+  private long stretchForCuts(long micros) {
+    return (long) (backoff.stretch(micros) * Math.sqrt(backoff.factor()));
+  }
+
+  private int leader() {
+    return context.terms().leaderOfTerm(term);
+  }
+}

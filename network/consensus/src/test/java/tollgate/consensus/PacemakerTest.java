@@ -1,0 +1,112 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Who leads, and for how long. Times here are simulated. */
+final class PacemakerTest {
+  @ParameterizedTest
+  @CsvSource({"4, 100, 850", "16, 100, 850", "16, 100, 280", "16, 1, 850"})
+  void aLeaderThatStuttersIsReplacedWithinTwoSeconds(int size, int rate, int pauseMs) {
+    Cluster cluster = busy(size, rate);
+    Cluster.Member leader = cluster.leader();
+    cluster.isDoor = member -> member != leader;
+    for (int ms = 0; ms < 2_000; ms += pauseMs + 50) {
+      cluster.world.after(ms * 1_000L, leader.loop::pause);
+      cluster.world.after((ms + pauseMs) * 1_000L, leader.loop::resume);
+    }
+    cluster.load(rate, 2);
+    assertThat(cluster.members)
+        .filteredOn(cluster.isDoor)
+        .allMatch(it -> leaderAt(it) != leader.index);
+  }
+
+  @Test
+  void shortStallsOfTheLeaderOrLongOnesOfAVoterCostNoTerm() {
+    Cluster cluster = busy(16, 100);
+    int leader = cluster.leader().index;
+    long skips = skipVotes(cluster);
+    for (int i = 0; i < 5; i++) {
+      for (Cluster.Member victim : List.of(cluster.get(leader), cluster.get((leader + 1) % 16))) {
+        victim.loop.pause();
+        cluster.load(100, victim.index == leader ? 0.2 : 0.8);
+        victim.loop.resume();
+        cluster.load(100, 1);
+      }
+    }
+    assertThat(skipVotes(cluster)).isEqualTo(skips);
+  }
+
+  @Test
+  void noRegionFollowsItselfAndNeighboursAreFarApart() {
+    List<List<Integer>> regions =
+        List.of(range(0, 99), range(99, 166), range(166, 233), range(233, 300));
+    int[] order = LeaderOrder.spread(regions);
+    assertThat(order).containsExactlyInAnyOrder(IntStream.range(0, 300).toArray());
+    for (int turn = 0; turn < order.length; turn++) {
+      int leader = order[turn];
+      int next = order[(turn + 1) % order.length];
+      assertThat(regions).noneMatch(region -> region.contains(leader) && region.contains(next));
+    }
+    int[] inOneRegion = LeaderOrder.spread(List.of(range(0, 40)));
+    assertThat(IntStream.range(1, 40).map(i -> Math.abs(inOneRegion[i] - inOneRegion[i - 1])))
+        .allMatch(distance -> distance > 8);
+  }
+
+  /** The witness works it out for itself, and pins the same. */
+  @Test
+  void theOrdersArePinned() {
+    List<List<Integer>> regions = List.of(List.of(0, 1, 4, 6, 7, 8), List.of(3, 5, 9));
+    assertThat(LeaderOrder.asListed(regions)).containsExactly(0, 3, 1, 5, 4, 9, 6, 7, 8);
+    assertThat(LeaderOrder.spread(regions)).containsExactly(0, 5, 8, 9, 7, 3, 6, 4, 1);
+  }
+
+  @Test
+  void theOrderChangesUnderLoadForOneShortWaitAndNoOldPeerGetsANewFrame() {
+    Cluster cluster = new Cluster(1, 16, Tuning.STANDARD);
+    for (Cluster.Member member : cluster.members) {
+      member.loop.kill();
+      member.isUpgraded = false;
+      member.start();
+    }
+    List<Message.Hop> hops = new ArrayList<>();
+    cluster.isDropped = (_, message) -> message instanceof Message.Blocks it && !hops.add(it.hop());
+    cluster.awaitReady();
+    cluster.load(100, 2);
+    assertThat(hops)
+        .containsOnly(Message.Hop.LAST, Message.Hop.TO_BUNDLER, Message.Hop.TO_FORWARDER);
+    int leader = cluster.leader().index;
+    cluster.members.forEach(it -> cluster.world.after(it.index * 10_000L, it.consensus::upgrade));
+    cluster.load(100, 3);
+    cluster.assertAllServed();
+    assertThat(cluster.leader().index).isNotEqualTo(leader);
+    assertThat(cluster.waitMs(1)).isLessThan(1_000);
+  }
+
+  private static Cluster busy(int size, int rate) {
+    Cluster cluster = new Cluster(size, size, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(rate, 4);
+    return cluster;
+  }
+
+  private static int leaderAt(Cluster.Member member) {
+    return member.consensus.status().leader();
+  }
+
+  private static long skipVotes(Cluster cluster) {
+    return cluster.members.stream()
+        .mapToLong(it -> it.consensus.status().counters().getOrDefault("skip_votes", 0L))
+        .sum();
+  }
+
+  private static List<Integer> range(int from, int until) {
+    return IntStream.range(from, until).boxed().toList();
+  }
+}

@@ -1,0 +1,66 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.consensus.Message.Blocks;
+import tollgate.consensus.Message.Vote;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Votes;
+
+/** A few members that fail in their duties cost little. Times here are simulated. */
+final class StragglerTest {
+  private static final int SIZE = 40;
+
+  private final Cluster cluster =
+      new Cluster(1, SIZE, Tuning.STANDARD.withRemoteRegions(Set.of("a")));
+
+  /** They vote, so they stay on the rosters. */
+  @Test
+  void aSpareStepsInForBundlersThatPassNothingOn() {
+    Set<Integer> idle = Set.of(36, 37, 38, 39);
+    cluster.awaitReady();
+    cluster.isDoor = member -> !idle.contains(member.index);
+    cluster.isDropped = (from, message) -> idle.contains(from) && message instanceof Blocks;
+    cluster.load(200, 10);
+    cluster.assertAllServed();
+    assertThat(total("bundles_hedged")).isPositive();
+    assertThat(total("blocks_resent")).isZero();
+    assertThat(cluster.waitMs(0.99)).isLessThan(600);
+  }
+
+  @Test
+  void falseVotesGetNoHonestRelayIgnored() {
+    cluster.awaitReady();
+    cluster.isDropped =
+        (from, message) -> {
+          if (from == 5 && message instanceof Vote(Votes vote) && vote.count() == 1) {
+            Votes forged = Votes.single(vote.ballot(), 5, FakeSignatures.signer(5).vote(Hash.ZERO));
+            for (int relay = 1; relay < SIZE; relay += 4) {
+              Consensus receiver = cluster.get(relay).consensus;
+              if (relay != 5) {
+                cluster.world.after(0, () -> receiver.onFrame(5, new Vote(forged).toFrame()));
+              }
+            }
+          }
+          return from == 5;
+        };
+    cluster.isDoor = member -> member.index != 5;
+    cluster.measureFromNow();
+    cluster.load(200, 15);
+    cluster.assertAllServed();
+    assertThat(total("false_sums")).isPositive();
+    assertThat(total("peers_ignored"))
+        .as("only the liar, by its group, twice")
+        .isLessThanOrEqualTo(18);
+    assertThat(cluster.waitMs(0.99)).isLessThan(600);
+  }
+
+  private long total(String counter) {
+    return cluster.members.stream()
+        .mapToLong(it -> it.consensus.status().counters().getOrDefault(counter, 0L))
+        .sum();
+  }
+}
