@@ -80,7 +80,7 @@ sealed interface Inspection {
   private static boolean mustWaitInACrowd(Ledger ledger, Deployment deployment) {
     List<Import> imports = deployment.intent().imports();
     return !imports.isEmpty()
-        && ledger.sizes().delayed() >= Merge.DELAYED_MAX / 2
+        && ledger.sizes().delayed() >= Merge.DELAYED_MAX / 4
         && imports.stream()
             .anyMatch(it -> ledger.published(it.name()).isEmpty() && !ledger.isJudged(it.pin()));
   }

@@ -61,9 +61,9 @@ class CrowdedOutTest {
   }
 
   @Test
-  void onceHalfOfAllTheRoomIsTakenACallWaitsWithItsClientUntilThePublisherHasRun() {
+  void onceAQuarterOfAllTheRoomIsTakenACallWaitsWithItsClientUntilThePublisherHasRun() {
     Import ring = new Import(Deployments.address(2), "ring", bell.id());
-    for (int i = Merge.DELAYED_PER_PURSE_MAX; i <= Merge.DELAYED_MAX / 2; i++) {
+    for (int i = Merge.DELAYED_PER_PURSE_MAX; i < Merge.DELAYED_MAX / 4; i++) {
       Deployment early = rig.deployments.call(ringing, 10 + i / 4, ring, rig.window(60_000));
       rig.at(i % 4).submit(0, early.toBytes(), _ -> {});
       rig.world.runFor(SECOND / 1_000);
