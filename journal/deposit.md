@@ -75,6 +75,13 @@ run has a running allowance within each cut, and carried tasks pay like terms.
 
 An empty stack counts as a filled one. Before that, an auction's first bidder had one unit held until the close, long after it was outbid.
 
+## What it costs
+
+In a profile of `bench ledger` on a shared machine, 17% of a cut's samples were in the deposit's code. Half of that is looking up balances, one
+at a time: of payees, to see whether they are new, and of purses that paid, to see whether they are empty. Those pages are written later in the cut
+anyway, but on a cold state the reads should be batched with the merge's. Reading a program takes up to 96 ns a byte on the hostile families, most of it
+building literals, which a run then uses.
+
 ## Purses
 
 A least balance would change what a transfer delivers. One pool for all purses would let those of the genesis draw on others' deposits. So a purse

@@ -53,7 +53,11 @@ record Candidate(
   @Override
   public int sizeBytes() {
     int opens = call.program().program().header().opens().size();
-    int lookups = demand.size() + call.intent().imports().size() + LOOKUPS_PER_OPEN_NAME * opens;
+    int lookups =
+        demand.size()
+            + need.payees().size()
+            + call.intent().imports().size()
+            + LOOKUPS_PER_OPEN_NAME * opens;
     return LOOKUP_BYTES * lookups
         + DECODED_BYTES * (call.intent().arguments().length() + call.program().bytes().length);
   }

@@ -57,7 +57,7 @@ public final class Code extends Shared {
 
   public Profile profile() {
     if (profile == null) {
-      profile = Profiler.of(program.program());
+      profile = Profiler.of(this);
     }
     return profile;
   }

@@ -71,6 +71,7 @@ final class Profiler {
     }
   }
 
+  private final Code code;
   private final BitSet payees = new BitSet();
   private final int firstImportSlot;
   private Growth growth = Growth.NONE;
@@ -82,7 +83,8 @@ final class Profiler {
   /** For each slot of the body in hand, the bits of its value: none if that is small. */
   private long[] frame = new long[Limits.SLOTS_MAX];
 
-  private Profiler(Header header) {
+  private Profiler(Code code, Header header) {
+    this.code = code;
     firstImportSlot = header.inputs() + header.purses().size();
     for (int slot = 0; slot < header.parameters().size(); slot++) {
       frame[slot] = bitOf(slot, header.parameters().get(slot).sort());
@@ -90,9 +92,10 @@ final class Profiler {
     mayStay = !header.publications().isEmpty();
   }
 
-  static Profile of(Program program) {
+  static Profile of(Code code) {
+    Program program = code.program().program();
     Header header = program.header();
-    Profiler profiler = new Profiler(header);
+    Profiler profiler = new Profiler(code, header);
     // Nothing was paid for the arguments, so the first use of each is a copy too.
     Cost arguments = profiler.held(header.parameters().size());
     Cost root = arguments.and(profiler.cost(program.body()));
@@ -234,7 +237,7 @@ final class Profiler {
     return switch (expr) {
       case Expr.Var(int slot) -> new Cost(SMALL_BYTES, 0, 0, frame[slot], frame[slot]);
       case Expr.Const(Data literal) -> {
-        long bytes = Weight.of(Value.of(literal));
+        long bytes = Weight.of(code.constant(literal));
         valueBytes = Math.max(valueBytes, bytes);
         yield Cost.of(bytes, 0);
       }
@@ -312,7 +315,10 @@ final class Profiler {
   /** Gives a pattern's binders their bits, and returns them. */
   private long bind(Pattern pattern, Sort sort) {
     return switch (pattern) {
-      case Pattern.Bind(int slot) -> frame[slot] = bitOf(slot, sort);
+      case Pattern.Bind(int slot) -> {
+        frame[slot] = bitOf(slot, sort);
+        yield frame[slot];
+      }
       case Pattern.And(Pattern left, Pattern right) -> {
         boolean isSmall = right == Pattern.Type.INT || right == Pattern.Type.BOOL;
         yield bind(left, isSmall ? Sort.Basic.INT : sort) | bind(right, sort);
