@@ -34,7 +34,7 @@ These were settled by argument, and only the chosen side was built. Where 0.3.0'
 | Hourly for a day | 338 | 321 | 86 million, at a token for each unit, by arithmetic. With a stride of 3,600 that way gives 90,007 for 24 turns |
 | A Dutch auction of 80 steps | 1,053 | 1,049 | No proof |
 | 100 loads against 100 trucks | 70,616 | 50,816 | 5.7 million at the limit, by arithmetic |
-| A sorted list in the state, with one item | 65,552 | 18 | 29 and 29, for the order book of keyed messages |
+| A sorted list in the state, with one item | 65,552 | 18 | 32 used, for an offer in the order book of keyed messages |
 
 The last row is poor, and its deposit is 16,392 more. All of it comes back at once, but the payer must have it. So the examples keep one message for each entry.
 
@@ -62,8 +62,9 @@ under rules 3 they would strand tokens. Taking a stack out leaves an empty one, 
 
 ## The same bytes
 
-Each new tactic runs only after all the old ones have failed. We proved the examples, stories and faulty inputs of 0.3.0, and 7,000 generated programs, with both releases. Of 3,684 that had a proof, 3,605 have the same
-hash. One differs, the shop's customer that faulted, and 78 are refused for a fault: 74 as `always-faults` and 4 as `toll-unknown`. All but one of those are generated nonsense. The price is that a loop with a literal
+Each new tactic runs only after all the old ones have failed. We proved the examples, stories and faulty inputs of 0.3.0, and 7,000 generated programs, with both releases. Of 3,060 that had a proof, 3,004 have the same
+hash. One differs, the shop's customer that faulted, and 55 are refused for a fault: 54 as `always-faults` and one as `toll-unknown`. All but one of those are generated nonsense. The comparison
+also caught us pricing, by an import's program, code that had been asked for on an open name. The price is that a loop with a literal
 stride and no timer keeps its loose bound.
 
 ## Others' tolls
@@ -90,6 +91,8 @@ It costs a call about seven steps. The mark had to reach `sign`, which has only 
 
 ## Large contracts
 
-With the index on a message's first field, the three examples' work for a call grows by under 1% from a few entries to a million, 40,000 and 100,000. The order book keeps a name for each price, so that one message serves both
+With the index on a message's first field, the three examples' tokens for a call do not grow from a few entries to a million, 40,000 and 100,000. Nor did the machine's work while its state was in
+memory. With paged tables it grows 1.2 to 1.85 times, for their depth. Those also made our first order book dear: its map from 500 prices to their queues was rewritten whole by each call, for 291,000 ticks. A set of
+prices and a message for each takes 85,000. The order book keeps a name for each price, so that one message serves both
 the oldest-first `take` and the keyed `cancel`. A queue with tombstones would have made one `take` pay for any number of cancels. Waiting a cut to learn that an entry is missing would have let false cancels stop the book, hence the
 empty message that is sent and taken. The lane filed its loads under their shipper alone, which is why a shipper could not cancel its 3,000th.

@@ -28,13 +28,14 @@ final class Ports {
     }
     Port port = find(Bundle.open(channel), assumed, activation);
     Shape real = port.shape();
-    if (!assumed.toll().covers(real.toll())) {
-      String detail =
-          "this name takes a higher toll than the " + assumed.toll().constant() + " tokens offered";
-      throw new Fault(Fault.Reason.WRONG_TYPE, detail);
-    }
     if (!real.allowsSend(assumed) && !real.allowsSend(narrowed(assumed, real))) {
-      throw new Fault(Fault.Reason.WRONG_TYPE, "this name takes other fields");
+      String detail =
+          assumed.toll().covers(real.toll())
+              ? "this name takes other fields"
+              : "this name takes a higher toll than the "
+                  + assumed.toll().constant()
+                  + " tokens offered";
+      throw new Fault(Fault.Reason.WRONG_TYPE, detail);
     }
     return port;
   }

@@ -71,12 +71,12 @@ class FuzzTest {
   }
 
   private static boolean isProved(String source) {
-    switch (Prover.prove(
+    return switch (Prover.prove(
         source, Options.DEFAULT.withImports(Imports.fromSources(_ -> Grammar.PUBLISHER)))) {
       case Proof proof -> {
         assertThat(proof.explanation()).allMatch(it -> !it.tokens().isEmpty());
         assertThat(Inspection.lockups(proof.program())).allMatch(it -> it.line() > 0);
-        return true;
+        yield true;
       }
       case Unproved why -> {
         assertThat(why.code()).as("%s", why).isNotEqualTo("checker-refused");
@@ -90,9 +90,9 @@ class FuzzTest {
                     || why.code().equals("too-large"))
             .as("%s", why)
             .isTrue();
-        return false;
+        yield false;
       }
-    }
+    };
   }
 
   /** The examples, and the programs of the stories. */

@@ -217,10 +217,10 @@ class ProverTest {
 
   @Test
   void onlyTokensThatMayWaitWithoutEndAreShownToASigner() {
-    String program = "new a, b, s in { publish a | let @pay <- draw(payer, 7) in { %s } }";
+    String start = "new a, b, s in { publish a | let @pay <- draw(payer, 7) in { ";
     Function<String, List<String>> held =
         body ->
-            Inspection.lockups(Prover.prove(program.formatted(body)).orThrow().program()).stream()
+            Inspection.lockups(Prover.prove(start + body + " } }").orThrow().program()).stream()
                 .filter(it -> !it.isFuel())
                 .map(it -> it.amount())
                 .toList();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,38 +49,55 @@ public final class Strangers {
   private final Flow flow;
   private final Routes routes;
   private final Others others;
-  private final Set<Value> returnChannels = new HashSet<>();
+
+  /** The names that are sent in requests: to imports, and to anyone. */
+  private final Set<Value> toImports;
+
+  private final Set<Value> toAnyone;
   private final List<Proc> unpriced = new ArrayList<>();
 
   Strangers(Flow flow, Routes routes, Others others) {
     this.flow = flow;
     this.routes = routes;
     this.others = others;
-    for (int before = -1; before < returnChannels.size(); ) {
-      before = returnChannels.size();
+    Set<Value> imports =
+        flow.draft.imports().stream()
+            .map(it -> new Value.Name(it.variable()))
+            .collect(Collectors.toSet());
+    this.toImports = returnChannels(imports::contains);
+    this.toAnyone =
+        returnChannels(
+            it ->
+                imports.contains(it)
+                    || !(it instanceof Value.Name
+                        || it instanceof Value.Foreign
+                        || it == Value.Given.PRINTER));
+  }
+
+  /** What is sent on some channels, and on the names that come back on that in turn. */
+  private Set<Value> returnChannels(Predicate<Value> takesRequests) {
+    Set<Value> sent = new HashSet<>();
+    for (int before = -1; before < sent.size(); ) {
+      before = sent.size();
       for (Proc.Send send : flow.sends) {
-        if (flow.values(send.channel()).stream().anyMatch(this::takesRequests)) {
-          returnChannels.addAll(flow.within(send.arguments()));
+        if (flow.values(send.channel()).stream()
+            .anyMatch(it -> takesRequests.test(it) || cameOn(sent, it))) {
+          sent.addAll(flow.within(send.arguments()));
         }
       }
     }
+    return sent;
   }
 
-  private boolean takesRequests(Value channel) {
-    return switch (channel) {
-      case Value.Name name ->
-          flow.draft.imports().stream().anyMatch(it -> it.variable() == name.variable());
-      case Value.Foreign _ -> isAskedFor(channel);
-      default -> channel != Value.Given.PRINTER;
-    };
+  private boolean cameOn(Set<Value> names, Value value) {
+    Flow.Listener listener = flow.listenerOf(value);
+    return listener != null
+        && flow.values(listener.bind().channel()).stream()
+            .anyMatch(it -> it instanceof Value.Name && names.contains(it));
   }
 
   private boolean isAskedFor(Value value) {
-    Flow.Listener listener = flow.listenerOf(value);
-    return listener == null
-        ? value.equals(new Value.Registered(null))
-        : flow.values(listener.bind().channel()).stream()
-            .anyMatch(it -> it instanceof Value.Name && returnChannels.contains(it));
+    return cameOn(toAnyone, value) || value.equals(new Value.Registered(null));
   }
 
   /**
@@ -92,8 +110,8 @@ public final class Strangers {
 
   /** The programs that some values may come from. */
   private List<Handouts> sources(Set<Value> values, Predicate<Handouts> hasOne) {
-    boolean isAskedFor = values.stream().anyMatch(this::isAskedFor);
-    List<Handouts> near = isAskedFor ? others.publishers() : List.of();
+    List<Handouts> near =
+        values.stream().anyMatch(it -> cameOn(toImports, it)) ? others.publishers() : List.of();
     boolean isEnough = near.stream().anyMatch(hasOne) && near.stream().noneMatch(it -> it.relays);
     return isEnough || values.stream().noneMatch(this::isAwaited)
         ? near

@@ -149,7 +149,7 @@ class LargeContractsTest {
         .containsExactly("(\"cancelled\", \"load 4999\")");
   }
 
-  /** The first call of a name sets the work that a later one may take half as much again of. */
+  /** A later call of a name may take twice the work of the first, since the tables grow deeper. */
   private static void cost(
       Crowd crowd, Map<String, Long> small, String name, Invocation call, String... output) {
     long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -158,7 +158,7 @@ class LargeContractsTest {
         (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs) / 1000;
     assertThat(receipt.effects().output()).containsExactly(output);
     small.putIfAbsent(name, crowd.workTicks);
-    assertThat(crowd.workTicks).as(name).isBetween(1L, small.get(name) * 3 / 2);
+    assertThat(crowd.workTicks).as(name).isBetween(1L, 2 * small.get(name));
     if (IS_FULL) {
       System.out.printf(
           "%s: %d tokens, %d ticks, %d µs%n",
