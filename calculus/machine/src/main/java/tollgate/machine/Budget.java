@@ -32,6 +32,9 @@ public record Budget(
   /** How many deployments a cut accepts, less those of earlier cuts that are still prompt. */
   public static final int DEPLOYMENTS_MAX = 2048;
 
+  /** Open runs are the one thing that stays in memory. At so many, deployments and timers wait. */
+  static final int SLOW_RUNS_MAX = 1 << 17;
+
   /** A payer with so many runs that still wait for a whole slice gets no more for now. */
   static final int PAYER_PROMPT_RUNS_MAX = 64;
 

@@ -148,7 +148,9 @@ public final class Machine {
 
   /** How many deployments the next cut may accept. */
   public int vacancies() {
-    return Math.max(0, Budget.DEPLOYMENTS_MAX - state.agenda().promptRuns());
+    Agenda agenda = state.agenda();
+    int free = Budget.DEPLOYMENTS_MAX - agenda.promptRuns();
+    return Math.max(0, Math.min(free, Budget.SLOW_RUNS_MAX - agenda.slowRuns()));
   }
 
   /** Whether a payer has so much carried that its next deployment must wait. */

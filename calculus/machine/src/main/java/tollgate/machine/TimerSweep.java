@@ -10,7 +10,7 @@ import tollgate.machine.state.Timetable.Alarm;
  * and passes over an author or a signer that has had its share of a lap.
  */
 final class TimerSweep {
-  private static final int PASS_TICKS = 64;
+  private static final int VISIT_TICKS = 32;
   private static final int SIGNER_SHARES_IN_A_SLICE = 2;
   private static final int AUTHOR_SHARES_IN_A_SLICE = 8;
 
@@ -41,10 +41,15 @@ final class TimerSweep {
   /** Goes on until the bucket is empty, or a whole lap finds nothing to fire. */
   void fire(Bucket bucket) {
     boolean isLapIdle = position.equals(Alarm.FIRST);
-    while (bucket.ticks() > 0 && fired < budget.timersMax()) {
+    while (bucket.ticks() > 0 && fired < budget.timersMax() && hasRoomForRuns()) {
+      long start = cut.slice().ticks();
       Alarm next = timetable.from(position);
       if (next != null && next.dueMs() <= cut.timeMs() && !precedence.isHeld(next)) {
-        isLapIdle &= !visit(next, bucket);
+        boolean hasFired = visit(next);
+        long used = VISIT_TICKS + Math.max(0, cut.slice().ticks() - start);
+        bucket.spend(used);
+        count(next, hasFired, used);
+        isLapIdle &= !hasFired;
         continue;
       }
       position = Alarm.FIRST;
@@ -62,34 +67,44 @@ final class TimerSweep {
   }
 
   /** Fires the earliest timer of an alarm's author, or moves past it. Says whether one fired. */
-  private boolean visit(Alarm next, Bucket bucket) {
-    Alarm first = timetable.firstOf(next.author());
-    long authorShare = budget.sliceTicks() / AUTHOR_SHARES_IN_A_SLICE;
+  private boolean visit(Alarm next) {
     if (ticksBySigner.getOrDefault(next.signer(), 0L)
         > budget.sliceTicks() / SIGNER_SHARES_IN_A_SLICE) {
       position = next.pastSigner();
-    } else if (first == null
-        || ticksByAuthor.getOrDefault(next.author(), 0L) > authorShare
+      return false;
+    }
+    Alarm first = timetable.firstOf(next.author());
+    if (first == null
+        || ticksByAuthor.getOrDefault(next.author(), 0L) > authorShare()
         || !precedence.isDue(first)
         || precedence.ahead(first) != null) {
       position = next.pastAuthor();
-    } else {
-      long start = cut.slice().ticks();
-      worker.serve(worker.fire(first), budget.sliceTicks(), false);
-      long used = Math.max(1, cut.slice().ticks() - start);
-      bucket.spend(used);
-      ticksBySigner.merge(next.signer(), used, Long::sum);
-      ticksByAuthor.merge(next.author(), used, Long::sum);
-      fired++;
-      return true;
+      return false;
     }
-    bucket.spend(PASS_TICKS);
-    passingTicks += PASS_TICKS;
+    worker.serve(worker.fire(first), budget.sliceTicks(), false);
+    return true;
+  }
+
+  private void count(Alarm visited, boolean hasFired, long ticks) {
+    if (hasFired) {
+      ticksBySigner.merge(visited.signer(), ticks, Long::sum);
+      ticksByAuthor.merge(visited.author(), ticks, Long::sum);
+      fired++;
+      return;
+    }
     // A long lap with one signer in it must not be spent on passing alone.
-    if (passingTicks > authorShare) {
+    passingTicks += ticks;
+    if (passingTicks > authorShare()) {
       startShares();
     }
-    return false;
+  }
+
+  private long authorShare() {
+    return budget.sliceTicks() / AUTHOR_SHARES_IN_A_SLICE;
+  }
+
+  private boolean hasRoomForRuns() {
+    return cut.state().agenda().slowRuns() < Budget.SLOW_RUNS_MAX;
   }
 
   private void startShares() {

@@ -10,7 +10,7 @@ import tollgate.protocol.ReceiptTree;
  * in a later cut.
  *
  * @param receipts those of work that ran, in the machine's order, then the refusals in merge order
- * @param hasCarriedWork whether runs are left that only a further cut can take on
+ * @param hasCarriedWork whether runs or overdue timers are left that only a further cut can take on
  * @param workTicks the work that the machine counted
  */
 public record Applied(

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -135,10 +136,12 @@ final class CarriedRuns {
     return Stream.concat(earlier.stream(), later.stream()).toList();
   }
 
-  /** Of the heap: a character takes up to two bytes, and up to three more in the record. */
+  /** Five times their text, which covers the heap. All of it may come out in one cut. */
   private static long bytesOf(Effects effects) {
     return (long) FAULT_BYTES * effects.faults().size()
-        + lines(effects).mapToLong(line -> LINE_BYTES + 5L * line.length()).sum();
+        + lines(effects)
+            .mapToLong(line -> LINE_BYTES + 5L * line.getBytes(StandardCharsets.UTF_8).length)
+            .sum();
   }
 
   private static Receipt with(Receipt soFar, Effects effects) {

@@ -14,7 +14,6 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
-import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
@@ -22,8 +21,6 @@ import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
-import tollgate.protocol.Import;
-import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
@@ -89,15 +86,20 @@ final class CutRun {
             previous.receiptCount() + receipts.size(),
             outcome.pairings(),
             checkedSupply(previous.supply(), outcome.totals(), receipts));
-    return new Applied(
-        checkpoint, receipts, tree, dropped, books.machine().carried() > 0, outcome.ticks());
+    return new Applied(checkpoint, receipts, tree, dropped, hasCarriedWork(), outcome.ticks());
+  }
+
+  private boolean hasCarriedWork() {
+    return books.machine().carried() > 0
+        || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs();
   }
 
   private List<List<Candidate>> takeInLanes() {
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
     EntryLookahead lookahead = new EntryLookahead(cut);
     List<Cut.Entry> entries = cut.lanes().stream().flatMap(it -> it.entries().stream()).toList();
-    BitSet crowdedOut = Intake.crowdedOut(entries, cut.height(), this::programsOf);
+    BitSet crowdedOut =
+        new Intake(this::program, books.machine()).crowdedOut(entries, cut.height());
     int position = 0;
     int lastIndex = -1;
     for (Cut.Lane lane : cut.lanes()) {
@@ -151,21 +153,6 @@ final class CutRun {
   private @Nullable VerifiedProgram program(Hash hash) {
     VerifiedProgram kept = books.programs().find(hash);
     return kept != null ? kept : attached.get(hash);
-  }
-
-  private List<ProgramSize> programsOf(Intent intent) {
-    List<ProgramSize> programs = new ArrayList<>(1 + intent.imports().size());
-    VerifiedProgram own = program(intent.program());
-    if (own != null) {
-      programs.add(ProgramSize.of(own));
-    }
-    for (Import wanted : intent.imports()) {
-      books
-          .machine()
-          .programBehind(wanted.name().publisher(), wanted.name().label())
-          .ifPresent(programs::add);
-    }
-    return programs;
   }
 
   private void enact(Ruling ruling, Candidate candidate, int position) {

@@ -7,9 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.Machine;
 import tollgate.machine.state.Directory.ProgramSize;
+import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 
 /**
@@ -23,39 +28,53 @@ final class Intake {
   /** So many bytes of arguments, or of a program's first use, take as long as a deployment. */
   private static final int BYTES_PER_WEIGHT = 384;
 
-  /** And so many purses and imports, each of which is read from the state. */
+  /** And so many purses and names in its header, each of which is read from the state. */
   private static final int LOOKUPS_PER_WEIGHT = 4;
 
-  /**
-   * Only a lying leader makes a cut with more entries. The programs of the rest are not weighed.
-   */
+  /** Only a lying leader makes a cut with more entries. The imports of the rest are not weighed. */
   private static final int WEIGHED_MAX = 4 * WEIGHT_MAX;
 
-  private Intake() {}
+  private final Function<Hash, @Nullable VerifiedProgram> programs;
+  private final Machine machine;
+  private final Set<ProgramSize> loaded = new HashSet<>();
 
-  /**
-   * The entries that must come again, by their position in the cut.
-   *
-   * @param programsOf a deployment's own program and those that it imports from, if they are known
-   */
-  static BitSet crowdedOut(
-      List<Cut.Entry> entries, long height, Function<Intent, List<ProgramSize>> programsOf) {
+  Intake(Function<Hash, @Nullable VerifiedProgram> programs, Machine machine) {
+    this.programs = programs;
+    this.machine = machine;
+  }
+
+  /** The entries that must come again, by their position in the cut. */
+  BitSet crowdedOut(List<Cut.Entry> entries, long height) {
     int[] weights = new int[entries.size()];
-    Set<ProgramSize> programs = new HashSet<>();
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
-      Intent intent = entries.get(i).authorized().deployment().intent();
-      int bytes = intent.arguments().length();
-      for (ProgramSize program :
-          i < WEIGHED_MAX ? programsOf.apply(intent) : List.<ProgramSize>of()) {
-        bytes += programs.add(program) ? program.bytes() : 0;
-      }
-      int lookups = intent.purses().size() + intent.imports().size();
-      weights[i] =
-          Math.min(WEIGHT_MAX / 2, 1 + bytes / BYTES_PER_WEIGHT + lookups / LOOKUPS_PER_WEIGHT);
+      weights[i] = weigh(entries.get(i).authorized().deployment().intent(), i < WEIGHED_MAX);
       total += weights[i];
     }
     return total <= WEIGHT_MAX ? new BitSet(0) : pastTheShares(entries, weights, height);
+  }
+
+  private int weigh(Intent intent, boolean withImports) {
+    int bytes = intent.arguments().length();
+    int lookups = intent.purses().size() + intent.imports().size();
+    VerifiedProgram own = programs.apply(intent.program());
+    if (own != null) {
+      Header header = own.program().header();
+      bytes += bytesToLoad(ProgramSize.of(own));
+      lookups += header.publications().size() + header.opens().size();
+    }
+    for (Import wanted : withImports ? intent.imports() : List.<Import>of()) {
+      bytes +=
+          machine
+              .programBehind(wanted.name().publisher(), wanted.name().label())
+              .map(this::bytesToLoad)
+              .orElse(0);
+    }
+    return Math.min(WEIGHT_MAX / 2, 1 + bytes / BYTES_PER_WEIGHT + lookups / LOOKUPS_PER_WEIGHT);
+  }
+
+  private int bytesToLoad(ProgramSize program) {
+    return loaded.add(program) ? program.bytes() : 0;
   }
 
   /** An entry's level is its payer's weight up to and with it. The lowest levels are taken. */

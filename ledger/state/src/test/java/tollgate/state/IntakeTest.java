@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
-import tollgate.machine.state.Directory.ProgramSize;
+import tollgate.machine.Machine;
+import tollgate.machine.state.RecordSource;
+import tollgate.prover.Prover;
 
 class IntakeTest {
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
@@ -31,12 +36,13 @@ class IntakeTest {
   }
 
   @Test
-  void aLargeProgramWeighsMore() {
+  void aCutIsFullSoonerWithTheBytesOfItsPrograms() {
     List<Cut.Entry> entries =
         IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
-    assertThat(Intake.crowdedOut(entries, 1, _ -> List.of())).isEqualTo(new BitSet());
-    assertThat(
-            Intake.crowdedOut(entries, 1, _ -> List.of(new ProgramSize(1, 60_000))).cardinality())
-        .isGreaterThan(100);
+    Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
+    VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
+    assertThat(new Intake(_ -> null, machine).crowdedOut(entries, 1)).isEqualTo(new BitSet());
+    assertThat(new Intake(_ -> large, machine).crowdedOut(entries, 1).cardinality())
+        .isGreaterThan(70);
   }
 }

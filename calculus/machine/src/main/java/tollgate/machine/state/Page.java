@@ -14,10 +14,10 @@ import tollgate.codec.Hash;
  * but for the first.
  */
 final class Page implements Cache.Item {
-  /** A heavier page is split, so one call rewrites little. An auction with 40 bids is lighter. */
+  /** A heavier page is split, so one call rewrites little. An auction with 30 bids is lighter. */
   static final int WEIGHT_MAX = 6144;
 
-  private static final int ENTRY_WEIGHT = 24;
+  private static final int ENTRY_WEIGHT = 48;
   private static final int HEAP_BYTES = 256;
   private static final int HEAP_BYTES_PER_WEIGHT = 4;
 

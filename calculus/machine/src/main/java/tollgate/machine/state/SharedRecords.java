@@ -25,7 +25,7 @@ import tollgate.machine.value.Shared;
  */
 final class SharedRecords {
   private static final int HEAP_BYTES = 256;
-  private static final int HEAP_BYTES_PER_BYTE = 4;
+  private static final long HEAP_BYTES_PER_BYTE = 4;
 
   private record Loaded(Shared value, List<Hash> references, int bytes) implements Cache.Item {
     @Override

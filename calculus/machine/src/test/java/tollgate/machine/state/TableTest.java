@@ -51,7 +51,7 @@ class TableTest {
       seen.nat(tally.ticks);
       recordsMax = Math.max(recordsMax, stored.size());
     }
-    assertThat(recordsMax).isGreaterThan(Page.WEIGHT_MAX / 24);
+    assertThat(recordsMax).isGreaterThan(256);
     assertThat(stored).isEmpty();
     return seen.digest();
   }
