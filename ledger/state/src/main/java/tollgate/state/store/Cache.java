@@ -57,7 +57,7 @@ final class Cache extends Sweep {
               && ++pagesLoaded % ADMISSION_ODDS != 0;
       hasVisitors |= child.isVisitor;
     }
-    parent.isOnUsedPath = true;
+    parent.usedChildren |= (short) (1 << index);
     return child;
   }
 
@@ -122,13 +122,12 @@ final class Cache extends Sweep {
 
     @Override
     @Nullable Node enter(Node parent, int index) {
-      Node child = parent.loaded(index);
-      return child != null && (child.isOnUsedPath || child.isVisitor) ? child : null;
+      return (parent.usedChildren & 1 << index) == 0 ? null : parent.loaded(index);
     }
 
     @Override
     void leave(Node parent, int index, Node child) {
-      child.isOnUsedPath = false;
+      child.usedChildren = 0;
       if (child.isVisitor) {
         evict(parent, index, child);
       }

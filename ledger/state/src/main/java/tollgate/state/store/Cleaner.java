@@ -51,17 +51,16 @@ final class Cleaner extends Sweep {
 
   @Override
   @Nullable Node enter(Node parent, int index) {
-    Node loaded = parent.loaded(index);
     boolean mayHoldOld =
-        loaded != null && !loaded.isSaved()
-            ? loaded.childCount() > 0
-            : parent.placeOf(index) != Node.NOWHERE
-                && Frames.offset(parent.oldestPlaceOf(index)) < cleanOffset + stepBytes();
+        (parent.loaded(index) != null || parent.placeOf(index) != Node.NOWHERE)
+            && Frames.offset(parent.oldestPlaceOf(index)) < cleanOffset + stepBytes();
     return mayHoldOld ? tree.rewrite(parent, index) : null;
   }
 
   @Override
-  void leave(Node parent, int index, Node child) {}
+  void leave(Node parent, int index, Node child) {
+    child.findOldestPlace();
+  }
 
   private long stepBytes() {
     return storage.slackBytes() / 4;

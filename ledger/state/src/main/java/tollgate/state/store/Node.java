@@ -31,8 +31,8 @@ abstract sealed class Node permits Branch, Page, Payload {
   /** Where it is saved. */
   long place = NOWHERE;
 
-  /** If it is saved: the lowest place of it and all below it. */
-  long oldestPlace;
+  /** The lowest place of it and all below it. While it is unsaved, this is only a hint. */
+  long oldestPlace = Long.MAX_VALUE;
 
   /** Views of this generation or a later one may see it. */
   long generation;
@@ -43,8 +43,11 @@ abstract sealed class Node permits Branch, Page, Payload {
   /** Whether the cache is to let it go at the next commit. */
   boolean isVisitor;
 
-  /** Whether there may be a visitor below it. */
-  boolean isOnUsedPath;
+  /** A bit for each child that may be a visitor, or have one below it. */
+  short usedChildren;
+
+  /** Whether the writer has gone on to a copy, so that only views see it. */
+  boolean isReplaced;
 
   private @Nullable Node[] children = NO_CHILDREN;
 
@@ -137,6 +140,15 @@ abstract sealed class Node permits Branch, Page, Payload {
     CHILD.setRelease(children, index, (Node) null);
   }
 
+  /** Lets go of all children that can be read again. */
+  final void unloadSaved() {
+    for (int i = 0; i < childCount(); i++) {
+      if (loaded(i) != null && placeOf(i) != NOWHERE) {
+        unload(i);
+      }
+    }
+  }
+
   final void detach(int index) {
     children[index] = null;
     links[2 * index] = NOWHERE;
@@ -172,12 +184,18 @@ abstract sealed class Node permits Branch, Page, Payload {
     links = childCount == 0 ? NO_LINKS : new long[2 * childCount];
   }
 
-  private void settleAt(long savedPlace) {
-    long oldest = savedPlace;
+  /** Works {@link #oldestPlace} out again, from its children's. */
+  final void findOldestPlace() {
+    oldestPlace = isSaved() ? place : Long.MAX_VALUE;
     for (int i = 0; i < childCount(); i++) {
-      oldest = placeOf(i) == NOWHERE ? oldest : Math.min(oldest, oldestPlaceOf(i));
+      if (loaded(i) != null || placeOf(i) != NOWHERE) {
+        oldestPlace = Math.min(oldestPlace, oldestPlaceOf(i));
+      }
     }
-    oldestPlace = oldest;
+  }
+
+  private void settleAt(long savedPlace) {
     place = savedPlace;
+    findOldestPlace();
   }
 }

@@ -34,5 +34,8 @@ final class Saver extends Sweep {
   @Override
   void leave(Node parent, int index, Node child) {
     child.save(log);
+    if (child.isReplaced) {
+      child.unloadSaved();
+    }
   }
 }

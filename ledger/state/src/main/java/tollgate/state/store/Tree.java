@@ -132,7 +132,11 @@ final class Tree {
     copy.generation = generation;
     copy.credit = node.credit;
     copy.isVisitor = node.isVisitor;
-    copy.isOnUsedPath = node.isOnUsedPath;
+    copy.usedChildren = node.usedChildren;
+    copy.oldestPlace = node.oldestPlace;
+    // Or a view would keep in memory all that the cache has held since it was taken.
+    node.isReplaced = true;
+    node.unloadSaved();
     return copy;
   }
 

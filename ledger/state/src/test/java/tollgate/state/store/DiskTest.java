@@ -126,6 +126,19 @@ class DiskTest {
   }
 
   @Test
+  void aViewDoesNotKeepWhatTheCacheHasLetGo() {
+    Store store = funded(100_000, 1 << 20);
+    save(store);
+    Branch seen = store.root();
+    try (StoreView view = store.view()) {
+      IntStream.range(0, 100_000).forEach(i -> store.move(address(i), 0, 1));
+      store.commit();
+      assertThat(Cache.loadedBytes(seen)).isLessThan(1 << 10);
+      assertThat(view.balance(address(7))).isEqualTo(8);
+    }
+  }
+
+  @Test
   void everyDamagedFrameIsNoticed() {
     Store store = funded(2000, 0);
     store.put(RecordKind.MACHINE, Hash.ZERO, new byte[5000]);

@@ -10,9 +10,10 @@ import tollgate.state.store.SavedRoot;
  * Saves what a pinned view has changed, a slice at a time, with pauses that leave the core to cuts.
  */
 public final class SnapshotWriter {
-  /** About a quarter of a millisecond's work. */
-  private static final int SLICE_BYTES = 256 << 10;
+  /** A slice waits behind cuts, so it makes up for the time since the last, at this pace. */
+  private static final int BYTES_PER_MICRO = 25;
 
+  private static final int SLICE_BYTES_MAX = 4 << 20;
   private static final long PAUSE_MICROS = 10_000;
 
   private record Job(Source source, boolean isOffered) {}
@@ -22,6 +23,7 @@ public final class SnapshotWriter {
   private final Consumer<Runnable> syncHistory;
   private final Runnable onWritten;
   private boolean isWriting;
+  private long slicedMicros;
   private @Nullable Job next;
 
   /**
@@ -44,6 +46,7 @@ public final class SnapshotWriter {
   public void write(Source source, boolean isOffered) {
     if (!isWriting) {
       isWriting = true;
+      slicedMicros = loop.nowMicros() - PAUSE_MICROS;
       save(new Job(source, isOffered));
     } else if (isOffered && next == null) {
       next = new Job(source, true);
@@ -53,8 +56,9 @@ public final class SnapshotWriter {
   }
 
   private void save(Job job) {
-    loop.work(
-        Loop.Worker.EXECUTE, () -> job.source.view().save(SLICE_BYTES), root -> onSlice(job, root));
+    long bytes = Math.min(SLICE_BYTES_MAX, BYTES_PER_MICRO * (loop.nowMicros() - slicedMicros));
+    slicedMicros = loop.nowMicros();
+    loop.work(Loop.Worker.EXECUTE, () -> job.source.view().save(bytes), root -> onSlice(job, root));
   }
 
   private void onSlice(Job job, Optional<SavedRoot> root) {
