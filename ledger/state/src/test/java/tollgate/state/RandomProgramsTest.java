@@ -1,0 +1,151 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.USERS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Bytes;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Budget;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Proof;
+import tollgate.prover.Prover;
+import tollgate.state.RandomProgram.Kind;
+
+/**
+ * {@linkplain RandomProgram Random programs} call one another, alone and in crowds, on a ledger
+ * that is restored from a snapshot before every cut. {@code -Dtollgate.seeds=N} searches further.
+ */
+class RandomProgramsTest {
+  private static final long RICH = 1_000_000_000_000L;
+  private static final int CUTS = 40;
+  private static final int LASTS_MS_MAX = 3_000;
+
+  private record Service(Cut.Entry entry, String suffix, List<Kind> kinds) {
+    Name name(String label) {
+      return new Name(entry.authorized().parties().caller(), label + suffix);
+    }
+  }
+
+  final List<String> sources = new ArrayList<>();
+  private final List<Service> services = new ArrayList<>();
+  private Random random;
+  Exchange exchange;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noneHaltsTheLedgerAndOnceAllHaveRetiredNoMoneyIsHeld(long seed) {
+    random = new Random(new Random(seed).nextLong());
+    int slice = random.nextInt(30, 600);
+    Budget budget =
+        random.nextBoolean() ? Budget.DEFAULT : new Budget(slice, 4 * slice, 0, 64 * slice, 9, 200);
+    exchange = new Exchange(budget, RICH, new Tariff(random.nextInt(1, 4), 1L << 40));
+    for (int cut = 0; cut < CUTS; cut++) {
+      List<Cut.Entry> entries = new ArrayList<>();
+      for (int left = random.nextInt(4); left > 0; left--) {
+        entries.addAll(deploymentsOfANewProgram());
+      }
+      entries.stream().limit(1).forEach(exchange::dryRun);
+      exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
+      assertThat(exchange.ledger.census().heldByPurse())
+          .allSatisfy((purse, held) -> assertThat(exchange.ledger.held(purse)).isEqualTo(held));
+    }
+    exchange.runOut();
+
+    assertThat(exchange.receipts).hasSizeGreaterThan(CUTS);
+    assertThat(exchange.receipts).flatMap(Exchange::faults).doesNotContain("no-room", "ran-dry");
+    assertThat(IntStream.range(0, USERS).mapToObj(user -> Exchange.wallet(user).address()))
+        .allSatisfy(wallet -> assertThat(exchange.ledger.held(wallet)).isZero());
+  }
+
+  /**
+   * None if it does not prove. A caller may come in a crowd, which makes long stacks and queues.
+   */
+  private List<Cut.Entry> deploymentsOfANewProgram() {
+    List<Service> open =
+        services.stream()
+            .filter(it -> typeOf(it, it.kinds.getFirst().label()).isPresent())
+            .toList();
+    Service callee =
+        open.isEmpty() || random.nextInt(5) == 0 ? null : open.get(random.nextInt(open.size()));
+    List<Kind> imported = callee == null ? List.of() : someOf(callee.kinds);
+    List<Kind> published =
+        callee == null || random.nextInt(5) == 0 ? someOf(List.of(Kind.values())) : List.of();
+    String source = RandomProgram.write(random, published, imported);
+    VerifiedProgram program = proved(source, callee);
+    if (program == null) {
+      return List.of();
+    }
+    sources.add(source);
+    int copies = published.isEmpty() && random.nextInt(5) == 0 ? random.nextInt(1, 60) : 1;
+    List<Cut.Entry> entries =
+        Stream.generate(() -> deploy(program, callee, imported)).limit(copies).toList();
+    if (!published.isEmpty()) {
+      services.add(new Service(entries.getFirst(), "/" + sources.size(), published));
+    }
+    return entries;
+  }
+
+  private Optional<ChannelType> typeOf(Service service, String label) {
+    return exchange.ledger.published(service.name(label)).map(PublishedName::type);
+  }
+
+  private VerifiedProgram proved(String source, Service callee) {
+    Imports imports =
+        Imports.NONE
+            .orLookup(it -> typeOf(callee, it.label()))
+            .withOpenNames(
+                it -> exchange.ledger.openShapes(it).stream().findFirst().map(ChannelType::of));
+    Options options = Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls();
+    return Prover.prove(source, options.withoutSource()) instanceof Proof proof
+        ? proof.program()
+        : null;
+  }
+
+  private Cut.Entry deploy(VerifiedProgram program, Service callee, List<Kind> imported) {
+    List<Data> arguments =
+        List.of(
+            new Data.Text("/" + sources.size()),
+            new Data.Text(callee == null ? "" : callee.suffix),
+            Exchange.address(Exchange.wallet(random.nextInt(3 * USERS))),
+            new Data.Blob(Bytes.wrap(new byte[random.nextInt(4) > 0 ? 8 : random.nextInt(9_000)])),
+            new Data.Int(random.nextInt(8)),
+            new Data.Int(exchange.nowMs + random.nextInt(LASTS_MS_MAX)));
+    return exchange.deploy(
+        random.nextInt(USERS),
+        program,
+        intent -> {
+          for (Kind kind : imported) {
+            Name name = callee.name(kind.label());
+            intent.importing(
+                new Import(name.publisher(), name.label(), callee.entry.authorized().id()));
+          }
+          return intent.arguments(arguments);
+        });
+  }
+
+  private List<Kind> someOf(List<Kind> kinds) {
+    return Stream.generate(() -> kinds.get(random.nextInt(kinds.size())))
+        .limit(3)
+        .distinct()
+        .toList();
+  }
+}
