@@ -34,7 +34,7 @@ final class Activation implements Patterns.Slots {
   static final int MADE_BYTES_MAX = 512 * 1024;
 
   private static final int SPARE_SLOTS = 8;
-  private static final int LOOKED_UP_MAX = 16;
+  private static final int LOOK_UPS_MAX = 16;
 
   /** What a {@code try} goes back to. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -48,13 +48,14 @@ final class Activation implements Patterns.Slots {
   private final List<Effect> effects = new ArrayList<>();
   private @Nullable SequencedMap<Port.Id, Port> openPorts;
   private Value[] frame;
-  private final List<Hash> lookedUp = new ArrayList<>(0);
+  private final List<Parties.LookUp> lookUps = new ArrayList<>(0);
   private @Nullable Hash caller;
   private Proc term = Proc.NIL;
   private long steps;
   private long promised;
   private long namesMade;
   private long madeBytes;
+  private long pooledRuns;
   private int at = Position.NONE;
 
   private Activation(Cut cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
@@ -126,29 +127,25 @@ final class Activation implements Patterns.Slots {
     return author.code().flow().isBoundToRetire(term);
   }
 
-  /** Notes a key that was looked up in a map. */
-  void lookUp(Value key) {
-    if (Operands.isAddress(key) && lookedUp.size() < LOOKED_UP_MAX) {
-      lookedUp.add(Operands.address(key));
+  /** Notes a key that was looked up in a map, and what came of it. */
+  void lookUp(Value map, Value key, Value found) {
+    if (map instanceof Value.MapOf books
+        && Operands.isAddress(key)
+        && lookUps.size() < LOOK_UPS_MAX) {
+      lookUps.add(new Parties.LookUp(books, Operands.address(key), found));
     }
   }
 
-  /** Those whom it has to do with: its variables' addresses, and the purses behind its run. */
-  Pool.Parties parties() {
-    cut.meter().charge(frame.length);
-    List<Hash> inFrame = new ArrayList<>();
-    for (Value value : frame) {
-      if (value != null && Operands.isAddress(value)) {
-        inFrame.add(Operands.address(value));
-      }
+  /** Takes so many tokens out of a stack: from a {@link Pool}, those of the party they are for. */
+  Stack.Halves takeShare(Stack stack, long amount) {
+    pooledRuns += stack.runCount();
+    if (pooledRuns > Pool.RUNS_MAX) {
+      return stack.split(amount);
     }
     Account account = run.account();
     List<Hash> purses = account == null ? List.of() : account.purses();
-    // One that is both is the caller, who takes out a share of their own more often than another's.
-    List<Hash> named = new ArrayList<>(purses.stream().filter(inFrame::contains).toList());
-    named.addAll(inFrame);
-    named.addAll(purses);
-    return new Pool.Parties(lookedUp, named);
+    Meter meter = cut.meter();
+    return Pool.take(stack, amount, Parties.of(lookUps, frame, purses, amount, meter), meter);
   }
 
   /** The hand as it was at the start. */

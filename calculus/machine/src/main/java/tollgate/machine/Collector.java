@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.flow.Lock;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
@@ -52,6 +53,7 @@ final class Collector {
   private final References references;
   private final Books books;
   private final Leftovers leftovers;
+  private final Set<References.Key> lostLocks = new HashSet<>();
   private long endTicks;
   private boolean hasDropped;
 
@@ -129,11 +131,33 @@ final class Collector {
       return false;
     }
     for (int bind = 0; bind < parked.ports().size(); bind++) {
-      if (lacksMessage(parked.ports().get(bind)) && parked.site().takesLock(bind)) {
+      Lock lock = parked.site().lockOf(bind);
+      Port port = parked.ports().get(bind);
+      if (lock != null && lacksMessage(port) && isLost(lock, port)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether nothing that is parked could send a lock's missing message. */
+  private boolean isLost(Lock lock, Port port) {
+    References.Key name = References.Key.of(Objects.requireNonNull(port.anchor()));
+    if (lock.refillers().isEmpty() || lostLocks.contains(name)) {
+      return true;
+    }
+    long giveUpAt = cut.slice().ticks() + SEARCH_TICKS_MAX;
+    for (Iterator<Mention> all = references.termsWith(name); all.hasNext(); ) {
+      cut.meter().count(VISIT_TICKS);
+      if (!(all.next().term() instanceof Continuation parked)
+          || parked.hasDeadline()
+          || lock.refillers().contains(parked.site())
+          || cut.slice().ticks() > giveUpAt) {
+        return false;
+      }
+    }
+    lostLocks.add(name);
+    return true;
   }
 
   private boolean lacksMessage(Port port) {

@@ -119,8 +119,9 @@ final class Evaluator {
       case REGISTER -> register(x[0]);
       case LOOKUP -> lookUp(x[0]);
       case GET, GET_OR_ELSE -> {
-        activation.lookUp(x[1]);
-        yield activation.cut().primitives().apply(op, x);
+        Value found = activation.cut().primitives().apply(op, x);
+        activation.lookUp(x[0], x[1], found);
+        yield found;
       }
       default -> activation.cut().primitives().apply(op, x);
     };

@@ -223,10 +223,9 @@ final class Interpreter {
       return stack.split(amount);
     }
     if (!author.code().flow().givesRest(split)) {
-      return Pool.take(stack, amount, activation.parties(), cut.meter());
+      return activation.takeShare(stack, amount);
     }
-    Stack.Halves given =
-        Pool.take(stack, stack.tokens() - amount, activation.parties(), cut.meter());
+    Stack.Halves given = activation.takeShare(stack, stack.tokens() - amount);
     return new Stack.Halves(/* first= */ given.rest(), /* rest= */ given.first());
   }
 

@@ -4,27 +4,31 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import tollgate.codec.Hash;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
+import tollgate.machine.value.Stack.Tokens;
 import tollgate.machine.value.Value;
 
 /**
  * Splits a stack that several parties paid into. What stays in it may go home one day, so what
- * leaves must be the tokens of the party whose share it is.
+ * leaves must be the tokens of the party whose share it is, and none that another is still owed.
  */
 final class Pool {
-  private static final int RUN_TICKS = 2;
-  private static final int MOVE_TICKS = 64;
-
   /**
-   * Whose share may be leaving, the likeliest first.
-   *
-   * @param lookedUp those whom the activation looked up in a map, as it would in its books
-   * @param named the others that it has to do with
+   * The runs of tokens that one activation's splits may look through. Past that they take the
+   * oldest, since anyone can lengthen a pool, and a split that always faulted would lock it.
    */
-  record Parties(List<Hash> lookedUp, List<Hash> named) {}
+  static final int RUNS_MAX = 16_384;
+
+  /** A long stack is read from its records each time. */
+  private static final int RUN_TICKS = 24;
+
+  private static final int MOVE_TICKS = 64;
 
   /** How well a run of tokens fits what is taken, the best first. */
   private enum Fit {
@@ -44,40 +48,64 @@ final class Pool {
 
   private final Stack stack;
   private final long amount;
-  private final Meter meter;
+  private final Parties parties;
+  private final List<Tokens> runs = new ArrayList<>();
   private final Map<Hash, Integer> ranks = new HashMap<>();
   private final int lookedUp;
 
-  private Pool(Stack stack, long amount, Parties parties, Meter meter) {
+  /** What each party has in the pool, less what it is owed. */
+  private final Map<Hash, Long> spare = new HashMap<>();
+
+  /** How many tokens leave each run, by its index. */
+  private final NavigableMap<Integer, Long> leaving = new TreeMap<>();
+
+  private long missing;
+
+  private Pool(Stack stack, long amount, Parties parties) {
     this.stack = stack;
     this.amount = amount;
-    this.meter = meter;
+    this.missing = amount;
+    this.parties = parties;
     parties.lookedUp().forEach(party -> ranks.putIfAbsent(party, ranks.size()));
     this.lookedUp = ranks.size();
     parties.named().forEach(party -> ranks.putIfAbsent(party, ranks.size()));
+    parties.owed().forEach((party, owed) -> spare.put(party, -owed));
+    for (Value value : stack.runs()) {
+      Tokens run = (Tokens) value;
+      runs.add(run);
+      spare.merge(partyOf(run), run.count(), Long::sum);
+    }
   }
 
-  /** Takes so many tokens: one party's as far as they go, and then the oldest. */
+  /** Takes so many tokens: what one party can spare, then what any can, and then the oldest. */
   static Stack.Halves take(Stack stack, long amount, Parties parties, Meter meter) {
     meter.charge((long) RUN_TICKS * stack.runCount());
-    return new Pool(stack, amount, parties, meter).reordered().split(amount);
+    Pool pool = new Pool(stack, amount, parties);
+    if (pool.spare.size() == 1) {
+      return stack.split(amount);
+    }
+    Claim best = pool.bestClaim();
+    if (best.fit() != Fit.NONE) {
+      pool.choose(run -> run.home().equals(best.party()) || run.owner().equals(best.party()));
+    }
+    if (!parties.owed().isEmpty()) {
+      pool.choose(_ -> true);
+    }
+    meter.charge((long) MOVE_TICKS * pool.leaving.size());
+    return pool.withTheChosenFirst().split(amount);
   }
 
-  private Stack reordered() {
-    Hash firstOwner = stack.run(0).owner();
-    Claim best = new Claim(Fit.NONE, 0, firstOwner);
-    boolean isShared = false;
-    for (Value value : stack.runs()) {
-      Stack.Tokens run = (Stack.Tokens) value;
-      isShared |= !run.owner().equals(firstOwner);
+  private Claim bestClaim() {
+    Claim best = new Claim(Fit.NONE, 0, Hash.ZERO);
+    for (Tokens run : runs) {
       for (Claim claim : List.of(claim(run.home(), run), claim(run.owner(), run))) {
         best = claim.beats(best) ? claim : best;
       }
     }
-    return isShared && best.fit() != Fit.NONE ? withFirst(best.party()) : stack;
+    return best;
   }
 
-  private Claim claim(Hash party, Stack.Tokens run) {
+  private Claim claim(Hash party, Tokens run) {
     Integer rank = ranks.get(party);
     boolean isExact = run.count() == amount;
     if (rank == null) {
@@ -87,23 +115,39 @@ final class Pool {
         rank < lookedUp ? Fit.LOOKED_UP : isExact ? Fit.NAMED_AND_EXACT : Fit.NAMED, rank, party);
   }
 
-  /** The stack with enough of a party's runs moved to its front. */
-  private Stack withFirst(Hash party) {
-    List<Value> moved = new ArrayList<>();
-    Rope others = stack.runs();
-    long missing = amount;
-    int index = 0;
-    for (Value value : stack.runs()) {
-      Stack.Tokens run = (Stack.Tokens) value;
-      if (missing > 0 && (run.home().equals(party) || run.owner().equals(party))) {
-        meter.charge(MOVE_TICKS);
-        others = others.splice(index, 1);
-        moved.add(run);
-        missing -= run.count();
-      } else {
-        index++;
+  /** Books may go by the caller who paid in, or by the purse. */
+  private Hash partyOf(Tokens run) {
+    Map<Hash, Long> owed = parties.owed();
+    return owed.containsKey(run.home()) && !owed.containsKey(run.owner())
+        ? run.home()
+        : run.owner();
+  }
+
+  private void choose(Predicate<Tokens> test) {
+    for (int index = 0; index < runs.size() && missing > 0; index++) {
+      Tokens run = runs.get(index);
+      long left = run.count() - leaving.getOrDefault(index, 0L);
+      long count = Math.min(Math.min(left, missing), spare.getOrDefault(partyOf(run), 0L));
+      if (count > 0 && test.test(run)) {
+        leaving.merge(index, count, Long::sum);
+        spare.merge(partyOf(run), -count, Long::sum);
+        missing -= count;
       }
     }
-    return new Stack(Rope.of(moved).concat(others));
+  }
+
+  private Stack withTheChosenFirst() {
+    List<Value> chosen = new ArrayList<>();
+    Rope others = stack.runs();
+    for (Map.Entry<Integer, Long> each : leaving.descendingMap().entrySet()) {
+      Tokens run = runs.get(each.getKey());
+      long left = run.count() - each.getValue();
+      chosen.add(run.withCount(each.getValue()));
+      others =
+          left == 0
+              ? others.splice(each.getKey(), 1)
+              : others.splice(each.getKey(), 1, run.withCount(left));
+    }
+    return new Stack(Rope.of(chosen.reversed()).concat(others));
   }
 }

@@ -81,6 +81,40 @@ class MoneyTest {
     assertThat(world.machine.census().isEmpty()).isTrue();
   }
 
+  @Test
+  void aPoolThatAStrangerHasLengthenedCanStillBeSplit() {
+    run(
+        "bank",
+        """
+        new payIn, pay, pot in {
+          publish payIn | publish pay | pot!(()) |
+          contract payIn(@s: Stack) = { for (@all <- pot) { pot!(join(all, s)) } } |
+          contract pay() = {
+            for (@all <- pot) { split all at 1 into one, rest { deposit(one, caller()) | pot!(rest) } else { Nil } }
+          }
+        }
+        """);
+    run(
+        "vandal",
+        """
+        purse wallet
+        import payIn
+        new mix in {
+          mix!(50000, draw(payer, 50000), draw(wallet, 50000), ()) |
+          contract mix(@n, @a, @b, @mixed) = {
+            if (n > 0) {
+              split a at 1 into x, as_ { split b at 1 into y, bs {
+                mix!(n - 1, as_, bs, join(mixed, join(x, y)))
+              } else { Nil } } else { Nil }
+            } else { payIn!(mixed) }
+          }
+        }
+        """);
+    assertThat(world.balance("vandal.wallet")).isEqualTo(-50_000);
+
+    assertThat(world.noticesOf(run("ann", "import pay\npay!()"))).isEmpty();
+  }
+
   private static String lookUp(String uri, String use) {
     return """
         new out(`rho:io:stdout`), lookup(`rho:registry:lookup`), insert(`rho:registry:insertArbitrary`),

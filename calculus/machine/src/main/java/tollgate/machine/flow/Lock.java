@@ -1,26 +1,38 @@
 package tollgate.machine.flow;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The uses of a name that the root makes, to tell whether it is a lock: after the root, only code
- * that has just taken a message from it can send one, by itself or through private contracts. So if
- * its message is missing while the program has no work queued, it is missing for good.
+ * The sends on a new name that is used only as a channel, as a program's state is. Most code sends
+ * on it only after taking a message from it, by itself or through private contracts, and so cannot
+ * bring back one that is missing. This tells which receives could.
  */
-final class Lock {
+public final class Lock {
+  /** A message is not followed through private contracts where more bodies are involved. */
+  private static final int SITES_MAX = 32;
+
   private final Variable name;
-  private final List<Site> senders = new ArrayList<>();
+  private final Site maker;
+  private final Set<Site> senders = new HashSet<>();
   private final Set<Integer> arities = new HashSet<>();
   private boolean hasTimer;
-  private @Nullable Boolean holds;
+  private @Nullable Set<Site> refillers;
 
-  Lock(Variable name) {
+  Lock(Variable name, Site maker) {
     this.name = name;
+    this.maker = maker;
+  }
+
+  /** The bodies that could send a message without first taking one, at once or later. */
+  public Set<Site> refillers() {
+    if (refillers == null) {
+      refillers = findRefillers();
+    }
+    return refillers;
   }
 
   void noteSend(Site sender, int arity, boolean isTimer) {
@@ -29,31 +41,43 @@ final class Lock {
     hasTimer |= isTimer;
   }
 
-  boolean holds() {
-    if (holds == null) {
-      holds = arities.size() == 1 && isOnlySentByItsHolders();
-    }
-    return holds;
+  /** Whether all that is sent on it is known, is of one kind, and arrives at once. */
+  boolean isInSight() {
+    return arities.size() <= 1 && !hasTimer && !name.isPassedOn();
   }
 
-  private boolean isOnlySentByItsHolders() {
-    Set<Variable> seen = new HashSet<>(List.of(name));
-    ArrayDeque<Variable> passing = new ArrayDeque<>(List.of(name));
-    while (!passing.isEmpty()) {
-      Variable next = passing.poll();
-      Lock uses = next.lock;
-      if (uses == null || uses.hasTimer || next.isPassedOn()) {
+  private Set<Site> findRefillers() {
+    Set<Site> found = new HashSet<>();
+    for (Site sender : senders) {
+      Site site = sender;
+      while (site != maker && !site.channels.contains(name) && found.add(site)) {
+        site = site.outer();
+      }
+    }
+    if (found.size() <= SITES_MAX) {
+      found.removeIf(this::isOnlyCalledByTakers);
+    }
+    return found;
+  }
+
+  /** Whether it is a private contract that only code which has just taken the message calls. */
+  private boolean isOnlyCalledByTakers(Site contract) {
+    Set<Site> seen = new HashSet<>(List.of(contract));
+    ArrayDeque<Site> called = new ArrayDeque<>(seen);
+    while (!called.isEmpty()) {
+      Site next = called.poll();
+      Lock calls = next.channels.size() == 1 ? next.channels.getFirst().lock : null;
+      if (!next.isContract
+          || next.outer() != maker
+          || calls == null
+          || calls.maker != maker
+          || !calls.isInSight()
+          || seen.size() + calls.senders.size() > SITES_MAX) {
         return false;
       }
-      for (Site sender : uses.senders) {
-        if (sender.isRoot() || sender.channels.contains(name)) {
-          continue;
-        }
-        if (!sender.isRootsContract() || sender.channels.size() != 1) {
-          return false;
-        }
-        if (seen.add(sender.channels.getFirst())) {
-          passing.add(sender.channels.getFirst());
+      for (Site caller : calls.senders) {
+        if (caller != maker && !caller.channels.contains(name) && seen.add(caller)) {
+          called.add(caller);
         }
       }
     }

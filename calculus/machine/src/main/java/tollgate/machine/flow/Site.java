@@ -3,6 +3,7 @@ package tollgate.machine.flow;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 
@@ -56,18 +57,14 @@ public final class Site {
         || captures.stream().anyMatch(captured -> captured.callerOf != null);
   }
 
-  /** Whether one of its binds is on a {@link Lock}. */
-  public boolean takesLock(int bind) {
+  /** The {@link Lock} that one of its binds is on, if it is on one. */
+  public @Nullable Lock lockOf(int bind) {
     Lock lock = channels.get(bind).lock;
-    return lock != null && lock.holds();
+    return lock != null && lock.isInSight() ? lock : null;
   }
 
-  boolean isRoot() {
-    return outer == null;
-  }
-
-  boolean isRootsContract() {
-    return isContract && outer != null && outer.isRoot();
+  Site outer() {
+    return Objects.requireNonNull(outer, "the root is inside nothing");
   }
 
   /** Whether it sends on the name of one of its own binds, as code does that puts state back. */

@@ -52,7 +52,7 @@ final class Tracer {
           case Proc.New fresh -> {
             for (int i = 0; i < fresh.types().size(); i++) {
               Variable name = Variable.newName();
-              name.lock = site.isRoot() ? new Lock(name) : null;
+              name.lock = new Lock(name, site);
               set(fresh.slot() + i, name);
             }
             yield walk(fresh.body());

@@ -18,7 +18,7 @@ final class Variable {
   /** The body whose {@code caller()} it is, if it is one. */
   @Nullable Site callerOf;
 
-  /** Present if it is a name that the root makes. */
+  /** Present if it is a new name. */
   @Nullable Lock lock;
 
   boolean isDeposited;

@@ -26,7 +26,7 @@ public final class Stack implements Value {
       this(source, home, home, count);
     }
 
-    private Tokens withCount(long other) {
+    public Tokens withCount(long other) {
       return new Tokens(source, home, owner, other);
     }
 
