@@ -29,13 +29,10 @@ class ContentsTest {
 
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
 
-  private Ledger restored;
-
   @BeforeEach
   void open() {
     exchange.cut(exchange.deploy(1, BOOK, new Data.Int(OFFERS)));
     exchange.settle();
-    restored = exchange.restored();
   }
 
   @Test
