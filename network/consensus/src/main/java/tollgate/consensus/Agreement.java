@@ -82,6 +82,10 @@ final class Agreement {
     }
   }
 
+  void declineToLead() {
+    pacemaker.giveNotice();
+  }
+
   void hurry() {
     proposer.hurry();
   }

@@ -2,10 +2,15 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Asks peers in turn for their clocks, and says in the log when clocks are wrong. */
+/**
+ * Asks peers in turn for their clocks, times the answers, and says in the log when clocks are
+ * wrong.
+ */
 final class ClockWatch {
   private static final System.Logger LOG = System.getLogger(ClockWatch.class.getName());
 
@@ -27,12 +32,13 @@ final class ClockWatch {
   private final Context context;
   private final Order order;
   private final Clocks clocks;
+  private final Placement placement;
+  private final Deque<Integer> turns;
   private final long[] askedMicros;
 
   /** How late each peer's last report may have been. A late one must not pass for a slow clock. */
   private final long[] doubtMs;
 
-  private int nextToAsk;
   private long lastAskMicros;
   private long reviewedMicros;
   private long reviewedOwnMs;
@@ -42,14 +48,17 @@ final class ClockWatch {
   private long leadMs;
   private List<Integer> differing = List.of();
 
-  ClockWatch(Context context, Order order) {
+  ClockWatch(Context context, Order order, Placement placement) {
+    this.placement = placement;
     this.context = context;
     this.order = order;
     this.clocks = order.clocks();
     askedMicros = new long[context.committee().size()];
     doubtMs = new long[askedMicros.length];
     Arrays.fill(askedMicros, NOT_ASKED);
-    nextToAsk = context.self();
+    turns =
+        LeaderOrder.scattered(
+            IntStream.range(0, askedMicros.length).boxed().toList(), context.self());
     lastAskMicros = context.nowMicros();
     reviewedMicros = lastAskMicros;
     reviewedOwnMs = clocks.ownMs();
@@ -72,6 +81,7 @@ final class ClockWatch {
     clocks.onReport(peer, clockMs);
     if (isPolled && askedMicros[peer] != NOT_ASKED) {
       doubtMs[peer] = context.microsSince(askedMicros[peer]) / 1000;
+      placement.onRoundTrip(peer, context.microsSince(askedMicros[peer]));
       askedMicros[peer] = NOT_ASKED;
     } else if (Math.abs(clocks.readingMs(peer) - beforeMs) > Clocks.EARLY_MS) {
       doubtMs[peer] = Long.MAX_VALUE / 2;
@@ -91,19 +101,18 @@ final class ClockWatch {
     }
   }
 
-  /** A leader does, and the next one, and whoever suspects that the leader holds time back. */
+  /** The coming leaders do, and whoever suspects that the leader holds time back. */
   private boolean needsAllClocks() {
-    long term = context.terms().termOf(order.certificates().currentView());
-    return context.terms().leaderOfTerm(term) == context.self()
-        || context.terms().leaderOfTerm(term + 1) == context.self()
+    return context.terms().leadsSoon(context.self(), order.certificates().currentView())
         || leadMs > 0;
   }
 
   private void askNext() {
-    nextToAsk = (nextToAsk + 1) % askedMicros.length;
-    if (context.peers().isLinked(nextToAsk)) {
-      askedMicros[nextToAsk] = Math.min(askedMicros[nextToAsk], context.nowMicros());
-      context.peers().send(nextToAsk, Message.Ask.POLL);
+    int peer = turns.remove();
+    turns.add(peer);
+    if (context.peers().isLinked(peer)) {
+      askedMicros[peer] = Math.min(askedMicros[peer], context.nowMicros());
+      context.peers().send(peer, Message.Ask.POLL);
     }
   }
 

@@ -54,7 +54,8 @@ final class LeaderOrder {
         .orElse(last);
   }
 
-  private static Deque<Integer> scattered(List<Integer> members, int first) {
+  /** All the members from one on, in an order that keeps neighbours apart. */
+  static Deque<Integer> scattered(List<Integer> members, int first) {
     int size = members.size();
     int stride = Math.max(1, (int) (GOLDEN_SHARE * size));
     while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE)) {

@@ -100,6 +100,11 @@ public sealed interface Message {
   /** Says that two processes link to the sender with the receiver's key. */
   record Twin() implements Message {}
 
+  /**
+   * Goes with the answer to a poll: the round trip within which the sender reaches nearly everyone.
+   */
+  record Reach(long micros) implements Message {}
+
   default byte[] toFrame() {
     Encoder out = new Encoder(256);
     Encoder whole =
@@ -134,6 +139,7 @@ public sealed interface Message {
                   .list(m.wanted, (w, to) -> to.nat(w.height).list(w.blocks, Block.Id::encode));
           case Sighting m -> m.votes.encode(out.u8(12));
           case Twin _ -> out.u8(13);
+          case Reach m -> out.u8(14).nat(m.micros);
         };
     return whole.toArray();
   }
@@ -172,6 +178,7 @@ public sealed interface Message {
                   from -> new Wanted(from.nat(), from.list(Cut.BLOCKS_MAX, Block.Id::decode))));
       case 12 -> new Sighting(Votes.decode(in));
       case 13 -> new Twin();
+      case 14 -> new Reach(in.nat());
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

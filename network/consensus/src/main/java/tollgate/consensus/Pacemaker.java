@@ -2,6 +2,8 @@ package tollgate.consensus;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import tollgate.consensus.Message.Decline;
 
 /**
@@ -28,9 +30,11 @@ final class Pacemaker {
   /** How long a term may go without a finalization. Twice that, once it has a notarized cut. */
   private static final long STALL_MICROS = 1_000_000;
 
+  private static final long SETTLE_MICROS = 3_000_000;
   private static final long NEGLECT_MICROS = 3_000_000;
   private static final long LATE_TIME_MS = 5_000;
   private static final long REPEAT_MICROS = 250_000;
+  private static final int NOTICE_VIEWS = 16;
 
   private final Context context;
   private final Order order;
@@ -40,6 +44,9 @@ final class Pacemaker {
   /** While we lead: who has voted to skip, and in which view. */
   private final Map<Integer, Long> skippedViews = new HashMap<>();
 
+  /** The current term, and those just ahead, if their leaders have given them up. */
+  private final NavigableSet<Long> abandonedTerms = new TreeSet<>();
+
   private long term = -1;
   private long termStartMicros;
   private long finalizedMicros;
@@ -47,8 +54,8 @@ final class Pacemaker {
   private long untilDueMicros;
   private long debtMicros;
   private long newestCutView;
+  private long cutMicros;
   private long notarizedTerm = -1;
-  private long abandonedTerm = -1;
   private long skippedMicros = Peers.LONG_AGO;
   private long resignedMicros = Peers.LONG_AGO;
 
@@ -72,12 +79,14 @@ final class Pacemaker {
     if (context.terms().termOf(view) == term) {
       return;
     }
-    if (term >= 0 && mayHaveBeenHasty()) {
+    boolean wasGivenUp = abandonedTerms.contains(term) && !isStalled(STALL_MICROS / 2);
+    if (term >= 0 && !wasGivenUp && mayHaveBeenHasty()) {
       backoff.grow(hasCut() ? 2 : 1);
     }
     term = context.terms().termOf(view);
     skippedMicros = Peers.LONG_AGO;
     skippedViews.clear();
+    abandonedTerms.headSet(term).clear();
     restart();
   }
 
@@ -101,13 +110,15 @@ final class Pacemaker {
   }
 
   void onDecline(int sender, long declined) {
-    if (declined == term && sender == leader()) {
-      abandonTerm();
+    if (declined >= term
+        && declined <= term + Terms.NOTICE_TERMS
+        && sender == context.terms().leaderOfTerm(declined)) {
+      abandonedTerms.add(declined);
     }
   }
 
   void abandonTerm() {
-    abandonedTerm = term;
+    abandonedTerms.add(term);
   }
 
   /** Takes a member's word that it has voted to skip a view. */
@@ -126,11 +137,12 @@ final class Pacemaker {
     }
     settleDebt();
     boolean isInDebt = debtMicros > stretchForCuts(DEBT_MICROS_MAX);
-    if (isInDebt || isStalled(STALL_MICROS / 2)) {
+    if (isInDebt
+        || context.microsSince(cutMicros) > backoff.stretch(IDLE_GAP_MICROS + DEBT_MICROS_MAX)) {
       rollCall.callFrom(term);
     }
     boolean hasRunOut =
-        abandonedTerm == term
+        abandonedTerms.contains(term)
             || isInDebt
             || (!hasCut() && isLeaderAway())
             || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
@@ -157,13 +169,29 @@ final class Pacemaker {
   }
 
   /**
+   * Gives up our coming terms in the last views before them, so that they cost only the skip. One
+   * that a fault brings on early is served until the network has settled.
+   */
+  void giveNotice() {
+    long soon = context.terms().termOf(order.certificates().currentView() + NOTICE_VIEWS);
+    for (long coming = term + 1; soon > term && coming <= term + Terms.NOTICE_TERMS; coming++) {
+      if (context.terms().leaderOfTerm(coming) == context.self() && abandonedTerms.add(coming)) {
+        context.peers().sendToAll(new Decline(coming));
+      }
+    }
+    if (context.microsSince(termStartMicros) > SETTLE_MICROS) {
+      resign();
+    }
+  }
+
+  /**
    * Whether to withhold our votes from a leader that keeps cuts coming but leaves our blocks out,
    * or holds time back. Once more than a third do, its term stalls and is skipped. A term that has
    * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
    */
   boolean isNeglected(long ownBlockWaitedMicros) {
     return finalizedMicros > termStartMicros
-        && context.microsSince(termStartMicros) > NEGLECT_MICROS
+        && context.microsSince(termStartMicros) > SETTLE_MICROS
         && (ownBlockWaitedMicros > NEGLECT_MICROS
             || order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
   }
@@ -172,6 +200,7 @@ final class Pacemaker {
     if (view > newestCutView) {
       settleDebt();
       newestCutView = view;
+      cutMicros = context.nowMicros();
       untilDueMicros = stretchForCuts(gapMicros);
       debtMicros = Math.min(debtMicros, stretchForCuts(DEBT_MICROS_MAX));
       rollCall.end();
@@ -201,7 +230,7 @@ final class Pacemaker {
         finalizedMicros == termStartMicros
             || context.microsSince(finalizedMicros) > STALL_MICROS
             || (debtMicros > DEBT_MICROS_MAX
-                && context.microsSince(termStartMicros) < NEGLECT_MICROS);
+                && context.microsSince(termStartMicros) < SETTLE_MICROS);
     return hasFailed && (hasCut() ? context.peers().isLinked(leader()) : !isLeaderAway());
   }
 

@@ -30,6 +30,7 @@ final class Run implements Recovery.Progress {
   private final Librarian librarian;
   private final Recovery recovery;
   private final Vigil vigil;
+  private final Placement placement;
   private final ClockWatch clockWatch;
   private final Agreement agreement;
   private long historyGoneMicros = Peers.LONG_AGO;
@@ -55,7 +56,8 @@ final class Run implements Recovery.Progress {
     recovery = new Recovery(context, certificates, voteLog, isIntact, nonce);
     VoteRecord record = new VoteRecord(context.self(), chain.tip().cut().view(), votes);
     vigil = new Vigil(context, application, order, archive, recovery, record);
-    clockWatch = new ClockWatch(context, order);
+    placement = new Placement(context);
+    clockWatch = new ClockWatch(context, order, placement);
     lanes = new Lanes(context, application, order, delivery);
     librarian = new Librarian(context, chain, order.blocks(), archive);
     agreement = new Agreement(context, order, lanes, voteLog, recovery, vigil, this::onCertified);
@@ -76,6 +78,7 @@ final class Run implements Recovery.Progress {
         agreement.onAppeal(peer, appeal);
       }
       case Message.Sighting sighting -> vigil.onSighting(peer, sighting.votes());
+      case Message.Reach reach -> placement.onReport(peer, reach.micros());
       case Message.Twin _ -> vigil.twins().onTold(peer);
       case Message.Ask _, Message.WantCuts _, Message.WantBlocks _
           when !context.peers().mayAsk(peer) ->
@@ -205,6 +208,10 @@ final class Run implements Recovery.Progress {
       offer();
     }
     delivery.syncIfDue(recovery.hasPassedFence());
+    if (context.terms().leadsSoon(context.self(), certificates.currentView())
+        && placement.isRemote()) {
+      agreement.declineToLead();
+    }
     agreement.onTick();
     lanes.onTick();
     clockWatch.onTick(recovery.mayVote());
@@ -217,6 +224,9 @@ final class Run implements Recovery.Progress {
 
   private void onAsk(int peer, Message.Ask ask) {
     context.peers().onAsk(peer, ask);
+    if (ask.equals(Message.Ask.POLL)) {
+      placement.reachMicros().ifPresent(it -> context.peers().reply(peer, new Message.Reach(it)));
+    }
     if (ask.isJoining()) {
       agreement.hurry();
       vigil

@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 
@@ -8,6 +9,9 @@ import tollgate.crypto.Committee;
 public final class Terms {
   /** How far past our own view we keep what peers say. */
   static final int NEAR_VIEWS = 64;
+
+  /** How many terms ahead a leader gets ready, or says that it will not lead. */
+  static final int NOTICE_TERMS = 2;
 
   private final int termViews;
   private final int aheadViews;
@@ -55,6 +59,12 @@ public final class Terms {
 
   int leaderOfTerm(long term) {
     return leaders[(int) (term % leaders.length)];
+  }
+
+  /** Whether a member leads the term of a view, or one of those just ahead. */
+  boolean leadsSoon(int member, long view) {
+    return LongStream.rangeClosed(0, NOTICE_TERMS)
+        .anyMatch(i -> leaderOfTerm(termOf(view) + i) == member);
   }
 
   long firstViewOf(long term) {

@@ -17,6 +17,7 @@ final class Forecast {
   private static final Map<String, Tuning> DESIGNS =
       Map.of(
           "standard", Tuning.STANDARD,
+          "unnamed", Tuning.STANDARD,
           "rotating", new Tuning(1, 0, 50_000, 20_000, 12),
           "direct-blocks", new Tuning(1024, 5, 50_000, 0, 12),
           "direct-votes", new Tuning(1024, 5, 50_000, 0, Integer.MAX_VALUE));
@@ -33,7 +34,8 @@ final class Forecast {
     int rate = Integer.parseInt(args[1]);
     int seconds = Integer.parseInt(args[2]);
     Costs costs = new Costs(Double.parseDouble(args[3]));
-    Tuning tuning = DESIGNS.get(args[4]).withRemoteRegions(Set.of("a"));
+    Tuning tuning =
+        DESIGNS.get(args[4]).withRemoteRegions(args[4].equals("unnamed") ? Set.of() : Set.of("a"));
     Cluster cluster = new Cluster(Long.parseLong(args[6]), size, tuning, costs);
     cluster.awaitReady();
     cluster.load(rate, 3);

@@ -42,7 +42,8 @@ final class FormatsTest {
           new Message.Cuts(List.of(CUT), 2),
           new Message.WantBlocks(List.of(new Message.Wanted(5, CUT.blocks()))),
           new Message.Sighting(VOTES.getFirst()),
-          new Message.Twin());
+          new Message.Twin(),
+          new Message.Reach(5));
 
   private static Block block(byte[] payload) {
     return Block.sign(1, 2, payload, new Domain(Hash.ZERO, 0), FakeSignatures.signer(1));

@@ -3,11 +3,13 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who leads, and for how long. Times here are simulated. */
 final class PacemakerTest {
@@ -41,6 +43,36 @@ final class PacemakerTest {
       }
     }
     assertThat(skipVotes(cluster)).isEqualTo(skips);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 16})
+  void theTwoRegionsThatAreFarthestApartGiveUpTheirTermsAtLittleCost(int size) {
+    Cluster cluster = new Cluster(1, size, new Tuning(200, 5, 50_000, 20_000, 12));
+    cluster.awaitReady();
+    cluster.load(50, 15);
+    cluster.measureFromNow();
+    int[] tenthsByRegion = new int[4];
+    for (int i = 0; i < 900; i++) {
+      cluster.load(50, 0.1);
+      tenthsByRegion[cluster.leader().index % 4]++;
+    }
+    assertThat(tenthsByRegion[0] + tenthsByRegion[3]).isLessThan(30);
+    assertThat(Arrays.stream(tenthsByRegion, 1, 3)).allMatch(tenths -> tenths > 350);
+    assertThat(cluster.waitMs(1)).isLessThan(800);
+  }
+
+  @Test
+  void liarsWhoClaimToBeNearEndNoTerm() {
+    Cluster cluster = busy(16, 50);
+    cluster.load(50, 15);
+    Cluster.Member leader = cluster.leader();
+    for (int i = 0; i < 50; i++) {
+      IntStream.range(11, 16)
+          .forEach(liar -> leader.consensus.onFrame(liar, new Message.Reach(0).toFrame()));
+      cluster.load(50, 0.1);
+    }
+    assertThat(cluster.leader()).isSameAs(leader);
   }
 
   @Test

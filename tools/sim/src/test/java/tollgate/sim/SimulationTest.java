@@ -17,7 +17,7 @@ import tollgate.sim.faults.Lie;
 class SimulationTest {
   @Test
   void theFirstSeedsKeepEveryPromiseUnderEveryKindOfFault() {
-    List<Scenario> scenarios = LongStream.rangeClosed(1, 16).mapToObj(Scenario::of).toList();
+    List<Scenario> scenarios = LongStream.rangeClosed(1, 20).mapToObj(Scenario::of).toList();
     Set<Fault> drawn = EnumSet.noneOf(Fault.class);
     scenarios.forEach(scenario -> drawn.addAll(scenario.faults()));
 

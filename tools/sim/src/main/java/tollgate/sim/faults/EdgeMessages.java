@@ -28,7 +28,7 @@ import tollgate.sim.world.Cluster;
  * None proves its sender a liar, who would then only be ignored.
  */
 final class EdgeMessages {
-  private static final int KINDS = 14;
+  private static final int KINDS = 15;
 
   private final Cluster cluster;
   private final int self;
@@ -81,6 +81,7 @@ final class EdgeMessages {
       case 10 -> new Message.Cuts(some(() -> cut(view(), some(this::block))), height());
       case 11 -> new Message.WantBlocks(some(() -> new Message.Wanted(height(), some(this::id))));
       case 12 -> new Message.Sighting(vote());
+      case 13 -> new Message.Reach(values.edge());
       default -> new Message.Twin();
     };
   }
