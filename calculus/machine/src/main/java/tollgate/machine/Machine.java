@@ -104,6 +104,15 @@ public final class Machine {
         .map(found -> new Publication(found.name()));
   }
 
+  /**
+   * Overlaps the reads that a cut's deployments will need. The labels count as read.
+   *
+   * @param labelKeys the {@link Directory#labelKey} of each import
+   */
+  public void prefetch(List<Hash> labelKeys, List<Hash> purses) {
+    state.directory().prefetch(labelKeys, purses);
+  }
+
   /** The program that {@link #published} would have to load. */
   public Optional<Directory.ProgramSize> programBehind(Hash publisher, String label) {
     return Optional.ofNullable(state.directory().programBehind(publisher, label));

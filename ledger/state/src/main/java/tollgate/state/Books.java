@@ -46,6 +46,11 @@ record Books(
     }
 
     @Override
+    public void prefetch(List<Hash> keys) {
+      store.prefetch(RecordKind.MACHINE, keys);
+    }
+
+    @Override
     public Iterable<byte[]> all() {
       return store.records(RecordKind.MACHINE);
     }

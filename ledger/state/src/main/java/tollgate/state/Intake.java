@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.machine.Machine;
+import tollgate.machine.state.Directory;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
@@ -45,6 +47,7 @@ final class Intake {
 
   /** The entries that must come again, by their position in the cut. */
   BitSet crowdedOut(List<Cut.Entry> entries, long height) {
+    prefetch(entries.subList(0, Math.min(entries.size(), WEIGHT_MAX)));
     int[] weights = new int[entries.size()];
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
@@ -52,6 +55,20 @@ final class Intake {
       total += weights[i];
     }
     return total <= WEIGHT_MAX ? new BitSet(0) : pastTheShares(entries, weights, height);
+  }
+
+  private void prefetch(List<Cut.Entry> entries) {
+    List<Hash> labels = new ArrayList<>(entries.size());
+    List<Hash> purses = new ArrayList<>(2 * entries.size());
+    for (Cut.Entry entry : entries) {
+      if (labels.size() + purses.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX) {
+        for (Import wanted : entry.authorized().deployment().intent().imports()) {
+          labels.add(Directory.labelKey(wanted.name().publisher(), wanted.name().label()));
+        }
+        purses.addAll(entry.authorized().parties().purses());
+      }
+    }
+    machine.prefetch(labels, purses);
   }
 
   private int weigh(Intent intent, boolean withImports) {

@@ -23,6 +23,10 @@ final class Cache {
     return items.get(key);
   }
 
+  boolean has(Hash key) {
+    return items.containsKey(key);
+  }
+
   @Nullable Item take(Hash key) {
     Item item = items.remove(key);
     bytes -= item == null ? 0 : item.heapBytes();

@@ -1,5 +1,7 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
@@ -62,6 +64,21 @@ public final class Directory {
     return terms.placeholder(subject);
   }
 
+  /** Reads some labels together, and then starts on their deployments and on some purses. */
+  public void prefetch(List<Hash> labelKeys, List<Hash> purses) {
+    pager.prefetch(labelKeys);
+    List<Hash> keys = new ArrayList<>(2 * labelKeys.size() + purses.size());
+    for (Hash label : labelKeys) {
+      Table.Entry pointer = pointer(label);
+      if (pointer != null) {
+        keys.add(Family.TABLE.key(pointer.number()));
+        keys.add(Family.AUTHOR.key(pointer.number()));
+      }
+    }
+    purses.forEach(purse -> keys.add(Family.PURSE.key(purse)));
+    pager.prefetch(keys);
+  }
+
   void file(Term.Published term, boolean isAdded) {
     Author owner = term.name().owner();
     ProgramSize program = ProgramSize.of(owner.code().program());
@@ -101,7 +118,7 @@ public final class Directory {
     return pager.table(name).first(Part.SOLE.first(), 0);
   }
 
-  private static Hash labelKey(Hash publisher, String label) {
+  public static Hash labelKey(Hash publisher, String label) {
     return Family.LABEL.encoder().hash(publisher).text(label).digest();
   }
 

@@ -100,6 +100,12 @@ final class Pager {
     return touch(key, false);
   }
 
+  /** Starts reading the records that are not at hand. It counts for nothing. */
+  void prefetch(List<Hash> keys) {
+    records.prefetch(
+        keys.stream().filter(it -> !cache.has(it) && !touched.containsKey(it)).toList());
+  }
+
   void countVisit() {
     tally.ticks += VISIT_TICKS;
   }

@@ -1,5 +1,6 @@
 package tollgate.machine.state;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -7,6 +8,9 @@ import tollgate.codec.Hash;
 /** Where the machine's records are kept. Each cut's changes must be here before the next call. */
 public interface RecordSource {
   byte @Nullable [] get(Hash key);
+
+  /** A hint that these will soon be asked for, so that their reads can overlap. */
+  default void prefetch(List<Hash> keys) {}
 
   /** Every record, in any order. Only a census asks. */
   Iterable<byte[]> all();

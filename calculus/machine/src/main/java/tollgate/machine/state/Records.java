@@ -2,6 +2,7 @@ package tollgate.machine.state;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,10 @@ final class Records {
       throw new MalformedException("record " + key + " is missing");
     }
     return bytes;
+  }
+
+  void prefetch(List<Hash> keys) {
+    source.prefetch(keys);
   }
 
   Iterable<byte[]> all() {
