@@ -73,7 +73,12 @@ final class Precedence {
 
   /** Whether an earlier run has yet to get its slice. It may call anyone, so every timer waits. */
   boolean isHeld(Alarm alarm) {
-    return isBefore(agenda.firstPrompt(), alarm) || isBefore(agenda.firstWaiting(), alarm);
+    return alarm.dueMs() > unheldUntilMs();
+  }
+
+  /** The latest time whose timers may fire. */
+  long unheldUntilMs() {
+    return Math.min(timeOf(agenda.firstPrompt()), timeOf(agenda.firstWaiting()));
   }
 
   /** A run that waits behind others' work, and that a due timer now waits for. */
@@ -130,7 +135,7 @@ final class Precedence {
         && timetable.termOf(alarm).run() != run.serial();
   }
 
-  private static boolean isBefore(@Nullable Run run, Alarm alarm) {
-    return run != null && run.rank() < Run.rankOfTimer(alarm.dueMs());
+  private long timeOf(@Nullable Run run) {
+    return run == null ? cut.timeMs() : Run.timeOf(run.rank());
   }
 }

@@ -7,12 +7,19 @@ import tollgate.machine.state.Timetable.Alarm;
 
 /**
  * Fires due timers, earliest first. Under a backlog it goes round and round them, from cut to cut,
- * and passes over an author or a signer that has had its share of a lap.
+ * and passes over an author or a signer that has had its share of a lap. Half of its work then goes
+ * to the latest, so that a timer need not wait for a million that fell due before it.
  */
 final class TimerSweep {
   private static final int VISIT_TICKS = 32;
   private static final int SIGNER_SHARES_IN_A_SLICE = 2;
   private static final int AUTHOR_SHARES_IN_A_SLICE = 8;
+
+  private enum Step {
+    FIRED,
+    PASS_AUTHOR,
+    PASS_SIGNER
+  }
 
   private final Cut cut;
   private final Budget budget;
@@ -38,24 +45,31 @@ final class TimerSweep {
     return position;
   }
 
-  /** Goes on until the bucket is empty, or a whole lap finds nothing to fire. */
+  /** Goes on until the bucket is empty, or nothing is left to fire. */
   void fire(Bucket bucket) {
+    if (!fireEarliest(bucket, bucket.ticks() / 2)) {
+      fireLatest(bucket);
+    }
+  }
+
+  /** Returns whether a whole lap found nothing to fire before the bucket was down to so much. */
+  private boolean fireEarliest(Bucket bucket, long ticksKept) {
     boolean isLapIdle = position.equals(Alarm.FIRST);
-    while (bucket.ticks() > 0 && fired < budget.timersMax() && hasRoomForRuns()) {
+    while (bucket.ticks() > Math.max(0, ticksKept) && mayFire()) {
       long start = cut.slice().ticks();
       Alarm next = timetable.from(position);
-      if (next != null && next.dueMs() <= cut.timeMs() && !precedence.isHeld(next)) {
-        boolean hasFired = visit(next);
-        long used = VISIT_TICKS + Math.max(0, cut.slice().ticks() - start);
-        bucket.spend(used);
-        count(next, hasFired, used);
-        isLapIdle &= !hasFired;
+      if (next != null && !precedence.isHeld(next)) {
+        switch (visit(next, start, bucket)) {
+          case FIRED -> isLapIdle = false;
+          case PASS_AUTHOR -> position = next.pastAuthor();
+          case PASS_SIGNER -> position = next.pastSigner();
+        }
         continue;
       }
       position = Alarm.FIRST;
       startShares();
       if (isLapIdle) {
-        return;
+        return true;
       }
       isLapIdle = true;
     }
@@ -64,25 +78,52 @@ final class TimerSweep {
     if (next != null && ticksByAuthor.containsKey(next.author())) {
       position = next.pastAuthor();
     }
+    return false;
   }
 
-  /** Fires the earliest timer of an alarm's author, or moves past it. Says whether one fired. */
-  private boolean visit(Alarm next) {
-    if (ticksBySigner.getOrDefault(next.signer(), 0L)
-        > budget.sliceTicks() / SIGNER_SHARES_IN_A_SLICE) {
-      position = next.pastSigner();
-      return false;
+  private void fireLatest(Bucket bucket) {
+    Alarm bound = Alarm.endOf(precedence.unheldUntilMs());
+    while (bucket.ticks() > 0 && mayFire()) {
+      long start = cut.slice().ticks();
+      Alarm next = timetable.upTo(bound);
+      if (next == null) {
+        fireEarliest(bucket, 0);
+        return;
+      }
+      bound =
+          switch (visit(next, start, bucket)) {
+            case FIRED -> bound;
+            case PASS_AUTHOR -> next.beforeAuthor();
+            case PASS_SIGNER -> next.beforeSigner();
+          };
+    }
+  }
+
+  /** Takes a step at an alarm, and spends all the work since some tick. */
+  private Step visit(Alarm next, long startTicks, Bucket bucket) {
+    Step step = step(next);
+    long used = VISIT_TICKS + Math.max(0, cut.slice().ticks() - startTicks);
+    bucket.spend(used);
+    count(next, step == Step.FIRED, used);
+    return step;
+  }
+
+  /** Fires the earliest timer of an alarm's author, or says how far to pass. */
+  private Step step(Alarm next) {
+    long signerShare = budget.sliceTicks() / SIGNER_SHARES_IN_A_SLICE;
+    if (ticksBySigner.getOrDefault(next.signer(), 0L) > signerShare) {
+      return Step.PASS_SIGNER;
     }
     Alarm first = timetable.firstOf(next.author());
     if (first == null
         || ticksByAuthor.getOrDefault(next.author(), 0L) > authorShare()
         || !precedence.isDue(first)
+        || precedence.isHeld(first)
         || precedence.ahead(first) != null) {
-      position = next.pastAuthor();
-      return false;
+      return Step.PASS_AUTHOR;
     }
     worker.serve(worker.fire(first), budget.sliceTicks(), false);
-    return true;
+    return Step.FIRED;
   }
 
   private void count(Alarm visited, boolean hasFired, long ticks) {
@@ -103,8 +144,8 @@ final class TimerSweep {
     return budget.sliceTicks() / AUTHOR_SHARES_IN_A_SLICE;
   }
 
-  private boolean hasRoomForRuns() {
-    return cut.state().agenda().slowRuns() < Budget.SLOW_RUNS_MAX;
+  private boolean mayFire() {
+    return fired < budget.timersMax() && cut.state().agenda().slowRuns() < Budget.SLOW_RUNS_MAX;
   }
 
   private void startShares() {

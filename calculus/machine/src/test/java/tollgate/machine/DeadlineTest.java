@@ -113,10 +113,10 @@ class DeadlineTest {
   @ValueSource(strings = {UNTIL, TIMER})
   void aLateCallComesSecondThoughTheTimersAreFarBehind(String deadline) {
     open(deadline);
-    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS - 1));
+    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS + i % 2 * 2 - 1));
     world.settle();
     world.deploy("consignee", "import confirm\nconfirm!(1)");
-    world.cutAt(DEADLINE_MS);
+    world.cutAt(DEADLINE_MS + 1);
 
     assertThat(world.machine.census().timers()).isGreaterThan(2_000);
     assertThat(verdicts()).containsExactly(TOO_LATE);
@@ -127,10 +127,10 @@ class DeadlineTest {
     world.deploy(
         "shipper",
         "new out(`rho:io:stdout`) in { " + UNTIL.replace("delivered", "@\"done\"") + " }");
-    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS - 1));
+    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS + i % 2 * 2 - 1));
     world.settle();
     world.deploy("consignee", "@\"done\"!()");
-    world.cutAt(DEADLINE_MS);
+    world.cutAt(DEADLINE_MS + 1);
 
     assertThat(verdicts()).containsExactly(TOO_LATE);
     assertThat(world.machine.census().messages()).isOne();
@@ -222,6 +222,17 @@ class DeadlineTest {
 
     assertThat(verdictWithin(100)).isEqualTo(TOO_LATE);
     assertThat(world.machine.census().timers()).isGreaterThan(2_000);
+  }
+
+  @Test
+  void norDoThoseOfManySigners() {
+    open(UNTIL);
+    IntStream.range(0, 1_000).forEach(i -> timers("flooder " + i, 5, DEADLINE_MS - 1));
+    world.settle();
+    world.timeMs = DEADLINE_MS - 10;
+
+    assertThat(verdictWithin(20)).isEqualTo(TOO_LATE);
+    assertThat(world.machine.census().timers()).isGreaterThan(4_000);
   }
 
   @Test

@@ -30,6 +30,19 @@ public final class Timetable {
       return new Alarm(dueMs, signer + 1, 0, 0);
     }
 
+    /** After every alarm up to a time. */
+    public static Alarm endOf(long dueMs) {
+      return new Alarm(dueMs, Long.MAX_VALUE, 0, 0);
+    }
+
+    public Alarm beforeAuthor() {
+      return new Alarm(dueMs, signer, author, 0);
+    }
+
+    public Alarm beforeSigner() {
+      return new Alarm(dueMs, signer, 0, 0);
+    }
+
     private static Alarm of(Term timed) {
       if (timed instanceof Term.Timer(long dueMs, Message message)) {
         return of(timed, dueMs, message.sender().deployer(), message.sender().author());
@@ -61,10 +74,12 @@ public final class Timetable {
 
   /** The first alarm from a bound on. */
   public @Nullable Alarm from(Alarm bound) {
-    Table.Entry first = pager.table(Pager.ALARMS).first(bound.key(), 0);
-    return first == null
-        ? null
-        : new Alarm(first.key().a(), first.key().b(), first.key().c(), first.key().d());
+    return alarmOf(pager.table(Pager.ALARMS).first(bound.key(), 0));
+  }
+
+  /** The last alarm up to a bound. */
+  public @Nullable Alarm upTo(Alarm bound) {
+    return alarmOf(pager.table(Pager.ALARMS).last(bound.key(), 0));
   }
 
   /** The earliest that an author's code has set. */
@@ -89,5 +104,10 @@ public final class Timetable {
     Alarm alarm = Alarm.of(timed);
     pager.table(Pager.ALARMS).file(alarm.key(), 0, isAdded);
     pager.table(alarm.author()).file(alarm.ownKey(), Terms.homeOf(timed), isAdded);
+  }
+
+  private static @Nullable Alarm alarmOf(Table.@Nullable Entry entry) {
+    TableKey key = entry == null ? null : entry.key();
+    return key == null ? null : new Alarm(key.a(), key.b(), key.c(), key.d());
   }
 }
