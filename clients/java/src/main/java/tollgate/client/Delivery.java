@@ -46,7 +46,6 @@ final class Delivery implements Dispatch.Job {
   private @Nullable Problem pruned;
   private int lastValidator;
   private long hedgeMs;
-  private long sentNanos;
   private int attempts;
   private int setbacks;
   private int rebuffs;
@@ -102,11 +101,7 @@ final class Delivery implements Dispatch.Job {
       dispatch.onPromptReceipt();
     }
     if (!result.isDone()) {
-      // A later attempt may find its receipt ready, which says nothing of the usual wait.
-      if (attempts == 1) {
-        peer.onWait(System.nanoTime() - sentNanos);
-      }
-      dispatch.retries().onReceipt(!isLate && peer.isPrompt(System.nanoTime() - sentNanos));
+      dispatch.retries().onReceipt();
     }
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
@@ -157,6 +152,7 @@ final class Delivery implements Dispatch.Job {
     dispatch
         .retries()
         .retry(
+            setbacks,
             () -> {
               boolean isWanted = !result.isDone() && current == null;
               if (isWanted) {
@@ -272,7 +268,6 @@ final class Delivery implements Dispatch.Job {
   private void send(Peer peer, Deployment copy) {
     current = peer;
     attempts++;
-    sentNanos = System.nanoTime();
     after(dispatch.options().silenceMs(), () -> onSilence(peer));
     peer.send(new Attempt(this, peer, Bytes.wrap(copy.toBytes()), copy.programBytes().isPresent()));
   }

@@ -23,12 +23,6 @@ final class Peer {
   /** A liar may well pass a probe, so it gets none for a while. */
   private static final long LIAR_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** A receipt that takes this many times the usual wait has been in a queue. */
-  private static final double PROMPT_RATIO = 1.5;
-
-  /** The usual wait falls at once, and rises only over thousands of receipts. */
-  private static final double USUAL_WAIT_DRIFT = 1.0001;
-
   private static final Set<ErrorCode> OWN_FAULTS =
       Set.of(
           ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.INTERNAL, ErrorCode.FALSE_ANSWER);
@@ -45,7 +39,6 @@ final class Peer {
   private boolean isArchive;
   private long nextProbeNanos;
   private long heardNanos;
-  private double usualWaitNanos = Double.POSITIVE_INFINITY;
 
   Peer(int index, String region, Endpoint endpoint, Threads threads) {
     this.index = index;
@@ -75,15 +68,6 @@ final class Peer {
 
   void onHeard() {
     heardNanos = System.nanoTime();
-  }
-
-  void onWait(long waitNanos) {
-    usualWaitNanos = Math.min(USUAL_WAIT_DRIFT * usualWaitNanos, (double) waitNanos);
-  }
-
-  /** Whether a receipt that took this long shows a network with room to spare. */
-  boolean isPrompt(long waitNanos) {
-    return waitNanos <= PROMPT_RATIO * usualWaitNanos;
   }
 
   /** A validator that is answering other requests is slow, and not dead. */

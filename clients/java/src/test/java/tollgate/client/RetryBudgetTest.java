@@ -18,25 +18,23 @@ class RetryBudgetTest {
   void turnAwayAThousand() {
     for (int i = 0; i < 1_000; i++) {
       int number = i;
-      budget.retry(() -> sent.add(number));
+      budget.retry(1, () -> sent.add(number));
     }
     assertThat(sent).hasSize((int) RetryBudget.SAVED_MAX);
     sent.clear();
   }
 
   @Test
-  void promptReceiptsPayForFourTimesAsManyAsSlowOnesAndTheNewestGoFirst() {
-    budget.onReceipt(false);
-    assertThat(sent).isEmpty();
-    budget.onReceipt(false);
-    budget.onReceipt(true);
-    assertThat(sent).containsExactly(999, 998, 997);
+  void aReceiptPaysForTwoWhichAreTheNewestOfThoseTurnedAwayLeast() {
+    budget.retry(2, () -> sent.add(-1));
+    budget.onReceipt();
+    assertThat(sent).containsExactly(999, 998);
   }
 
   @Test
   void oneThatHasEndedCostsNothing() {
-    budget.retry(() -> false);
-    budget.onReceipt(true);
+    budget.retry(1, () -> false);
+    budget.onReceipt();
     assertThat(sent).hasSize(2);
   }
 
