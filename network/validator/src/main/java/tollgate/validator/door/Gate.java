@@ -27,7 +27,7 @@ final class Gate {
 
   private record Flight(Claim claim, int rank, boolean isOurs, long sinceMicros, BitSet copiers) {}
 
-  private record Landed(Flight flight, long height, long finalMicros) {}
+  private record Landed(Flight flight, long height) {}
 
   final Shares shares;
   private final Host host;
@@ -104,7 +104,8 @@ final class Gate {
   Optional<Claim> onExecuted(Hash id, long height, long finalMicros) {
     executed.put(id, true);
     Optional<Flight> flight = take(id);
-    flight.ifPresent(it -> uncertified.add(new Landed(it, height, finalMicros)));
+    flight.ifPresent(it -> uncertified.add(new Landed(it, height)));
+    spare.onWait(now() - finalMicros);
     return flight.map(Flight::claim);
   }
 
@@ -114,7 +115,6 @@ final class Gate {
       Landed landed = uncertified.remove();
       release(landed.flight());
       backlog.onCertified(landed.flight().claim().cost(), now() - landed.flight().sinceMicros());
-      spare.onWait(now() - landed.finalMicros());
     }
   }
 

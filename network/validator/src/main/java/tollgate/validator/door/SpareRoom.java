@@ -7,8 +7,8 @@ import tollgate.host.Loop;
  * as adds nothing to others' waits.
  *
  * <p>Each rank has a leaky bucket, which fills with what is ranked as well or better in any lane.
- * The rate grows while it is used up and waits stay as they were at the lowest rate. It is never
- * saved up, so a flood always starts from what honest traffic was using.
+ * The rate grows while it is used up and final cuts still run at once. It is never saved up, so a
+ * flood always starts from what honest traffic was using.
  */
 final class SpareRoom {
   static final long COST_PER_SECOND_MIN = 150_000;
@@ -21,14 +21,12 @@ final class SpareRoom {
 
   private static final double GROWTH = 1.1;
   private static final double SHRINKING = 0.7;
-  private static final double LONGER_WAIT = 1.1;
-  private static final int USUAL_WAIT_SECONDS = 2;
+  private static final long PROMPT_MICROS = 5_000;
 
   private final Loop loop;
   private final double[] buckets = new double[Shares.RANKS];
   private double costPerSecond = COST_PER_SECOND_MIN;
   private long drainedMicros;
-  private double usualWaitMicros;
 
   // The second that is being measured.
   private long beganMicros;
@@ -53,7 +51,7 @@ final class SpareRoom {
     }
   }
 
-  /** Hears how long a final deployment took to be checked, run and certified. */
+  /** Hears how long a final deployment took to be checked and run. */
   void onWait(long micros) {
     waitedMicros += micros;
     waits++;
@@ -69,10 +67,7 @@ final class SpareRoom {
   }
 
   private void adjust(double waitMicros, double takenPerSecond) {
-    if (costPerSecond == COST_PER_SECOND_MIN) {
-      usualWaitMicros += (waitMicros - usualWaitMicros) / USUAL_WAIT_SECONDS;
-    }
-    boolean isPrompt = waitMicros <= LONGER_WAIT * usualWaitMicros;
+    boolean isPrompt = waitMicros <= PROMPT_MICROS;
     double wanted = isPrompt ? Math.min(GROWTH * costPerSecond, takenPerSecond / SHRINKING) : 0;
     costPerSecond = Math.max(COST_PER_SECOND_MIN, Math.max(wanted, SHRINKING * costPerSecond));
   }

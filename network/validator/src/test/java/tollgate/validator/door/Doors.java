@@ -149,7 +149,7 @@ final class Doors {
 
   private static void execute(Gate gate, Entered entered, long height) {
     Order order = entered.order();
-    gate.onExecuted(order.claim().id(), height, entered.atMicros() + ORDERING_MICROS)
+    gate.onExecuted(order.claim().id(), height, entered.atMicros() + ORDERING_MICROS + CUT_MICROS)
         .ifPresent(
             claim -> {
               gate.shares.onJudged(claim, order.runs());
