@@ -28,6 +28,7 @@ final class Frames {
     return ByteBuffer.allocate(units * UNIT_BYTES).position(CHECKSUM_BYTES);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // It comes from begin, and so is a whole array.
   static long append(NodeLog log, ByteBuffer frame) {
     long place = log.end() << LENGTH_BITS | frame.capacity() / UNIT_BYTES;
     log.append(frame.putInt(0, checksum(place, frame.array())).array());

@@ -52,8 +52,9 @@ final class PurseSorter {
   }
 
   private static void forEach(ByteBuffer batch, int count, ObjLongConsumer<Hash> action) {
-    for (int at = batch.position(), i = 0; i < count; at += Entry.PURSE_BYTES, i++) {
-      action.accept(Hash.read(batch.array(), at), batch.getLong(at + Hash.BYTES));
+    for (int i = 0; i < count; i++) {
+      Hash key = new Hash(batch.getLong(), batch.getLong(), batch.getLong(), batch.getLong());
+      action.accept(key, batch.getLong());
     }
   }
 }

@@ -8,4 +8,8 @@ package tollgate.state.store;
  */
 public record Storage(NodeLog log, long cacheBytes, long slackBytes) {
   public static final Storage MEMORY = new Storage(NodeLog.NONE, Long.MAX_VALUE, 0);
+
+  boolean hasDisk() {
+    return !log.equals(NodeLog.NONE);
+  }
 }

@@ -100,7 +100,7 @@ public final class Store {
 
   /** Credits any number of purses, in bounded memory and a few passes over the disk. */
   public void creditAll(Iterable<Amount> amounts) {
-    if (storage.log() == NodeLog.NONE) {
+    if (!storage.hasDisk()) {
       amounts.forEach(amount -> move(amount.purse(), 0, amount.tokens()));
       return;
     }
@@ -122,11 +122,13 @@ public final class Store {
       return blob == null ? null : Arrays.copyOfRange(blob, Part.HEADER_BYTES, blob.length);
     }
     Encoder value = new Encoder(2 * blob.length);
-    for (; ; blob = Objects.requireNonNull(blob(part = part.next()))) {
+    while (true) {
       value.raw(blob, Part.HEADER_BYTES, blob.length - Part.HEADER_BYTES);
       if (!Part.isFollowed(blob, 0)) {
         return value.toArray();
       }
+      part = part.next();
+      blob = Objects.requireNonNull(blob(part));
     }
   }
 

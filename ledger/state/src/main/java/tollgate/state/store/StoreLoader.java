@@ -83,7 +83,7 @@ public final class StoreLoader {
     }
     if (lacks(index)) {
       Node subtree = trial.parent.loaded(slot.digit);
-      if (subtree != null && storage.log() != NodeLog.NONE) {
+      if (subtree != null && storage.hasDisk()) {
         new Saver(storage.log()).save(subtree, Long.MAX_VALUE);
         trial.parent.unload(slot.digit);
       }

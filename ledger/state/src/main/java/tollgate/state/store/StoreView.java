@@ -92,8 +92,11 @@ public final class StoreView implements AutoCloseable {
     return reader.get();
   }
 
-  private Manifest top() {
-    return read(() -> manifest != null ? manifest : (manifest = new Manifest(root, log)));
+  private synchronized Manifest top() {
+    if (manifest == null) {
+      manifest = read(() -> new Manifest(root, log));
+    }
+    return manifest;
   }
 
   private BalanceProof proofOf(Hash address) {

@@ -64,10 +64,11 @@ final class Tree {
     Branch parent = writableRoot();
     int slot = section.ordinal();
     int depth = 0;
-    Node node;
-    while ((node = open(parent, slot, section)) instanceof Branch branch) {
+    Node node = open(parent, slot, section);
+    while (node instanceof Branch branch) {
       parent = branch;
       slot = digit(key, depth++);
+      node = open(parent, slot, section);
     }
     Page page = (Page) node;
     int bytesBefore = page.loadedBytes();
