@@ -129,8 +129,12 @@ abstract sealed class Node permits Branch, Page, Payload {
     return child != null ? child.oldestPlace : links[2 * index + 1];
   }
 
+  /** Storing the same child again would still cost the collector a card to scan. */
+  @SuppressWarnings("ReferenceEquality")
   final void attach(int index, Node child) {
-    CHILD.setRelease(children, index, child);
+    if (children[index] != child) {
+      CHILD.setRelease(children, index, child);
+    }
   }
 
   /** Lets go of a saved child. Whoever then finds it gone, finds its place. */
