@@ -3,22 +3,19 @@
 import json
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import zip_longest
 
 from witness import wire
 from witness.evidence import Evidence
 from witness.load import Answer, Load
 from witness.record import Closing, Exchange, Fault, Header, Line, Payment
 from witness.report import Report
-from witness.wire import Status, digest, nat, sized
+from witness.wire import Status, digest, many, nat, sized
 
 PAYER, SHARED, PAYEE = (bytes([i]) * 32 for i in (1, 2, 3))
 PAID, REFUSED, LATER, UNSENT, FORGED = (bytes([i]) * 32 for i in (4, 5, 6, 7, 8))
 GENESIS = {PAYER: 1_000_000_000, SHARED: 100_000, PAYEE: 0}
 FUEL = 3
-
-
-def many(items: list[bytes]) -> bytes:
-    return nat(len(items)) + b"".join(items)
 
 
 @dataclass
@@ -33,6 +30,11 @@ class Outcome:
     fault: bytes = b""
     emitters: tuple[bytes, ...] = ()
     """For each event, a deployment and its signer, or nothing."""
+    text: bytes = b""
+    """Of each event, with a bar between two."""
+    notes: tuple[bytes, ...] = ()
+    deposit: int = 0
+    """Stays held."""
     unexplained: int = 0
     """Tokens that were taken, and that the charge leaves out."""
 
@@ -40,11 +42,15 @@ class Outcome:
         head = b"\2" + self.id + bytes([self.status]) + nat(height) + bytes(34)
         moves = [many([p + nat(t) for p, t in m.items()]) for m in (self.debits, self.credits)]
         refusal = b"\1\0" + SHARED + nat(self.demand) + bytes(2) if self.demand else b"\0"
-        charge = bytes(5) + nat(sum(self.debits.values()) - self.unexplained)
+        paid = sum(self.debits.values()) - self.unexplained - self.deposit
+        charge = nat(self.deposit) + bytes(2) + nat(self.deposit) + b"\0" + nat(paid)
         faults = many([b"\0" + sized(self.fault) + bytes(35)] if self.fault else [])
         body = nat(self.reductions) + charge + b"".join(moves) + nat(self.burnt)
-        events = many([bytes(33) + bytes([bool(each)]) + each for each in self.emitters])
-        return head + body + bytes(2) + events + faults + b"\0" + refusal
+        said = zip_longest(self.text.split(b"|"), self.emitters, fillvalue=b"")
+        events = [bytes(32) + sized(text) + bytes([bool(by)]) + by for text, by in said]
+        names = many([wire.ZERO + sized(note) for note in self.notes])
+        effects = bytes(2) + many(events if self.emitters else []) + faults + names
+        return head + body + effects + refusal
 
 
 def transfer(id_: bytes, tokens: int) -> Outcome:
@@ -65,6 +71,8 @@ class Story:
     )
     times_ms: tuple[int, ...] = (0, 1_000, 2_000, 8_000, 13_000)
     voters: int = 0b0111
+    rules: tuple[int, ...] = ()
+    """Of the first heights. The rest have rules 4."""
     minted: int = 0
     """Appears in the payee's purse at height 3, with no receipt."""
     stolen: int = 0
@@ -144,10 +152,13 @@ class Story:
         outcomes = [outcome for cut in self.cuts[:height] for outcome in cut]
         parent = digest(b"C" + self._checkpoint(height - 1)) if height else wire.ZERO
         spent = sum(outcome.burnt for outcome in outcomes)
-        supply = sum(GENESIS.values()), self._purses(height).total(), 0, spent
+        held = sum(sum(o.debits.values()) - sum(o.credits.values()) for o in outcomes) - spent
+        supply = sum(GENESIS.values()), self._purses(height).total(), held, spent
+        is_old = self.rules[height:][:1] == (3,)
+        pairings = wire.ZERO if is_old else b"tollgate rules\0\4" + bytes(16)
         head = b"\1" + nat(height) + parent + wire.ZERO + nat(self.times_ms[height])
         roots = self._state_root(height) + self._receipts_root(height) + nat(len(outcomes))
-        return head + roots + wire.ZERO + b"".join(map(nat, supply))
+        return head + roots + pairings + b"".join(map(nat, supply))
 
     def _chain(self, low: int, high: int) -> bytes:
         chain = [self._checkpoint(height) for height in range(low, high + 1)]
@@ -160,8 +171,8 @@ def denial(kind: str, at_ms: int, id_: bytes, error: str, code: int) -> Exchange
     return Exchange(kind, 1, id_.hex(), at_ms, at_ms, code, body)
 
 
-def metrics(at_ms: int, view: int = 0, drifts: int = 0) -> Exchange:
-    body = f"tollgate_view {view}\ntollgate_drifts_total {drifts}\n".encode()
+def metrics(at_ms: int, view: int = 0, drifts: int = 0, more: str = "") -> Exchange:
+    body = f"tollgate_view {view}\ntollgate_drifts_total {drifts}\n{more}\n".encode()
     return Exchange("metrics", 1, "", at_ms, at_ms, 200, body)
 
 

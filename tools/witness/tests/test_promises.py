@@ -11,6 +11,7 @@ from tests.story import (
     PAYER,
     REFUSED,
     SHARED,
+    Outcome,
     Story,
     denial,
     metrics,
@@ -41,8 +42,9 @@ class PromisesTest(unittest.TestCase):
         report = self.story.report()
         self.assertTrue(report.is_clean(), report.text())
         untested = [name for name, looks in report.findings.items() if not looks]
-        # Only the vectors have real signatures, and test_progress has the faults within the limit.
-        self.assertEqual(untested, ["signed-by-a-quorum", "waits-recover", "serves-again"])
+        # Only the vectors have real signatures. The others are in test_runs and test_progress.
+        elsewhere = ["values-are-as-sent", "waits-recover", "serves-again"]
+        self.assertEqual(untested, ["signed-by-a-quorum", *elsewhere])
 
     def test_a_record_with_no_history_is_not_clean(self) -> None:
         self.assertFalse(Report(Evidence.of([Header(4)], Load())).is_clean())
@@ -125,6 +127,30 @@ class PromisesTest(unittest.TestCase):
             self.story.lines = [told]
             self.assert_breaks("no-drift")
 
+    def test_a_fork_or_a_twin_that_a_validator_tells_of(self) -> None:
+        for told in (
+            Exchange("status", 1, "", 9, 9, 503, b'{"phase": "forked"}'),
+            metrics(900, more="tollgate_forked 1"),
+            metrics(900, more="tollgate_twins 1"),
+        ):
+            self.story.lines = [told]
+            self.assert_breaks("no-alarm")
+
+    def test_rules_that_go_back(self) -> None:
+        self.story.rules = (3, 3, 4)
+        self.assert_breaks()
+        self.story.rules = (4, 4, 3)
+        self.assert_breaks("rules-go-forward")
+
+    def test_a_gap_that_is_given_up_or_left_open(self) -> None:
+        ready = self.story.status(1, 14_000, 4)
+        for spoiled in (
+            denial("lookup", 15_000, PAID, "pruned", 410),
+            replace(ready, body=ready.body[:-1] + b', "gaps": [{}]}'),
+        ):
+            self.story.lines = [spoiled]
+            self.assert_breaks("gaps-are-filled")
+
     def test_metrics_that_do_not_count_drifts(self) -> None:
         self.story.lines = [replace(metrics(900), body=b"tollgate_view 7\n")]
         self.assert_breaks("no-drift")
@@ -187,6 +213,17 @@ class PromisesTest(unittest.TestCase):
     def test_a_reduction_that_burnt_nothing(self) -> None:
         self.story.cuts[2] = [replace(transfer(OTHER, 1), reductions=4)]
         self.assert_breaks("spent-is-reductions")
+
+    def test_a_deposit_goes_back_whole_to_its_payer_and_a_purse_has_one(self) -> None:
+        first, second = self.story.cuts[0][0], self.story.cuts[3][0]
+        for opening in (first, second):
+            opening.deposit = 1
+            opening.debits[PAYER] += 1
+        self.assert_breaks("deposits-come-back")
+        self.story.cuts[2] = [Outcome(PAID, credits={PAYER: 1}, status=Status.FOLLOW_UP)]
+        self.assert_breaks()
+        self.story.cuts[2][0].credits = {PAYEE: 1}
+        self.assert_breaks("deposits-come-back")
 
     def test_a_payment_of_another_amount(self) -> None:
         self.story.cuts[3] = [transfer(LATER, 2)]

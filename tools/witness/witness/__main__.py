@@ -11,6 +11,7 @@ import time
 from base64 import b64decode
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 from subprocess import CalledProcessError
 
@@ -19,30 +20,41 @@ from witness.closing import Closer, StalledError, await_ready, await_receipt
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
 from witness.load import Load
-from witness.nemesis import ROUNDS, Nemesis
+from witness.nemesis import ROUNDS, UPGRADE_ROUNDS, Nemesis
 from witness.network import Api, Network
-from witness.probes import Probes
+from witness.probes import Probes, Programs
 from witness.record import Header, Recorder, now_ms
 from witness.report import Report
 from witness.wire import BadProofError
 
 _AFTERMATH_S = 5
 _LOAD_S_MAX = 3_600
+_TRANSFER, _ECHO = ROOT / "examples" / "transfer.rho", Path(__file__).parents[1] / "echo.rho"
+# The usual rates of `tollgate load --beside mix`.
+_MIX = {
+    "companies": 833,
+    "backend": 833,
+    "new-programs": 83,
+    "payouts": 25,
+    "merchant": 100,
+    "payroll": 100,
+}
 
 
 def run_faults(options: argparse.Namespace) -> bool:
     folder: Path = options.dir or Path(tempfile.mkdtemp(prefix="witness-")) / "run"
     folder.mkdir(parents=True)
     print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
-    devnet = Devnet(folder.resolve() / "net", options.validators, options.purses)
+    devnet = Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
     has_finished = False
     try:
-        recording = _recording(devnet.folder, None, folder / "record.jsonl", options.seed)
+        programs = Programs(_program(_TRANSFER), _program(_ECHO))
+        recording = _recording(devnet.folder, programs, folder / "record.jsonl", options.seed)
         with recording as (api, probes):
             devnet.start(range(api.size))
             closer = Closer(api, await_ready(api))
             nemesis = Nemesis(devnet, api, probes, options.seed)
-            with probes.running(), _load(devnet, options.rate, options.seed):
+            with probes.running(), _load(devnet, options):
                 time.sleep(options.warm_up)
                 for name in options.rounds or ROUNDS:
                     nemesis.do(name)
@@ -66,7 +78,8 @@ def run_record(options: argparse.Namespace) -> bool:
     is_over = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: is_over.set())
     _say("opening")
-    with _recording(options.network, options.program, options.out, options.seed) as (api, probes):
+    programs = Programs(_program(options.program), _program(options.echo))
+    with _recording(options.network, programs, options.out, options.seed) as (api, probes):
         closer = Closer(api, await_ready(api))
         with probes.running():
             await_receipt(probes.confirmed, since_ms=0)
@@ -104,36 +117,41 @@ def _say(stage: str) -> None:
     print(stage, "at", now_ms(), flush=True)
 
 
-def _transfer_program(built: Path | None) -> bytes:
+def _program(file: Path) -> bytes:
+    """From its source, or already built."""
     with tempfile.TemporaryDirectory() as scratch:
-        if built is None:
-            built = Path(scratch) / "transfer.json"
-            tollgate("build", ROOT / "examples" / "transfer.rho", "--out", built)
+        built = file
+        if file.suffix == ".rho":
+            built = Path(scratch) / "program.json"
+            tollgate("build", file, "--out", built)
         return b64decode(json.loads(built.read_bytes())["program"])
 
 
 @contextmanager
 def _recording(
-    network_file: Path, program_file: Path | None, out: Path, seed: int
+    network_file: Path, programs: Programs, out: Path, seed: int
 ) -> Iterator[tuple[Api, Probes]]:
     network = Network.read(network_file)
     if network.users < 2:
         raise ValueError(f"{network_file} has no development purses for the probes to spend")
-    program = _transfer_program(program_file)
     with closing(Recorder(out)) as recorder:
         domain, leaders = network.domain.hex(), network.rota.order
-        recorder.write(Header(len(network.apis), domain, network.vote_keys, leaders))
+        header = Header(len(network.apis), domain, network.vote_keys, leaders)
+        recorder.write(replace(header, deposit_price=network.deposit_price))
         api = Api(network, recorder)
-        yield api, Probes(network, api, program, seed)
+        yield api, Probes(network, api, programs, seed)
 
 
 @contextmanager
-def _load(devnet: Devnet, rate: int, seed: int) -> Iterator[None]:
+def _load(devnet: Devnet, options: argparse.Namespace) -> Iterator[None]:
     """The rounds take as long as recovery does, so the load is stopped rather than timed."""
     folder = devnet.folder.parent
-    plan = "--rate", rate, "--seconds", _LOAD_S_MAX, "--seed", seed
+    plan = ["--rate", options.rate, "--seconds", _LOAD_S_MAX, "--seed", options.seed]
+    if options.mix:
+        shapes = (f"{shape}:{max(1, rate * options.mix // 100)}" for shape, rate in _MIX.items())
+        plan += "--beside", ",".join(shapes)
     files = "--dir", devnet.folder, "--history", folder / "load.jsonl"
-    process = launch(folder / "load.log", "load", *plan, *files)
+    process = launch(folder / "load.log", options.release, "load", *plan, *files)
     try:
         yield
         if process.poll() is not None:
@@ -152,11 +170,15 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--validators", type=int, default=13, choices=range(4, 65), metavar="N")
     faults.add_argument("--purses", type=int, default=2_000_000)
     faults.add_argument("--rate", type=int, default=833, help="of the freight workload")
+    faults.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
+    faults.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
     faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
-    faults.add_argument("--rounds", nargs="+", choices=ROUNDS, help="these alone, in this order")
+    rounds = ROUNDS + UPGRADE_ROUNDS
+    faults.add_argument("--rounds", nargs="+", choices=rounds, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")
     recording.set_defaults(run=run_record)
-    recording.add_argument("--program", type=Path, help="examples/transfer.rho, already built")
+    recording.add_argument("--program", type=Path, default=_TRANSFER, help="transfer.rho, built")
+    recording.add_argument("--echo", type=Path, default=_ECHO, help="echo.rho, built")
     recording.add_argument("--seconds", type=int, required=True, help="or until a SIGUSR1")
     recording.add_argument("--out", type=Path, required=True, help="a new file for the record")
     for command in (faults, recording):

@@ -1,6 +1,7 @@
 """A development network whose validators are this process's children, and harm to their disks."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -9,35 +10,38 @@ from collections.abc import Iterable
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
-TOLLGATE = ROOT / "tollgate"
+_STATE_BYTES_A_FLIP = 64 << 10
 
 
-def tollgate(*arguments: object) -> None:
-    subprocess.run([TOLLGATE, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+def tollgate(*arguments: object, release: Path = ROOT) -> None:
+    command = [str(each) for each in (release / "tollgate", *arguments)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
-def launch(log: Path, *arguments: object) -> subprocess.Popen[bytes]:
+def launch(log: Path, release: Path, *arguments: object) -> subprocess.Popen[bytes]:
     """In a session of its own, as `devnet up` does, since Linux shares the cores by session."""
     with log.open("ab") as output:
-        command = [str(each) for each in (TOLLGATE, *arguments)]
+        command = [str(each) for each in (release / "tollgate", *arguments)]
         return subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
 
 class Devnet:
-    def __init__(self, folder: Path, validators: int, purses: int) -> None:
+    def __init__(self, folder: Path, validators: int, purses: int, release: Path) -> None:
         self.folder = folder
+        self.releases = [release] * validators
+        """What each validator is next started from."""
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         try:
             shape = "--validators", validators, "--purses", purses, "--regions", "four"
-            tollgate("devnet", "up", "--dir", folder, *shape)
+            tollgate("devnet", "up", "--dir", folder, *shape, release=release)
         finally:
             tollgate("devnet", "down", "--dir", folder)
 
     def start(self, validators: Iterable[int]) -> None:
         for validator in validators:
             own = self._own(validator)
-            config = own / "config.json"
-            self._processes[validator] = launch(own / "node.log", "node", "--config", config)
+            command = self.releases[validator], "node", "--config", own / "config.json"
+            self._processes[validator] = launch(own / "node.log", *command)
 
     def signal(self, validators: Iterable[int], number: signal.Signals) -> None:
         for validator in validators:
@@ -61,6 +65,9 @@ class Devnet:
     def heal(self) -> None:
         tollgate("devnet", "heal", "--dir", self.folder)
 
+    def upgrade(self, validator: int) -> None:
+        self.releases[validator] = ROOT
+
     def wipe(self, validator: int) -> None:
         shutil.rmtree(self._own(validator) / "data")
 
@@ -70,33 +77,60 @@ class Devnet:
         shutil.rmtree(saved, ignore_errors=True)
         # A rename or deletion that was under way may still land, so a file can vanish.
         shutil.copytree(self._own(validator) / "data", saved, copy_function=_copy_if_there)
+        _copy_if_there(self._mark(validator), saved / "mark")
 
-    def roll_back(self, validator: int) -> None:
+    def roll_back(self, validator: int, keeps_mark: bool) -> None:
+        """Without the mark beside its key, only peers can show that the disk is old."""
+        saved = self._own(validator) / "saved-data"
+        if (saved / "mark").exists() and not keeps_mark:
+            (saved / "mark").rename(self._mark(validator))
+        (saved / "mark").unlink(missing_ok=True)
         self.wipe(validator)
-        (self._own(validator) / "saved-data").rename(self._own(validator) / "data")
+        saved.rename(self._own(validator) / "data")
 
     def tear(self, validator: int, chance: random.Random) -> None:
         """Cuts the end off the newest file of each kind, synced or not."""
         for file in {file.name.split("-")[0]: file for file in self._files(validator)}.values():
             with file.open("r+b") as opened:
-                opened.truncate(max(0, file.stat().st_size - chance.randint(1, 20_000)))
+                opened.truncate(max(0, _written_bytes(file) - chance.randint(1, 20_000)))
 
     def corrupt(self, validator: int, chance: random.Random) -> None:
         """Flips a bit in about half of the files."""
         for file in self._files(validator):
             if chance.random() < 0.5:
-                content = bytearray(file.read_bytes())
-                content[chance.randrange(len(content))] ^= 1 << chance.randrange(8)
-                file.write_bytes(content)
+                _flip(file, 1, chance)
+
+    def corrupt_state(self, validator: int, chance: random.Random) -> None:
+        """Flips many bits, since most of the state's log is never read again."""
+        for file in self._files(validator):
+            if file.name.startswith("state-"):
+                with contextlib.suppress(FileNotFoundError):
+                    _flip(file, 1 + file.stat().st_size // _STATE_BYTES_A_FLIP, chance)
 
     def _files(self, validator: int) -> list[Path]:
         store = self._own(validator) / "data" / "store"
         return sorted(file for file in store.iterdir() if file.stat().st_size)
 
+    def _mark(self, validator: int) -> Path:
+        return self._own(validator) / "validator.key.voted"
+
     def _own(self, validator: int) -> Path:
         return self.folder / f"validator-{validator}"
 
 
-def _copy_if_there(source: str, target: str) -> None:
+def _written_bytes(file: Path) -> int:
+    """The vote log ends in zeros that only reserve room."""
+    return len(file.read_bytes().rstrip(b"\0"))
+
+
+def _flip(file: Path, bits: int, chance: random.Random) -> None:
+    written = max(1, _written_bytes(file))
+    with file.open("r+b", buffering=0) as opened:
+        for at in (chance.randrange(written) for _ in range(bits)):
+            byte = os.pread(opened.fileno(), 1, at)[0] ^ 1 << chance.randrange(8)
+            os.pwrite(opened.fileno(), bytes([byte]), at)
+
+
+def _copy_if_there(source: str | Path, target: str | Path) -> None:
     with contextlib.suppress(FileNotFoundError):
         shutil.copy(source, target)

@@ -9,7 +9,7 @@ from functools import cached_property
 from witness import wire
 from witness.leaders import Rota
 from witness.load import Load
-from witness.record import Closing, Exchange, Fault, Header, Line, Payment, fault_limit
+from witness.record import Closing, Echo, Exchange, Fault, Header, Line, Payment, fault_limit
 from witness.wire import Checkpoint, Receipt
 
 Finding = str | None
@@ -55,13 +55,17 @@ class Evidence:
     domain: bytes = b""
     vote_keys: list[bytes] = field(default_factory=list)
     rota: Rota = field(default_factory=lambda: Rota([]))
+    deposit_price: int = 1
     closing_ms: int | None = None
     payments: dict[bytes, Payment] = field(default_factory=dict)
+    echoes: dict[bytes, Echo] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     shown: list[Shown] = field(default_factory=list)
     denied: list[Exchange] = field(default_factory=list)
     pages: list[Exchange] = field(default_factory=list)
     """Of a purse's history, which is its validator's word."""
+    runs: list[Exchange] = field(default_factory=list)
+    """The same, of an echo's whole run in JSON."""
     metrics: list[Exchange] = field(default_factory=list)
     unproved: list[str] = field(default_factory=list)
     history: list[Cut] = field(default_factory=list)
@@ -76,14 +80,19 @@ class Evidence:
                     evidence.domain = bytes.fromhex(line.domain)
                     evidence.vote_keys = [bytes.fromhex(key) for key in line.vote_keys]
                     evidence.rota = Rota(line.leaders)
+                    evidence.deposit_price = line.deposit_price
                 case Payment():
                     evidence.payments[bytes.fromhex(line.id)] = line
+                case Echo():
+                    evidence.echoes[bytes.fromhex(line.id)] = line
                 case Fault():
                     evidence.faults.append(line)
                 case Closing():
                     evidence.closing_ms = line.at_ms
                 case Exchange(code=200, kind="history"):
                     evidence.pages.append(line)
+                case Exchange(code=200, kind="run"):
+                    evidence.runs.append(line)
                 case Exchange(code=200, kind="metrics"):
                     evidence.metrics.append(line)
                 case Exchange(code=200):
@@ -105,6 +114,17 @@ class Evidence:
     def views(self) -> list[tuple[int, int]]:
         """When a validator was in which view, by its own word."""
         return [(each.got_ms, each.metric("view") or 0) for each in self.metrics]
+
+    @cached_property
+    def rules(self) -> dict[int, int]:
+        """The version of the rules that made each height of the history."""
+        return {cut.checkpoint.height: cut.checkpoint.rules for cut in self.history}
+
+    @cached_property
+    def statuses(self) -> list[Exchange]:
+        """Those that came with 503 too."""
+        answers = [shown.exchange for shown in self.shown] + self.denied
+        return [each for each in answers if each.kind == "status"]
 
     def is_within_limit(self, fault: Fault) -> bool:
         return len(fault.isolated) <= fault_limit(self.validators) and not fault.may_halt

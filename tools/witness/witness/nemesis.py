@@ -1,5 +1,7 @@
 """Rounds of faults on a devnet, up to the limit and past it. Each is written in the record."""
 
+import json
+import os
 import random
 import signal
 import sys
@@ -8,8 +10,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
-from witness.closing import StalledError, await_ready, await_receipt
-from witness.devnet import Devnet
+from witness.closing import PATIENCE_S, StalledError, await_ready, await_receipt
+from witness.devnet import ROOT, Devnet
 from witness.leaders import TERM_VIEWS
 from witness.network import Api
 from witness.probes import Probes
@@ -19,7 +21,7 @@ from witness.record import Fault, fault_limit, isolated_by, now_ms
 _HOLD_S = 13
 _DOWN_S = 3
 _CALM_S = 3
-_SNAPSHOT_WHOLE_S = 9
+_SNAPSHOT_BEGUN_S = 0.3
 _LEADERS = 3
 # A term that has this many views left outlasts the time that a fault takes to begin.
 _VIEWS_LEFT_MIN = 100
@@ -34,8 +36,10 @@ ROUNDS = [
     "split",
     "tear",
     "corrupt",
+    "corrupt-state",
     "wipe",
     "rollback",
+    "rollback-with-mark",
     "kill-recovering",
     "kill-too-many",
     "pause-too-many",
@@ -43,7 +47,9 @@ ROUNDS = [
     "blackout-and-wipe",
     "blackout-late",
     "wipe-one",
+    "rot",
 ]
+UPGRADE_ROUNDS = ["upgrade", "switch"]
 
 
 def _wait() -> None:
@@ -62,6 +68,7 @@ class Nemesis:
     def do(self, name: str) -> None:
         """Does one round, and waits until every validator is ready and receipts come again."""
         net, few, too_many = self._devnet, self._some(self._limit), self._some(self._limit + 1)
+        corrupt_state = partial(net.corrupt_state, chance=self._random)
         rounds: dict[str, Callable[[str], Fault]] = {
             "kill": partial(self._crash, few),
             "pause": partial(self._pause, few),
@@ -72,14 +79,19 @@ class Nemesis:
             "split": partial(self._partition, self._some(self._api.size // 2)),
             "tear": partial(self._crash, few, harm=partial(net.tear, chance=self._random)),
             "corrupt": partial(self._crash, few, harm=partial(net.corrupt, chance=self._random)),
+            "corrupt-state": partial(self._crash, few, harm=corrupt_state),
+            "rot": partial(self._rot, few, harm=corrupt_state),
             "wipe": partial(self._crash, few, harm=net.wipe),
             "wipe-one": partial(self._crash, few[:1], harm=net.wipe),
-            "rollback": partial(self._roll_back, few),
+            "rollback": partial(self._roll_back, few, keeps_mark=True),
+            "rollback-with-mark": partial(self._roll_back, few),
             "kill-recovering": partial(self._kill_recovering, few),
             "kill-too-many": partial(self._crash, too_many, down_s=_HOLD_S),
             "pause-too-many": partial(self._pause, too_many),
             "blackout": partial(self._crash, self._everyone),
             "blackout-late": self._black_out_late,
+            "upgrade": self._upgrade,
+            "switch": self._switch,
             "blackout-and-wipe": partial(
                 self._crash,
                 self._everyone,
@@ -88,12 +100,13 @@ class Nemesis:
         }
         time.sleep(_CALM_S)
         fault = rounds[name](name)
-        self._api.recorder.write(fault)
         try:
             await_ready(self._api)
             await_receipt(self._probes.confirmed, fault.until_ms)
         except StalledError as stalled:
             raise StalledError(f"after {name}, {stalled}; exited: {net.exited()}") from stalled
+        finally:
+            self._api.recorder.write(replace(fault, load_average=round(os.getloadavg()[0])))
         print(f"{name}: recovered after {now_ms() - fault.until_ms} ms", file=sys.stderr)
 
     def do_the_worst(self) -> None:
@@ -123,12 +136,51 @@ class Nemesis:
         self._devnet.start(victims)
         return fault
 
-    def _roll_back(self, victims: list[int], name: str, down_s: int = _DOWN_S) -> Fault:
+    def _roll_back(
+        self, victims: list[int], name: str, down_s: int = _DOWN_S, keeps_mark: bool = False
+    ) -> Fault:
         for victim in victims:
             copy = partial(self._devnet.save_disk, victim)
             self._api.recorder.write(self._pause([victim], "pause-to-copy", copy))
         time.sleep(_HOLD_S)
-        return self._crash(victims, name, self._devnet.roll_back, down_s)
+        harm = partial(self._devnet.roll_back, keeps_mark=keeps_mark)
+        return self._crash(victims, name, harm, down_s)
+
+    def _rot(self, victims: list[int], name: str, harm: Callable[[int], None]) -> Fault:
+        """Harms the disks of validators that run on, and so meet the damage only as they read."""
+
+        def harm_all() -> None:
+            for victim in victims:
+                harm(victim)
+
+        fault = self._pause(victims, name, harm_all)
+        _wait()
+        return fault
+
+    def _upgrade(self, name: str) -> Fault:
+        """As many as may be out, but never the last old one."""
+        return self._crash(self._old()[1:][: self._limit], name, self._devnet.upgrade)
+
+    def _switch(self, name: str) -> Fault:
+        """Upgrades the rest, and kills all as soon as one of them has run the new rules."""
+        if len(self._old()) > self._limit:
+            raise ValueError("more rounds of upgrade must come before the switch")
+        last = self._crash(self._old(), "upgrade-last", self._devnet.upgrade)
+        deadline = time.monotonic() + PATIENCE_S
+        while not self._has_switched(self._some(1)[0]):
+            if time.monotonic() > deadline:
+                raise StalledError("the rules did not switch")
+            time.sleep(0.01)
+        self._api.recorder.write(last)
+        return self._crash(self._everyone, name)
+
+    def _has_switched(self, validator: int) -> bool:
+        answer = self._api.status(validator)
+        status = json.loads(answer.body) if answer.code == 200 else {}
+        return "rules" in status and status["rules"] == status["rulesSupported"]
+
+    def _old(self) -> list[int]:
+        return [each for each in self._everyone if self._devnet.releases[each] != ROOT]
 
     def _kill_recovering(self, victims: list[int], name: str) -> Fault:
         self._api.recorder.write(self._crash(victims, name + "-first", self._devnet.wipe))
@@ -136,8 +188,8 @@ class Nemesis:
         return self._crash(victims, name)
 
     def _black_out_late(self, name: str) -> Fault:
-        """Just before the minute's snapshot can be whole, when there is the most to replay."""
-        time.sleep((_SNAPSHOT_WHOLE_S - 1 - time.time()) % 60)
+        """While the minute's snapshot is being saved, when there is the most to replay."""
+        time.sleep((_SNAPSHOT_BEGUN_S - time.time()) % 60)
         return self._crash(self._everyone, name)
 
     def _pause(self, victims: list[int], name: str, meanwhile: Callable[[], None] = _wait) -> Fault:

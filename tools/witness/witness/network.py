@@ -12,14 +12,14 @@ from urllib.parse import urlsplit
 
 from witness.ed25519 import Key
 from witness.leaders import Rota
-from witness.record import Exchange, Payment, Recorder, now_ms
-from witness.wire import digest, nat, sized, statement
+from witness.record import Echo, Exchange, Payment, Recorder, now_ms
+from witness.wire import digest, many, nat, sized, statement
 
 TIMEOUT_S = 6
 _BINARY = "application/octet-stream"
-_TEXTUAL = ("status", "history", "metrics")
+_TEXTUAL = ("status", "history", "metrics", "run")
 _USERS_MAX = 40_000
-_INT, _BYTES = b"\2", b"\5"
+_INT, _STRING, _BYTES = b"\2", b"\3", b"\5"
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,7 @@ class Network:
     vote_keys: list[str]
     users: int
     remote_regions: list[str] = field(default_factory=list)
+    deposit_price: int = 1
 
     @staticmethod
     def read(path: Path) -> "Network":
@@ -42,6 +43,7 @@ class Network:
             [seat["voteKey"] for seat in file["validators"]],
             min(_USERS_MAX, file["funding"].get("developmentPurses", 0) // 2),
             file.get("remoteRegions", []),
+            file.get("storage", {}).get("tokensPerUnit", 1),
         )
 
     @property
@@ -73,7 +75,7 @@ def address_of(key: Key, label: str = "") -> bytes:
 
 @dataclass(frozen=True)
 class Cashier:
-    """Signs calls of examples/transfer.rho. The key's main purse pays the fuel."""
+    """Signs calls of examples/transfer.rho, or of echo.rho. The key's main purse pays the fuel."""
 
     domain: bytes
     program: bytes
@@ -86,21 +88,34 @@ class Cashier:
     """When the window opens, from the signing."""
 
     def sign(self, label: str, to: bytes, tokens: int, lifetime_ms: int) -> tuple[Payment, bytes]:
-        signed_ms, domain = now_ms(), self.other_domain or self.domain
+        signed_ms = now_ms()
         from_ms, until_ms = signed_ms + self.opens_ms, signed_ms + lifetime_ms
-        window = nat(from_ms) + nat(until_ms - from_ms)
-        arguments = b"\2" + _BYTES + sized(to) + _INT + nat(2 * tokens)
-        purses = b"".join(b"\1\1\1\0" + sized(each.encode()) for each in ("", label))
-        call = digest(self.program) + sized(arguments) + b"\1" + self.key.public + b"\2" + purses
-        intent = b"\1" + domain + window + secrets.token_bytes(8) + call + b"\0"
-        id_ = digest(b"D" + intent)
-        signature = (self.forger or self.key).sign(statement("deployment", domain, id_))
+        arguments = [_BYTES + sized(to), _INT + nat(2 * tokens)]
+        id_, deployment = self._deploy(arguments, ["", label], from_ms, until_ms)
         payer, source = address_of(self.key).hex(), address_of(self.key, label).hex()
         is_forged = bool(self.forger or self.other_domain)
         payment = Payment(
-            id_.hex(), signed_ms, payer, source, to.hex(), tokens, until_ms, is_forged, from_ms
+            id_, signed_ms, payer, source, to.hex(), tokens, until_ms, is_forged, from_ms
         )
-        return payment, intent + b"\1" + signature + sized(self.program)
+        return payment, deployment
+
+    def sign_echo(self, text: str, turns: int, lifetime_ms: int) -> tuple[Echo, bytes]:
+        arguments = [_STRING + sized(text.encode()), _INT + nat(2 * turns)]
+        window_ms = now_ms() + self.opens_ms, now_ms() + lifetime_ms
+        id_, deployment = self._deploy(arguments, [""], *window_ms)
+        return Echo(id_, text), deployment
+
+    def _deploy(
+        self, arguments: list[bytes], labels: list[str], from_ms: int, until_ms: int
+    ) -> tuple[str, bytes]:
+        domain = self.other_domain or self.domain
+        window = nat(from_ms) + nat(until_ms - from_ms)
+        purses = many([b"\1\1\1\0" + sized(label.encode()) for label in labels])
+        call = digest(self.program) + sized(many(arguments)) + many([self.key.public]) + purses
+        intent = b"\1" + domain + window + secrets.token_bytes(8) + call + b"\0"
+        id_ = digest(b"D" + intent)
+        signature = (self.forger or self.key).sign(statement("deployment", domain, id_))
+        return id_.hex(), intent + b"\1" + signature + sized(self.program)
 
 
 class Api:
@@ -128,6 +143,9 @@ class Api:
     def lookup(self, validator: int, id_: str) -> Exchange:
         return self._ask("lookup", validator, f"/v1/deployments/{id_}", id_)
 
+    def whole_run(self, validator: int, id_: str) -> Exchange:
+        return self._ask("run", validator, f"/v1/deployments/{id_}", id_)
+
     def cuts(self, validator: int, heights: range) -> Exchange:
         return self._ask("cuts", validator, f"/v1/cuts?from={heights.start}&limit={len(heights)}")
 
@@ -136,7 +154,7 @@ class Api:
         return self._ask("history", validator, path, purse.hex() + (cursor and f"@{cursor}"))
 
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
-        body = b"\1" + nat(len(addresses)) + b"".join(addresses)
+        body = b"\1" + many(addresses)
         path = f"/v1/balances?minHeight={height_min}"
         return self._ask("balances", validator, path, str(height_min), body)
 

@@ -21,6 +21,15 @@ _METRICS_A_SECOND = 8
 _SENDERS = 96
 _RACERS_MAX = 8
 _OTHER_EPOCH = 1_000
+# More steps than one cut gives a run.
+_ECHO_TURNS = 13_000
+_ECHO_PIECES = '"', "\\", "`", ", ", ")", "10", "é", "\n"
+
+
+@dataclass(frozen=True)
+class Programs:
+    transfer: bytes
+    echo: bytes
 
 
 @dataclass(frozen=True)
@@ -31,12 +40,13 @@ class Signed:
 
 
 class Probes:
-    def __init__(self, network: Network, api: Api, program: bytes, seed: int) -> None:
+    def __init__(self, network: Network, api: Api, programs: Programs, seed: int) -> None:
         self._api = api
         self._random = random.Random(seed)
         self._payer, self._racer = (
-            Cashier(network.domain, program, network.quiet_user(rank)) for rank in (0, 1)
+            Cashier(network.domain, programs.transfer, network.quiet_user(rank)) for rank in (0, 1)
         )
+        self._echoer = Cashier(network.domain, programs.echo, network.quiet_user(2))
         self._thief = replace(self._payer, forger=self._racer.key)
         self._cheats = [
             replace(self._payer, other_domain=bytes(32) + network.domain[32:]),
@@ -70,7 +80,7 @@ class Probes:
         # Each validator has its own pollers, so that one that hangs hides no other.
         poll_s = self._api.size / _POLLS_A_SECOND
         steps: list[tuple[float, Callable[[], None]]]
-        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late)]
+        steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (3.0, self._echo)]
         steps += [
             (2.0, partial(self._cheat, [self._thief])),
             (1.0, partial(self._cheat, self._cheats)),
@@ -114,6 +124,16 @@ class Probes:
         if old:
             signed = self._random.choice((old[-1], self._random.choice(old)))
             self._send(self._some(1)[0], signed)
+
+    def _echo(self) -> None:
+        """Starts a long run with a text that could be misread, and asks two validators for it."""
+        text = "".join(self._random.choices(_ECHO_PIECES, k=6))
+        echo, deployment = self._echoer.sign_echo(text, _ECHO_TURNS, _LIFETIME_MS)
+        self._api.recorder.write(echo)
+        validators = self._some(2)
+        if self._api.submit(validators[0], echo.id, deployment).code == 200:
+            for validator in validators:
+                self._api.whole_run(validator, echo.id)
 
     def _poll(self, validator: int) -> None:
         """Asks for everything whatever the status says, since a refusal is what is under test."""

@@ -6,10 +6,10 @@ from itertools import pairwise
 
 from witness import bls
 from witness.evidence import Evidence, Finding, expect
+from witness.record import Exchange
 from witness.wire import Refusal, Status, digest, statement
 
-# A validator that lost its disk is ready once it has the receipts of this long.
-_KEPT_MS = 10 * 60_000
+_KEPT_MS = 60 * 60_000
 _SIGNATURES = 30
 _VERDICT = 1
 _STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
@@ -57,6 +57,17 @@ def saved(evidence: Evidence) -> Iterator[Finding]:
                 yield f"validator {asked.validator} lacks the receipt of {asked.subject}"
 
 
+def gaps_are_filled(evidence: Evidence) -> Iterator[Finding]:
+    """In the record's first hour nothing is `pruned`, and one that has a gap is not ready."""
+    end_ms = min((each.signed_ms for each in evidence.payments.values()), default=0) + _KEPT_MS
+    for asked in (each for each in evidence.denied if each.got_ms < end_ms):
+        problem = f"validator {asked.validator}'s {asked.kind} at {asked.got_ms} was pruned"
+        yield expect(asked.error() != "pruned", problem)
+    for asked in filter(Exchange.says_ready, evidence.statuses):
+        gaps = json.loads(asked.body).get("gaps")
+        yield expect(not gaps, f"validator {asked.validator} was ready at {asked.got_ms}: {gaps}")
+
+
 def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
     """No page of a purse's history has or leaves a gap, and cursors are the same everywhere."""
     cursors: dict[tuple[str, int], str] = {}
@@ -81,7 +92,7 @@ def emitters_are_real(evidence: Evidence) -> Iterator[Finding]:
     """Once events name emitters, all do. Each has run by then, and always has the same signer."""
     signers: dict[bytes, bytes] = {}
     for receipt in (receipt for cut in evidence.history for receipt in cut.receipts):
-        for emitter in receipt.emitters:
+        for emitter in (event.emitter for event in receipt.events):
             is_real = not signers
             if emitter:
                 deployment, signer = emitter
@@ -118,12 +129,24 @@ def no_fork(evidence: Evidence) -> Iterator[Finding]:
         yield expect(is_joined, f"the history breaks after height {earlier.checkpoint.height}")
 
 
+def no_alarm(evidence: Evidence) -> Iterator[Finding]:
+    """No key runs in two places here, and a fork that only validators saw is still one."""
+    for asked in evidence.metrics + evidence.statuses:
+        is_quiet = not asked.admits("forked", "forked") and not asked.metric("twins")
+        yield expect(is_quiet, f"validator {asked.validator} saw a fork or twin by {asked.got_ms}")
+
+
+def rules_go_forward(evidence: Evidence) -> Iterator[Finding]:
+    for cut in evidence.history:
+        step = cut.checkpoint.rules - cut.below.rules
+        yield expect(step in (0, 1), f"the rules go by {step} at height {cut.checkpoint.height}")
+
+
 def no_drift(evidence: Evidence) -> Iterator[Finding]:
     """One that computes another state hides it and rebuilds, so only its own word tells."""
-    statuses = [shown.exchange for shown in evidence.shown] + evidence.denied
-    for asked in evidence.metrics + [each for each in statuses if each.kind == "status"]:
+    for asked in evidence.metrics + evidence.statuses:
         problem = f"validator {asked.validator} had drifted by {asked.got_ms}"
-        yield expect(not asked.says_drifted(), problem)
+        yield expect(not asked.admits("drifted", "drifts_total"), problem)
     if evidence.metrics:
         is_told = any(each.metric("drifts_total") is not None for each in evidence.metrics)
         yield expect(is_told, "no validator's metrics count its drifts")

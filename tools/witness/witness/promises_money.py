@@ -51,6 +51,32 @@ def paid_as_signed(evidence: Evidence) -> Iterator[Finding]:
             yield expect(is_right, f"{payment.id} did not pay what was signed")
 
 
+def deposits_come_back(evidence: Evidence) -> Iterator[Finding]:
+    """A purse holds one unit of whoever opened it, until it is empty. An echo keeps nothing."""
+    held: dict[bytes, Counter[bytes]] = defaultdict(Counter)
+    for cut in evidence.history:
+        paid = [(r, p) for r in cut.receipts if (p := evidence.payments.get(r.id))]
+        for receipt, payment in paid:
+            deposits = held[bytes.fromhex(payment.to)]
+            if receipt.status == Status.FOLLOW_UP:
+                refund = [(bytes.fromhex(payment.payer), deposits.pop(receipt.id, 0))]
+                yield expect(receipt.credits == refund, f"{payment.id} got back another deposit")
+            elif receipt.status == Status.EXECUTED and receipt.charge[1]:
+                deposits[receipt.id] = receipt.charge[1]
+        for purse in {bytes.fromhex(payment.to) for _, payment in paid}:
+            problem = f"{purse.hex()} holds {held[purse].total()} at height {cut.checkpoint.height}"
+            yield expect(held[purse].total() in (0, evidence.deposit_price), problem)
+    for shown in (each for each in evidence.shown if each.height in evidence.heights()):
+        for purse in (p for p, tokens in shown.balances.items() if tokens == 0 and p in held):
+            is_kept = any(evidence.receipts[id_][0].height <= shown.height for id_ in held[purse])
+            yield expect(not is_kept, f"{shown}: {purse.hex()} is empty, and kept its deposit")
+    for id_ in evidence.echoes:
+        receipts = evidence.receipts.get(id_, [])
+        if receipts and receipts[-1].status != Status.RUNNING:
+            cost = -_net(receipts).total() - sum(receipt.burnt for receipt in receipts)
+            yield expect(cost == 0, f"{id_.hex()} cost {cost} more than its steps")
+
+
 def never_runs_dry(evidence: Evidence) -> Iterator[Finding]:
     """No accepted program lacks a token, and its charge accounts for all that was taken for it."""
     for id_, receipts in evidence.receipts.items():

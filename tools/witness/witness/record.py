@@ -24,6 +24,7 @@ class Header:
     leaders: list[int] = field(default_factory=list)
     """In the order of their terms."""
     version: int = VERSION
+    deposit_price: int = 1
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,14 @@ class Payment:
 
 
 @dataclass(frozen=True)
+class Echo:
+    """A call of echo.rho that a probe signed."""
+
+    id: str
+    text: str
+
+
+@dataclass(frozen=True)
 class Exchange:
     """A request and its raw answer. The code is 0 if none came."""
 
@@ -61,10 +70,11 @@ class Exchange:
         """A stalled validator's status comes with 200 too."""
         return self.kind == "status" and self.code == 200 and json.loads(self.body)["ready"] is True
 
-    def says_drifted(self) -> bool:
+    def admits(self, phase: str, metric: str) -> bool:
+        """Whether a status has that phase, or metrics count some of that."""
         if self.kind == "status":
-            return bool(json.loads(self.body).get("phase") == "drifted")
-        return bool(self.metric("drifts_total"))
+            return bool(json.loads(self.body).get("phase") == phase)
+        return bool(self.metric(metric))
 
     def metric(self, name: str) -> int | None:
         """One that is starting lacks some."""
@@ -89,6 +99,8 @@ class Fault:
     """Those who were dead, and were started at `until_ms`."""
     may_halt: bool = False
     """Whether the network may stay stopped afterwards."""
+    load_average: int | None = None
+    """Of a machine that runs all the validators, once they had recovered."""
 
     def is_silent(self, validator: int) -> bool:
         """Whether it is a victim whose links do not break, as a dead one's do."""
@@ -111,8 +123,8 @@ class Closing:
     at_ms: int
 
 
-Line = Header | Payment | Exchange | Fault | Closing
-_KINDS = {kind.__name__: kind for kind in (Header, Payment, Exchange, Fault, Closing)}
+Line = Header | Payment | Echo | Exchange | Fault | Closing
+_KINDS = {kind.__name__: kind for kind in (Header, Payment, Echo, Exchange, Fault, Closing)}
 
 
 def to_text(line: Line) -> str:

@@ -6,11 +6,12 @@ from witness import promises_faults as faults
 from witness import promises_history as history
 from witness import promises_money as money
 from witness import promises_progress as progress
+from witness import promises_runs as runs
 from witness.evidence import Evidence, Finding
 from witness.record import Fault
 
 _EXAMPLES = 5
-_COLUMNS = "lasted", "leaders", "first", "longest", "later", "p99", "after", "ready"
+_COLUMNS = "lasted", "leaders", "first", "longest", "later", "p99", "after", "ready", "loadavg"
 
 PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
     check.__name__.replace("_", "-"): check
@@ -18,17 +19,23 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         history.certified,
         history.signed_by_a_quorum,
         history.saved,
+        history.gaps_are_filled,
         history.pages_leave_nothing_out,
         history.emitters_are_real,
         history.judged_once,
         history.no_fork,
+        history.no_alarm,
         history.no_drift,
+        history.rules_go_forward,
         history.time_goes_forward,
         history.expired_is_true,
         history.errors_are_true,
+        runs.runs_are_linked,
+        runs.values_are_as_sent,
         money.supply_conserved,
         money.spent_is_reductions,
         money.paid_as_signed,
+        money.deposits_come_back,
         money.never_runs_dry,
         money.only_owners_spend,
         money.no_overdraft,
@@ -89,7 +96,8 @@ class Report:
         p99 = max(progress.load_p99s_ms(evidence, fault).values(), default="-")
         during = max(lengths, default="-"), max(lengths[1:], default="-"), p99
         lasted = fault.until_ms - fault.from_ms
-        row = _row(fault.name, lasted, f"{out}/{len(passed)}", start, *during, end, ready)
+        after = end, ready, fault.load_average or "-"
+        row = _row(fault.name, lasted, f"{out}/{len(passed)}", start, *during, *after)
         return row + ("" if evidence.watched(fault) else "  not watched from start to end")
 
 

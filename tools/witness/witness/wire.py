@@ -12,6 +12,7 @@ from typing import TypeVar
 
 T = TypeVar("T")
 ZERO = bytes(32)
+_RULES_MARK = b"tollgate rules"
 
 
 class BadProofError(Exception):
@@ -33,6 +34,10 @@ def nat(value: int) -> bytes:
 
 def sized(data: bytes) -> bytes:
     return nat(len(data)) + data
+
+
+def many(items: list[bytes]) -> bytes:
+    return nat(len(items)) + b"".join(items)
 
 
 def statement(purpose: str, domain: bytes, content_hash: bytes) -> bytes:
@@ -95,6 +100,13 @@ class Refusal(IntEnum):
 
 
 @dataclass(frozen=True, slots=True)
+class Event:
+    text: bytes
+    emitter: tuple[bytes, bytes] | None
+    """The deployment that it names, and that one's signer."""
+
+
+@dataclass(frozen=True, slots=True)
 class Receipt:
     raw: bytes
     id: bytes
@@ -107,8 +119,9 @@ class Receipt:
     charge: tuple[int, ...]
     """Spent, held, returned and paid."""
     faults: list[str]
-    emitters: list[tuple[bytes, bytes] | None]
-    """For each event, the deployment that it names and that one's signer."""
+    events: list[Event]
+    notes: list[str]
+    """What it says of itself, as names under the zero address."""
     refusal: Refusal | None = None
     shortfall: tuple[bytes, int] | None = None
     """The purse that fell short, and the demand on it."""
@@ -141,6 +154,7 @@ class Checkpoint:
     purses: int
     held: int
     spent: int
+    rules: int
     votes: Votes | None = field(default=None, compare=False)
     """Only the last of a chain has them."""
 
@@ -155,9 +169,9 @@ def read_receipt(r: Reader) -> Receipt:
     charge = tuple(r.nat() for _ in range(4))
     debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
     _output, _error_output = r.many(r.sized), r.many(r.sized)
-    emitters = r.many(lambda: _read_event(r, version))
+    events = r.many(lambda: _read_event(r, version))
     faults = r.many(lambda: (r.tag(), r.sized(), r.sized(), r.hash(), r.nat(), r.nat()))
-    _names = r.many(lambda: (r.hash(), r.sized()))
+    names = r.many(lambda: (r.hash(), r.sized()))
     refusal = Refusal(r.tag()) if r.tag() else None
     shortfall = _read_reason(r, refusal)
     raw = r.data[start : r.at]
@@ -172,16 +186,17 @@ def read_receipt(r: Reader) -> Receipt:
         *movements,
         charge,
         codes,
-        emitters,
+        events,
+        [label.decode() for publisher, label in names if publisher == ZERO],
         refusal,
         shortfall,
         deposit,
     )
 
 
-def _read_event(r: Reader, version: int) -> tuple[bytes, bytes] | None:
-    _topic, _value = r.hash(), r.sized()
-    return (r.hash(), r.hash()) if version == 2 and r.tag() else None
+def _read_event(r: Reader, version: int) -> Event:
+    _topic, text = r.hash(), r.sized()
+    return Event(text, (r.hash(), r.hash()) if version == 2 and r.tag() else None)
 
 
 def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None:
@@ -204,10 +219,11 @@ def read_checkpoint(r: Reader) -> Checkpoint:
     start = r.at
     r.version()
     height, parent, _cut, time_ms = r.nat(), r.hash(), r.hash(), r.nat()
-    state, receipts, count, _pairings = r.hash(), r.hash(), r.nat(), r.hash()
+    state, receipts, count, pairings = r.hash(), r.hash(), r.nat(), r.hash()
     supply = r.nat(), r.nat(), r.nat(), r.nat()
     own = digest(b"C" + r.data[start : r.at])
-    return Checkpoint(own, height, parent, time_ms, state, receipts, count, *supply)
+    rules = int.from_bytes(pairings[14:16]) if pairings.startswith(_RULES_MARK) else 3
+    return Checkpoint(own, height, parent, time_ms, state, receipts, count, *supply, rules)
 
 
 def read_certified(r: Reader, validators: int) -> list[Checkpoint]:
