@@ -2,8 +2,10 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +29,9 @@ final class Intake {
   /** What one cut takes in. A small deployment weighs 1. */
   static final int WEIGHT_MAX = Budget.DEPLOYMENTS_MAX;
 
-  /** So many bytes of arguments, or of a program's first use, take as long as a deployment. */
+  /**
+   * So many bytes of arguments, or of a program however many use it, take as long as a deployment.
+   */
   private static final int BYTES_PER_WEIGHT = 384;
 
   /** And so many purses and names in its header, each of which is read from the state. */
@@ -38,7 +42,6 @@ final class Intake {
 
   private final Function<Hash, @Nullable VerifiedProgram> programs;
   private final Machine machine;
-  private final Set<ProgramSize> loaded = new HashSet<>();
 
   Intake(Function<Hash, @Nullable VerifiedProgram> programs, Machine machine) {
     this.programs = programs;
@@ -49,12 +52,25 @@ final class Intake {
   BitSet crowdedOut(List<Cut.Entry> entries, long height) {
     prefetch(entries.subList(0, Math.min(entries.size(), WEIGHT_MAX)));
     int[] weights = new int[entries.size()];
+    List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
+    Set<ProgramSize> distinct = new HashSet<>();
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
-      weights[i] = weigh(entries.get(i).authorized().deployment().intent(), i < WEIGHED_MAX);
+      Intent intent = entries.get(i).authorized().deployment().intent();
+      VerifiedProgram own = programs.apply(intent.program());
+      weights[i] = weigh(intent, own);
+      needs.add(programsOf(own, i < WEIGHED_MAX ? intent.imports() : List.of()));
+      distinct.addAll(needs.getLast());
       total += weights[i];
     }
-    return total <= WEIGHT_MAX ? new BitSet(0) : pastTheShares(entries, weights, height);
+    long programWeight = distinct.stream().mapToLong(Intake::weigh).sum();
+    if (total + programWeight <= WEIGHT_MAX || entries.size() == 1) {
+      return new BitSet(0);
+    }
+    long forPrograms = Math.min(programWeight, Math.max(WEIGHT_MAX / 2, WEIGHT_MAX - total));
+    BitSet out = pastTheShares(entries, weights, (int) (WEIGHT_MAX - forPrograms), height);
+    leaveOutRarePrograms(needs, forPrograms, out);
+    return out;
   }
 
   private void prefetch(List<Cut.Entry> entries) {
@@ -71,31 +87,58 @@ final class Intake {
     machine.prefetch(labels, purses);
   }
 
-  private int weigh(Intent intent, boolean withImports) {
-    int bytes = intent.arguments().length();
-    int lookups = intent.purses().size() + intent.imports().size();
-    VerifiedProgram own = programs.apply(intent.program());
+  private List<ProgramSize> programsOf(@Nullable VerifiedProgram own, List<Import> imports) {
+    List<ProgramSize> needed = new ArrayList<>(1 + imports.size());
     if (own != null) {
-      Header header = own.program().header();
-      bytes += bytesToLoad(ProgramSize.of(own));
-      lookups += header.publications().size() + header.opens().size();
+      needed.add(ProgramSize.of(own));
     }
-    for (Import wanted : withImports ? intent.imports() : List.<Import>of()) {
-      bytes +=
-          machine
-              .programBehind(wanted.name().publisher(), wanted.name().label())
-              .map(this::bytesToLoad)
-              .orElse(0);
+    for (Import wanted : imports) {
+      machine
+          .programBehind(wanted.name().publisher(), wanted.name().label())
+          .ifPresent(needed::add);
     }
-    return Math.min(WEIGHT_MAX / 2, 1 + bytes / BYTES_PER_WEIGHT + lookups / LOOKUPS_PER_WEIGHT);
+    return needed;
   }
 
-  private int bytesToLoad(ProgramSize program) {
-    return loaded.add(program) ? program.bytes() : 0;
+  private static int weigh(Intent intent, @Nullable VerifiedProgram own) {
+    int lookups = intent.purses().size() + intent.imports().size();
+    if (own != null) {
+      Header header = own.program().header();
+      lookups += header.publications().size() + header.opens().size();
+    }
+    return 1 + intent.arguments().length() / BYTES_PER_WEIGHT + lookups / LOOKUPS_PER_WEIGHT;
+  }
+
+  private static long weigh(ProgramSize program) {
+    return program.bytes() / BYTES_PER_WEIGHT;
+  }
+
+  /** Takes the programs with the fewest bytes for each of their users, up to a weight. */
+  private static void leaveOutRarePrograms(List<List<ProgramSize>> needs, long weight, BitSet out) {
+    Map<ProgramSize, Integer> users = new LinkedHashMap<>();
+    for (int i = out.nextClearBit(0); i < needs.size(); i = out.nextClearBit(i + 1)) {
+      needs.get(i).forEach(program -> users.merge(program, 1, Integer::sum));
+    }
+    List<Map.Entry<ProgramSize, Integer>> byUse = new ArrayList<>(users.entrySet());
+    byUse.sort(Comparator.comparingInt(it -> it.getKey().bytes() / it.getValue()));
+    Set<ProgramSize> taken = new HashSet<>();
+    long left = weight;
+    for (Map.Entry<ProgramSize, Integer> next : byUse) {
+      left -= weigh(next.getKey());
+      if (left >= 0) {
+        taken.add(next.getKey());
+      }
+    }
+    for (int i = 0; i < needs.size(); i++) {
+      if (!taken.containsAll(needs.get(i))) {
+        out.set(i);
+      }
+    }
   }
 
   /** An entry's level is its payer's weight up to and with it. The lowest levels are taken. */
-  private static BitSet pastTheShares(List<Cut.Entry> entries, int[] weights, long height) {
+  private static BitSet pastTheShares(
+      List<Cut.Entry> entries, int[] weights, int room, long height) {
     int[] levels = new int[weights.length];
     long[] weightAt = new long[WEIGHT_MAX + 2];
     Map<Hash, Integer> byPayer = new HashMap<>();
@@ -105,7 +148,7 @@ final class Intake {
       weightAt[levels[i]] += weights[i];
     }
     int last = 0;
-    long left = WEIGHT_MAX;
+    long left = room;
     while (last <= WEIGHT_MAX && weightAt[last] <= left) {
       left -= weightAt[last++];
     }

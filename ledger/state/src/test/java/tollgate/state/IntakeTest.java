@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
@@ -44,5 +46,20 @@ class IntakeTest {
     assertThat(new Intake(_ -> null, machine).crowdedOut(entries, 1)).isEqualTo(new BitSet());
     assertThat(new Intake(_ -> large, machine).crowdedOut(entries, 1).cardinality())
         .isGreaterThan(70);
+  }
+
+  @Test
+  void aCutLoadsOnlySoManyLargeProgramsWhicheverOfTheirUsersAreLeftOut() {
+    Iterator<VerifiedProgram> programs =
+        IntStream.range(0, 40)
+            .mapToObj(i -> Prover.prove("@%d!(\"%s\")".formatted(i, "x".repeat(30_000))))
+            .map(proof -> proof.orThrow().program())
+            .flatMap(program -> Stream.of(program, program))
+            .iterator();
+    List<Cut.Entry> entries =
+        IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
+    Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
+    BitSet out = new Intake(_ -> programs.next(), machine).crowdedOut(entries, 1);
+    assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
   }
 }

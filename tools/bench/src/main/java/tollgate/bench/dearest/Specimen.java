@@ -37,6 +37,7 @@ public record Specimen(
   static final int DEPLOYMENTS_MAX = 4096;
 
   private static final int BYTES = 60_000;
+  private static final String CAUGHT_FAULT = "try { match i / 0 { _ => Nil } } else { Nil }";
   private static final String ADDRESS =
       "(\"" + "0".repeat(57) + "\" ++ (1000000 + i).toString()).hexToBytes()";
   private static final String SIGNATURE = hex("3044" + ("0220" + "5a".repeat(32)).repeat(2));
@@ -61,7 +62,7 @@ public record Specimen(
           value("x matches Set(~Int, ~Int ..._)", SET),
           value("x matches {_: Int ..._}", MAP),
           value("{@x!(i) | @1!(2)}", INTS),
-          loop("try { match i / 0 { _ => Nil } } else { Nil }", "Nil", INTS, 8),
+          loop(CAUGHT_FAULT, "Nil", INTS, 8),
           loop("keccak!(x, *c)", "Nil", BLOB, BYTES),
           loop("secp!(x, " + SIGNATURE + ", " + KEY + ", *c)", "Nil", BLOB, 40),
           loop("out!(x)", "Nil", WIDE_INTS, BYTES),
@@ -89,6 +90,7 @@ public record Specimen(
           new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 4, 999, 512, 1, false),
           new Specimen("match i + 1 { _ => Nil }", "Nil", NESTED, BYTES, 1, 9999, 64, 1, false),
           new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 512, 1, 256, 256, false),
+          new Specimen(CAUGHT_FAULT, "Nil", INTS, 8, 512, 1, DEPLOYMENTS_MAX, 64, false),
           new Specimen("out!(x)", "Nil", WIDE_INTS, 256, 4, 99, 1024, 1, true));
 
   private static Specimen value(String expression, Operand operand) {
