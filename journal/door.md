@@ -1,5 +1,7 @@
 # The door under a flood
 
+[One rule](admission.md) has since replaced the standings and rations described here. It keeps the shared budget and the random wait.
+
 ## The problem
 
 Ten thousand hostile deployments a second, spread over 300 doors, are 33 at each: no door can see a flood. Yet whatever one door

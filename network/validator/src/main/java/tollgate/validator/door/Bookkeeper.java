@@ -68,7 +68,7 @@ final class Bookkeeper {
     }
     weigh(
         claims.values().stream()
-            .filter(claim -> unjudged.get(claim.id()) < 0)
+            .filter(claim -> unjudged.getOrDefault(claim.id(), 0) < 0)
             .filter(claim -> claim.isDear() || !ran.contains(claim.id()))
             .map(Claim::payer)
             .distinct()

@@ -60,7 +60,9 @@ final class Shares {
     long now = loop.nowMicros();
     double load =
         Math.max(
-            Math.max(claim.excess(), payer.unpaid.get(now) + payer.pendingExcess + claim.excess()),
+            Math.max(
+                (double) claim.excess(),
+                payer.unpaid.get(now) + payer.pendingExcess + claim.excess()),
             PAID_FRACTION * (payer.lastSecond.get(now) + payer.pendingCost + claim.cost()));
     double weight = payer.stake + Math.min(1, (1 + payer.runs.get(now)) / RUNS_PER_WEIGHT);
     return Math.clamp(Math.getExponent(load / weight) + 1, 0, RANKS - 1);

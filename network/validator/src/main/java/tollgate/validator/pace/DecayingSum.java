@@ -19,7 +19,7 @@ public final class DecayingSum {
     return sum;
   }
 
-  public void add(double amount, long nowMicros) {
+  public void add(long amount, long nowMicros) {
     sum = get(nowMicros) + amount;
   }
 }
