@@ -184,10 +184,12 @@ final class Leftovers {
   }
 
   private void forgetOldRetirements(int countMax) {
-    for (int i = 0;
-        i < countMax && directory.expiredAt(cut.timeMs()) instanceof Term.Retired old;
-        i++) {
-      state.remove(old);
+    for (int i = 0; i < countMax; i++) {
+      Term.Retired expired = directory.expiredAt(cut.timeMs());
+      if (expired == null) {
+        return;
+      }
+      state.remove(expired);
     }
   }
 

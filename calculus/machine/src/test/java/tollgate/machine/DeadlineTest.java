@@ -144,10 +144,11 @@ class DeadlineTest {
           publish work | contract work(@n: Nat) = { spin!(n) } |
           contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { delivered!() } } | %s
         }
-        """;
+        """
+            .formatted(UNTIL);
     for (int turns : List.of(50_000, 500_000_000)) {
       World alone = new World();
-      alone.deploy("host", source.formatted(UNTIL));
+      alone.deploy("host", source);
       alone.cut();
       alone.deploy("caller", "import work\nwork!(" + turns + ")");
       alone.cutAt(DEADLINE_MS - 1);

@@ -68,7 +68,8 @@ public final class Made {
       table.file(Part.MADE.at(PUBLIC, term.serial()), home, isAdded);
     }
     for (int i = 0; isPrivate && (isOpen || !isAdded) && i < term.ports().size(); i++) {
-      if (term.ports().get(i).anchor() instanceof Name anchor) {
+      Name anchor = term.ports().get(i).anchor();
+      if (anchor != null) {
         table.file(Part.MADE.at(keyOf(anchor), term.serial()), home, isAdded);
       }
     }

@@ -97,14 +97,14 @@ final class RecordWriter {
   }
 
   byte[] write(Shared value) {
-    switch (value) {
+    return switch (value) {
       case Rope runs -> {
         node(runs, true);
-        return record(RecordType.ROPE);
+        yield record(RecordType.ROPE);
       }
       case Code code -> {
         out.bytes(code.program().bytes());
-        return record(RecordType.CODE);
+        yield record(RecordType.CODE);
       }
       case Author author -> {
         out.nat(author.serial());
@@ -113,13 +113,13 @@ final class RecordWriter {
         out.list(author.labels(), (label, _) -> out.text(label));
         author.growth().write(out);
         optional(author.company());
-        return record(RecordType.AUTHOR);
+        yield record(RecordType.AUTHOR);
       }
       default -> {
         ChannelType.of(((Port.OpenShape) value).shape()).write(out);
-        return record(RecordType.SHAPE);
+        yield record(RecordType.SHAPE);
       }
-    }
+    };
   }
 
   private void write(Stored stored) {

@@ -67,24 +67,22 @@ final class Rules3Records {
   /** Takes in a record that is keyed by a serial, and returns that. */
   private long read(Frame record) {
     record.references().forEach(this::readShared);
-    switch (record.type()) {
+    return switch (record.type()) {
       case COUNTERS -> {
         counters = Counters.read(record.body(), true);
-        return 0;
+        yield 0;
       }
-      case LODGING, TURN -> {
-        return record.body().nat();
-      }
+      case LODGING, TURN -> record.body().nat();
       case RESERVATION -> {
         long serial = record.body().nat();
         reserved.put(serial, readerOf(record).reservedDeposit());
-        return serial;
+        yield serial;
       }
       default -> {
         terms.add(readerOf(record).term(record.type()));
-        return terms.getLast().serial();
+        yield terms.getLast().serial();
       }
-    }
+    };
   }
 
   /** If nothing of a retired deployment is stored, no one can ask by its serial. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,8 @@ class TableTest {
     return seen.digest();
   }
 
-  private static void step(Table table, TreeMap<TableKey, Long> model, Random random, double puts) {
+  private static void step(
+      Table table, NavigableMap<TableKey, Long> model, Random random, double puts) {
     TableKey key = Part.CHANNEL.at(random.nextInt(500), 0, random.nextLong(), 0);
     TableKey after = model.ceilingKey(key);
     TableKey before = model.floorKey(key);

@@ -36,6 +36,7 @@ public record Specimen(
     boolean isTimed) {
   static final int DEPLOYMENTS_MAX = 4096;
 
+  private static final int TRAITS = 9;
   private static final int BYTES = 60_000;
   private static final String CAUGHT_FAULT = "try { match i / 0 { _ => Nil } } else { Nil }";
   private static final String ADDRESS =
@@ -149,7 +150,8 @@ public record Specimen(
   /** A specimen that differs in a trait or two. */
   Specimen mutated(Random random) {
     Specimen other = SEEDS.get(random.nextInt(SEEDS.size()));
-    int traits = 1 << random.nextInt(9) | 1 << random.nextInt(9);
+    int traits = 1 << random.nextInt(TRAITS);
+    traits |= 1 << random.nextInt(TRAITS);
     boolean isMixed = random.nextBoolean() && term.contains(" ") && other.term.contains(" ");
     return new Specimen(
         has(traits, 0) ? (isMixed ? term + " | " + other.term : other.term) : term,
