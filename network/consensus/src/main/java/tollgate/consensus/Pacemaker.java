@@ -146,7 +146,9 @@ final class Pacemaker {
             || isInDebt
             || (!hasCut() && isLeaderAway())
             || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
-    if (!hasRunOut || context.microsSince(skippedMicros) < REPEAT_MICROS) {
+    // Cuts that were under way may still be notarized, and a skip must follow each at once.
+    boolean mayBeAlone = cutMicros > skippedMicros;
+    if (!hasRunOut || (mayBeAlone && context.microsSince(skippedMicros) < REPEAT_MICROS)) {
       return false;
     }
     skippedMicros = context.nowMicros();
@@ -202,7 +204,8 @@ final class Pacemaker {
       newestCutView = view;
       cutMicros = context.nowMicros();
       untilDueMicros = stretchForCuts(gapMicros);
-      debtMicros = Math.min(debtMicros, stretchForCuts(DEBT_MICROS_MAX));
+      // Its cuts can come through relays while our own link to it is down.
+      debtMicros = isLeaderAway() ? 0 : Math.min(debtMicros, stretchForCuts(DEBT_MICROS_MAX));
       rollCall.end();
     }
   }

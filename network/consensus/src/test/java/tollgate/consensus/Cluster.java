@@ -54,6 +54,7 @@ final class Cluster {
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   @Nullable BiPredicate<Integer, Message> isDropped;
   Predicate<Member> isDoor = _ -> true;
+  BiPredicate<Integer, Integer> seemsUnlinked = (_, _) -> false;
   long extraDelayMicros;
   long bytesSent;
   boolean seemAllLinked;
@@ -271,7 +272,8 @@ final class Cluster {
 
     @Override
     public boolean isLinked(int peer) {
-      return seemAllLinked || links.networkOf(index).isLinked(peer);
+      return seemAllLinked
+          || (links.networkOf(index).isLinked(peer) && !seemsUnlinked.test(index, peer));
     }
 
     void losePower() {

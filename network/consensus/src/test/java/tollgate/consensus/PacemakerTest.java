@@ -45,6 +45,16 @@ final class PacemakerTest {
     assertThat(skipVotes(cluster)).isEqualTo(skips);
   }
 
+  @Test
+  void aVoterWhoseOwnLinkToTheLeaderIsDownVotesOn() {
+    Cluster cluster = busy(40, 200);
+    int leader = cluster.leader().index;
+    long skips = skipVotes(cluster);
+    cluster.seemsUnlinked = (from, to) -> from == 39 && to == leader;
+    cluster.load(200, 2);
+    assertThat(skipVotes(cluster)).isEqualTo(skips);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
   void theTwoRegionsThatAreFarthestApartGiveUpTheirTermsAtLittleCost(int size) {
