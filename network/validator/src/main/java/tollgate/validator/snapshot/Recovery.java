@@ -2,6 +2,7 @@ package tollgate.validator.snapshot;
 
 import static java.lang.System.Logger.Level.INFO;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public final class Recovery {
 
   /** How many times to ask for a live snapshot, before one from a peer's disk will do. */
   private static final int ASKS_FOR_LIVE = 3;
+
+  /** How many times to ask, before a snapshot that only one peer offers is worth a try. */
+  private static final int ASKS_FOR_SHARED = 6;
 
   /** After this many failed fetches, a ledger is no longer dropped for a live snapshot. */
   private static final int FAILURES_MAX = 2;
@@ -76,6 +80,7 @@ public final class Recovery {
   private long lastFetchMicros;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
+  private @Nullable Scrubber scrubber;
   private @Nullable DamagedStateException damage;
 
   public Recovery(
@@ -122,8 +127,7 @@ public final class Recovery {
   public void onDamage(DamagedStateException found) {
     metrics.count(Count.DAMAGED_STATES);
     damage = found;
-    state = State.DAMAGED;
-    patient.dropLedger();
+    dropLedger(State.DAMAGED);
   }
 
   public void onPiece(int peer, Message.Piece piece) {
@@ -151,7 +155,7 @@ public final class Recovery {
   private void openNewest(boolean mayWaitForPeers) {
     Optional<Snapshot> newest = snapshots.saved().newest();
     if (newest.isPresent()) {
-      open(newest.get(), () -> {});
+      open(newest.get(), this::scrub);
       return;
     }
     patient.restartAt(Anchor.genesis(peers.committee()));
@@ -162,8 +166,17 @@ public final class Recovery {
     }
   }
 
+  private void scrub() {
+    scrubber = new Scrubber(host.loop(), snapshots.saved(), this::onDamage);
+    scrubber.step();
+  }
+
+  private boolean isHistoryGone() {
+    return goneAboveHeight == patient.finalHeight();
+  }
+
   private boolean isFarBehind() {
-    return goneAboveHeight == patient.finalHeight()
+    return isHistoryGone()
         || patient.networkHeight() > patient.finalHeight() + worthFetchingHeights();
   }
 
@@ -187,6 +200,19 @@ public final class Recovery {
       fetch(offered);
     } else if (hasWaited && state == State.UNDECIDED && patient.finalHeight() > 0) {
       buildGenesis();
+    } else if (asks > ASKS_FOR_SHARED && (state != State.RUNNING || isHistoryGone())) {
+      fetchFromAnyone();
+    }
+  }
+
+  /**
+   * A stalled network makes no new snapshot, and its peers may each hold a different one. All are
+   * certified, so a false offer costs only time, and the draw gives a liar only its share of that.
+   */
+  private void fetchFromAnyone() {
+    List<Long> heights = snapshots.newestOfEach(leastUsefulHeight());
+    if (!heights.isEmpty() && !patient.isWritingSnapshot()) {
+      fetch(heights.get(host.random().nextInt(heights.size())));
     }
   }
 
@@ -207,8 +233,7 @@ public final class Recovery {
     if (state != State.RUNNING) {
       return Math.max(1, wantedHeightMin);
     }
-    boolean isGone = goneAboveHeight == patient.finalHeight();
-    return patient.finalHeight() + (isGone ? 1 : worthFetchingHeights());
+    return patient.finalHeight() + (isHistoryGone() ? 1 : worthFetchingHeights());
   }
 
   private void fetch(long height) {
@@ -241,13 +266,20 @@ public final class Recovery {
           .saved()
           .newest()
           .filter(own -> own.height() >= wantedHeightMin)
-          .ifPresent(own -> open(own, () -> {}));
+          .ifPresent(own -> open(own, this::scrub));
     }
   }
 
   /** The old ledger goes first, since a log has one writer. */
   private void want() {
-    state = State.WANTING_SNAPSHOT;
+    dropLedger(State.WANTING_SNAPSHOT);
+  }
+
+  private void dropLedger(State next) {
+    state = next;
+    if (scrubber != null) {
+      scrubber.stop();
+    }
     patient.dropLedger();
   }
 

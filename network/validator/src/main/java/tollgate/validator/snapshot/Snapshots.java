@@ -134,6 +134,14 @@ public final class Snapshots {
         .orElse(0L);
   }
 
+  /** The newest snapshot on each linked peer's disk, by its own word, if it is high enough. */
+  List<Long> newestOfEach(long heightMin) {
+    return peers.linked().stream()
+        .flatMap(peer -> offers.get(peer).stream().max(Long::compare).stream())
+        .filter(height -> height >= heightMin)
+        .toList();
+  }
+
   /** What peers hold in memory is soon gone. */
   void forgetLiveOffers() {
     Arrays.fill(liveOffers, 0);

@@ -60,6 +60,45 @@ class StateOnDiskTest {
   }
 
   @Test
+  void damageThatNoCutReadsIsFoundAfterAStart() {
+    Rig rig = new Rig(10, 4, Rig.SETTINGS, LARGE);
+    rig.payFor(1);
+    rig.world.runFor(10 * SECOND);
+    rig.kill(1);
+    MemoryDisk disk = rig.member(1).disk();
+    for (String name : rig.files(1, "state-")) {
+      disk.corrupt(name, (int) disk.open(name).size() / 2);
+    }
+    rig.start(1);
+    rig.world.runFor(10 * SECOND);
+
+    assertThat(rig.count(1, Count.DAMAGED_STATES)).isPositive();
+    rig.assertHasAllSaved(1);
+  }
+
+  /** No two peers offer the same height, and the state is lost while one of them is down. */
+  @Test
+  void aStalledNetworkRecoversFromASnapshotThatOnlyOnePeerOffers() {
+    Rig rig = new Rig(11, 4, UNCACHED);
+    rig.payFor(30);
+    offerOnly(rig, 1, 9_998);
+    offerOnly(rig, 3, 9_999);
+    rig.payFor(6);
+    rig.kill(3);
+    rig.payFor(1);
+    rig.world.runFor(2 * SECOND);
+    MemoryDisk disk = rig.member(0).disk();
+    for (String name : rig.files(0, "state-")) {
+      disk.open(name).truncate(0);
+    }
+    rig.payFor(30);
+
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isPositive();
+    rig.deploy(0, rig.payment());
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
   void aValidatorWhoseLogIsGoneButNotItsSnapshotsComesBack() {
     Rig rig = new Rig(6, 4, UNCACHED);
     rig.payFor(14);
@@ -102,6 +141,11 @@ class StateOnDiskTest {
 
     assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
     assertThat(rig.count(0, Count.DRIFTS)).isZero();
+  }
+
+  private static void offerOnly(Rig rig, int member, long height) {
+    Message offers = new Message.Offers(List.of(height), 0, false);
+    rig.lie(member, said -> said instanceof Message.Offers ? offers : said);
   }
 
   private static Rig awayForLong(long seed) {

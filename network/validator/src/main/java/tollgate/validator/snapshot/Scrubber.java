@@ -1,0 +1,81 @@
+package tollgate.validator.snapshot;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tollgate.host.Loop;
+import tollgate.state.LedgerView;
+import tollgate.state.store.DamagedStateException;
+
+/**
+ * Reads once through the state that a start found on the disk. Cuts read only what they touch, so
+ * damage could otherwise lie hidden until others were out, and take one validator too many.
+ */
+final class Scrubber {
+  /** It takes a tenth of the bulk worker's time, and so of a cold disk's. */
+  private static final int REST_PER_WORK = 9;
+
+  private static final long REST_MICROS_MIN = 10_000;
+
+  private final Loop loop;
+  private final SavedSnapshots saved;
+  private final Consumer<DamagedStateException> onDamage;
+  private boolean isStopped;
+
+  // Only the bulk worker uses these.
+  private @Nullable LedgerView view;
+  private int nextChunk;
+
+  Scrubber(Loop loop, SavedSnapshots saved, Consumer<DamagedStateException> onDamage) {
+    this.loop = loop;
+    this.saved = saved;
+    this.onDamage = onDamage;
+  }
+
+  /** Each step takes the newest snapshot, which shares all that is unchanged with the first. */
+  void step() {
+    Snapshot snapshot = saved.newest().orElse(null);
+    if (isStopped || snapshot == null) {
+      return;
+    }
+    long begunMicros = loop.nowMicros();
+    loop.<Runnable>work(
+        Loop.Worker.BULK,
+        () -> {
+          try {
+            return readNextChunk(snapshot) ? () -> restAndStep(begunMicros) : () -> {};
+          } catch (DamagedStateException damage) {
+            return () -> report(snapshot, damage);
+          }
+        },
+        Runnable::run);
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Returns whether there are more. */
+  private boolean readNextChunk(Snapshot snapshot) {
+    if (view == null || view.checkpoint().height() != snapshot.height()) {
+      view = snapshot.source(saved.storage().log()).view();
+    }
+    if (nextChunk < view.chunkCount()) {
+      view.chunk(nextChunk++);
+    }
+    return nextChunk < view.chunkCount();
+  }
+
+  private void restAndStep(long begunMicros) {
+    long restMicros = REST_PER_WORK * (loop.nowMicros() - begunMicros);
+    loop.after(Math.max(REST_MICROS_MIN, restMicros), this::step);
+  }
+
+  private void report(Snapshot snapshot, DamagedStateException damage) {
+    if (saved.at(snapshot.height()).isEmpty()) {
+      // It was pruned, and its part of the log with it.
+      step();
+    } else if (!isStopped) {
+      onDamage.accept(damage);
+    }
+  }
+}
