@@ -67,6 +67,10 @@ public final class Client implements AutoCloseable {
     return network;
   }
 
+  public Options options() {
+    return dispatch.options();
+  }
+
   public ValidatorApi validator(int index) {
     return validators.get(index);
   }

@@ -14,6 +14,7 @@ import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
@@ -67,8 +68,15 @@ final class Delivery implements Dispatch.Job {
         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
   }
 
-  Hash id() {
-    return id;
+  ReceiptForm form() {
+    return dispatch.options().form();
+  }
+
+  /** Whether a true receipt is the one that ends this delivery. Any thread may ask. */
+  boolean isAnsweredBy(CertifiedReceipt proof) {
+    return proof.receipt().id().equals(id)
+        && proof.receipt().status().isFinal()
+        && proof.suits(form(), deployment.window());
   }
 
   void start() {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import tollgate.client.http.Transport;
+import tollgate.protocol.ReceiptForm;
 
 /**
  * How long a client waits for what, and whom it uses.
@@ -17,6 +18,7 @@ import tollgate.client.http.Transport;
  * @param authorities a PEM file of the certificate authorities to trust, in place of the system's
  * @param only the indexes of the validators that may be used; all if it is empty
  * @param idleMs how long an idle connection is kept for the next request, up to a minute
+ * @param form of the proof that ends a submission. Every read takes only the full form
  */
 public record Options(
     long silenceMs,
@@ -25,38 +27,57 @@ public record Options(
     int rebuffsMax,
     Optional<Path> authorities,
     List<Integer> only,
-    long idleMs) {
+    long idleMs,
+    ReceiptForm form) {
+  /**
+   * The short form is off. It saves the wait for the farthest votes, some 65 ms of wire time for
+   * the farthest region if the leader is well placed. But it guards less against a bug that splits
+   * validators, and has yet to show that gain on 300 real ones. Turn it on where the wait matters
+   * more than that guard: see journal/short-receipts.md.
+   */
   public static final Options DEFAULT =
       new Options(
-          700, 1200, 30_000, Integer.MAX_VALUE, Optional.empty(), List.of(), Transport.IDLE_MS_MAX);
+          700,
+          1200,
+          30_000,
+          Integer.MAX_VALUE,
+          Optional.empty(),
+          List.of(),
+          Transport.IDLE_MS_MAX,
+          ReceiptForm.FULL);
 
   public Options withSilenceMs(long value) {
-    return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs);
+    return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form);
   }
 
   public Options withHedgeMs(long value) {
-    return new Options(silenceMs, value, patienceMs, rebuffsMax, authorities, only, idleMs);
+    return new Options(silenceMs, value, patienceMs, rebuffsMax, authorities, only, idleMs, form);
   }
 
   public Options withPatienceMs(long value) {
-    return new Options(silenceMs, hedgeMs, value, rebuffsMax, authorities, only, idleMs);
+    return new Options(silenceMs, hedgeMs, value, rebuffsMax, authorities, only, idleMs, form);
   }
 
   public Options withRebuffsMax(int value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, value, authorities, only, idleMs);
+    return new Options(silenceMs, hedgeMs, patienceMs, value, authorities, only, idleMs, form);
   }
 
   public Options withAuthorities(Path value) {
     return new Options(
-        silenceMs, hedgeMs, patienceMs, rebuffsMax, Optional.of(value), only, idleMs);
+        silenceMs, hedgeMs, patienceMs, rebuffsMax, Optional.of(value), only, idleMs, form);
   }
 
   public Options withOnly(List<Integer> value) {
     return new Options(
-        silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, List.copyOf(value), idleMs);
+        silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, List.copyOf(value), idleMs, form);
   }
 
   public Options withIdleMs(long value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, value);
+    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, value, form);
+  }
+
+  public Options withForm(ReceiptForm value) {
+    return new Options(
+        silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, value);
   }
 }

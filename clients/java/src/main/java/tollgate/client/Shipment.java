@@ -10,6 +10,7 @@ import tollgate.client.http.Listener;
 import tollgate.client.http.Response;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
@@ -41,7 +42,9 @@ final class Shipment implements Listener {
 
   void sendTo(Endpoint endpoint) {
     List<byte[]> deployments = attempts.stream().map(each -> each.bytes().array()).toList();
-    endpoint.send(Call.post(TARGET, Batch.encodeRequest(deployments)), TIMEOUT_MS, this);
+    boolean isShort = attempts.getFirst().delivery().form() == ReceiptForm.SHORT;
+    String target = isShort ? TARGET + "&form=short" : TARGET;
+    endpoint.send(Call.post(target, Batch.encodeRequest(deployments)), TIMEOUT_MS, this);
   }
 
   @Override
@@ -91,10 +94,8 @@ final class Shipment implements Listener {
 
   private Answer verify(Answer.Certified claim) {
     CertifiedReceipt proof =
-        hasLied ? null : threads.verifier().verified(claim.receipt()).orElse(null);
-    if (proof == null
-        || !proof.receipt().id().equals(attempts.get(claim.index()).delivery().id())
-        || !proof.receipt().status().isFinal()) {
+        hasLied ? null : threads.verifier().verifiedInEitherForm(claim.receipt()).orElse(null);
+    if (proof == null || !attempts.get(claim.index()).delivery().isAnsweredBy(proof)) {
       hasLied = true;
       return new Answer.Rejected(claim.index(), FALSE_RECEIPT);
     }

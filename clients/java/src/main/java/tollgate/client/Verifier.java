@@ -9,8 +9,9 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Finality;
 
-/** Checks certificates against a committee, once for each checkpoint. Any thread may use it. */
+/** Checks certificates against a committee, once for each ballot. Any thread may use it. */
 final class Verifier {
   private static final int REMEMBERED_MAX = 4096;
 
@@ -28,18 +29,28 @@ final class Verifier {
    * earlier answer's, so that it also holds for someone who has seen no other.
    */
   Optional<CertifiedCheckpoint> verified(CertifiedCheckpoint claim) {
-    return Optional.of(claim)
-        .filter(linked -> linked.isValid(_ -> true))
-        .map(linked -> trusted(linked.votes()))
-        .map(votes -> new CertifiedCheckpoint(claim.chain(), votes));
+    return verified(claim, committee().quorum());
   }
 
+  /** The receipt, if it is true and in the full form. */
   Optional<CertifiedReceipt> verified(CertifiedReceipt claim) {
-    return Optional.of(claim)
-        .filter(included -> included.isValid(_ -> true))
-        .map(included -> trusted(included.certified().votes()))
-        .map(votes -> new CertifiedCheckpoint(claim.certified().chain(), votes))
-        .map(certified -> new CertifiedReceipt(claim.receipt(), claim.path(), certified));
+    return claim.finality() == null ? verifiedInEitherForm(claim) : Optional.empty();
+  }
+
+  Optional<CertifiedReceipt> verifiedInEitherForm(CertifiedReceipt claim) {
+    if (!claim.isValid(_ -> true, _ -> true)) {
+      return Optional.empty();
+    }
+    Finality finality = claim.finality();
+    if (finality == null) {
+      return verified(claim.certified()).map(certified -> with(claim, certified, null));
+    }
+    return trusted(finality.votes(), committee().quorum())
+        .map(votes -> new Finality(finality.cut(), votes))
+        .flatMap(
+            finalized ->
+                verified(claim.certified(), committee().overlap())
+                    .map(certified -> with(claim, certified, finalized)));
   }
 
   synchronized Committee committee() {
@@ -49,15 +60,27 @@ final class Verifier {
     return committee;
   }
 
-  private synchronized @Nullable Votes trusted(Votes claim) {
+  private static CertifiedReceipt with(
+      CertifiedReceipt claim, CertifiedCheckpoint certified, @Nullable Finality finality) {
+    return new CertifiedReceipt(claim.receipt(), claim.path(), certified, finality);
+  }
+
+  private Optional<CertifiedCheckpoint> verified(CertifiedCheckpoint claim, int votersMin) {
+    return Optional.of(claim)
+        .filter(linked -> linked.isValid(_ -> true))
+        .flatMap(linked -> trusted(linked.votes(), votersMin))
+        .map(votes -> new CertifiedCheckpoint(claim.chain(), votes));
+  }
+
+  private synchronized Optional<Votes> trusted(Votes claim, int votersMin) {
     Votes known = verified.get(claim.ballot().digest());
-    if (known != null && known.ballot().equals(claim.ballot())) {
-      return known;
+    if (known != null && known.ballot().equals(claim.ballot()) && known.count() >= votersMin) {
+      return Optional.of(known);
     }
-    if (committee().certify(claim).isEmpty()) {
-      return null;
+    if (claim.count() < votersMin || !committee().verifies(claim)) {
+      return Optional.empty();
     }
     verified.put(claim.ballot().digest(), claim);
-    return claim;
+    return Optional.of(claim);
   }
 }

@@ -16,7 +16,9 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
@@ -27,9 +29,11 @@ import tollgate.protocol.Charge;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Finality;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
+import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
 import tollgate.schema.Answer;
 import tollgate.schema.Batch;
@@ -149,26 +153,52 @@ final class MockNetwork implements AutoCloseable {
         receipt, tree.path(0), certify(receipt.height(), 1, receipt.id(), tree.root(), voters));
   }
 
+  /** In the short form, from a cut of this time. */
+  CertifiedReceipt shortReceipt(Hash id, long timeMs, int signers, int finalizers) {
+    Refusal why = new Refusal.QueueFull(id);
+    Receipt refused =
+        new Receipt(
+            id,
+            Receipt.Status.REFUSED,
+            1,
+            timeMs,
+            id,
+            5,
+            0,
+            Charge.NONE,
+            Movements.NONE,
+            Effects.NONE,
+            why);
+    CertifiedReceipt full = certify(refused, quorum());
+    byte[] cut = new Encoder().u8(1).nat(9).nat(8).hash(id).nat(1).nat(timeMs).toArray();
+    Hash root = full.certified().checkpoint().receiptsRoot();
+    Ballot finalize = new Ballot(Ballot.Kind.FINALIZE, 9, Hash.of(cut));
+    return new CertifiedReceipt(
+        full.receipt(),
+        full.path(),
+        certify(1, Hash.of(cut), timeMs, id, root, signers),
+        new Finality(Bytes.wrap(cut), votes(finalize, finalizers)));
+  }
+
   CertifiedCheckpoint certify(long height, long timeMs, Hash state, Hash receipts, int voters) {
+    return certify(height, Hash.ZERO, timeMs, state, receipts, voters);
+  }
+
+  private CertifiedCheckpoint certify(
+      long height, Hash cut, long timeMs, Hash state, Hash receipts, int voters) {
     Checkpoint checkpoint =
         new Checkpoint(
-            height,
-            Hash.ZERO,
-            Hash.ZERO,
-            timeMs,
-            state,
-            receipts,
-            1,
-            Hash.ZERO,
-            new Supply(0, 0, 0, 0));
-    Hash statement = checkpoint.ballot().statement(file.domain());
+            height, Hash.ZERO, cut, timeMs, state, receipts, 1, Hash.ZERO, new Supply(0, 0, 0, 0));
+    return new CertifiedCheckpoint(List.of(checkpoint), votes(checkpoint.ballot(), voters));
+  }
+
+  private Votes votes(Ballot ballot, int voters) {
+    Hash statement = ballot.statement(file.domain());
     List<Bytes> votes =
         IntStream.range(0, voters).mapToObj(i -> keys.get(i).vote(statement)).toList();
     BitSet signers = new BitSet();
     signers.set(0, voters);
-    return new CertifiedCheckpoint(
-        List.of(checkpoint),
-        new Votes(checkpoint.ballot(), signers, committee.scheme().add(votes).orElseThrow()));
+    return new Votes(ballot, signers, committee.scheme().add(votes).orElseThrow());
   }
 
   @Override

@@ -27,6 +27,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Answer;
 import tollgate.schema.ErrorCode;
 
@@ -117,6 +118,38 @@ class SubmitTest {
               return new CertifiedReceipt(forged, real.path(), real.certified());
             });
     assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(3, 4);
+  }
+
+  @Test
+  void aShortReceiptNeedsItsSignersItsFinalizationAndACutInsideTheWindow() {
+    reopen(PATIENT.withForm(ReceiptForm.SHORT).withPatienceMs(30_000));
+    Deployment deployment = deployment();
+    long fromMs = deployment.window().fromMs();
+    network.get(0).onSubmit = gives(each -> network.shortReceipt(each.id(), fromMs + 1, 1, 3));
+    network.get(1).onSubmit = gives(each -> network.shortReceipt(each.id(), fromMs + 2, 2, 2));
+    network.get(2).onSubmit = gives(each -> network.shortReceipt(each.id(), fromMs - 1, 2, 3));
+    network.get(3).onSubmit = gives(each -> network.shortReceipt(each.id(), fromMs, 2, 3));
+
+    Result result = client.submit(deployment, IN_ORDER).join();
+    assertThat(result.validator()).isEqualTo(3);
+    assertThat(receiptOf(result).form()).isEqualTo(ReceiptForm.SHORT);
+    assertThat(receiptOf(result).isValid(network.file.newCommittee())).isTrue();
+  }
+
+  @Test
+  void aShortReceiptIsNotTakenUnasked() {
+    network.get(0).onSubmit =
+        gives(each -> network.shortReceipt(each.id(), each.window().fromMs(), 2, 3));
+    assertThat(receiptOf(submit()).form()).isEqualTo(ReceiptForm.FULL);
+  }
+
+  @Test
+  void votesThatSufficedForAShortReceiptNeverPassForAQuorum() {
+    Verifier verifier = new Verifier(network.file::newCommittee);
+    CertifiedReceipt proof = network.shortReceipt(Hash.ofText("id"), 5, 2, 3);
+    assertThat(verifier.verifiedInEitherForm(proof)).contains(proof);
+    assertThat(verifier.verified(proof)).isEmpty();
+    assertThat(verifier.verified(proof.certified())).isEmpty();
   }
 
   @Test

@@ -77,6 +77,14 @@ public final class Committee {
     return size() - quorum();
   }
 
+  /**
+   * The fewest members that two quorums share, and so the fewest liars that could fork history: 102
+   * of 300. It always exceeds {@link #faultsMax}.
+   */
+  public int overlap() {
+    return 2 * quorum() - size();
+  }
+
   public OptionalInt indexOf(PublicKey identity) {
     Integer index = indexes.get(identity);
     return index == null ? OptionalInt.empty() : OptionalInt.of(index);
@@ -86,6 +94,11 @@ public final class Committee {
   public boolean verifies(Votes votes) {
     return votes.voters().length() <= size()
         && scheme.isVotedBy(votes.voters(), votes.ballot().statement(domain), votes.signature());
+  }
+
+  /** Whether the votes verify, and are at least the {@link #overlap} that a short receipt needs. */
+  public boolean certifiesShort(Votes votes) {
+    return votes.count() >= overlap() && verifies(votes);
   }
 
   /** The votes as a certificate, if they verify and make a quorum. */

@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.crypto.Ballot.Kind.FINALIZE;
 import static tollgate.protocol.DevelopmentPurses.key;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -18,6 +19,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.Member;
@@ -35,6 +37,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Finality;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
@@ -44,6 +47,7 @@ import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Supply;
 import tollgate.protocol.Surcharge;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
@@ -84,6 +88,7 @@ class VectorsTest {
     addProofs();
     addSnapshot();
     addSecondVersionReceipts();
+    addShortReceipts();
     String text = json.writerWithDefaultPrettyPrinter().writeValueAsString(vectors) + "\n";
     Files.writeString(Path.of("target", "ledger.json"), text);
     Path committed = Path.of(System.getProperty("tollgate.root"), "vectors", "ledger.json");
@@ -237,6 +242,53 @@ class VectorsTest {
     }
   }
 
+  private void addShortReceipts() {
+    Bytes cut = cut(1, TIME_MS);
+    addShort("two of four, and the finalization", true, 0, 2, cut, finality(cut, FINALIZE, 3));
+    addShort("a refusal", true, 1, 2, cut, finality(cut, FINALIZE, 3));
+    addShort("one signer", false, 0, 1, cut, finality(cut, FINALIZE, 3));
+    addShort("finalized by two", false, 0, 2, cut, finality(cut, FINALIZE, 2));
+    addShort("only notarized", false, 0, 2, cut, finality(cut, Ballot.Kind.NOTARIZE, 3));
+    addShort("expired", false, 3, 2, cut, finality(cut, FINALIZE, 3));
+    Bytes old = cut(1, TIME_MS - 60_000);
+    addShort("another cut's finalization", false, 0, 2, cut, finality(old, FINALIZE, 3));
+    addShort("an old cut under a new time", false, 0, 2, old, finality(old, FINALIZE, 3));
+    Finality swapped = new Finality(cut, finality(old, FINALIZE, 3).votes());
+    addShort("an old cut's votes beside a new cut", false, 0, 2, old, swapped);
+    Bytes higher = cut(2, TIME_MS);
+    addShort("a cut of another height", false, 0, 2, higher, finality(higher, FINALIZE, 3));
+  }
+
+  private void addShort(
+      String what, boolean isValid, int index, int signers, Bytes cut, Finality finality) {
+    ReceiptTree tree = ReceiptTree.of(Hash.ZERO, receipts());
+    Supply supply = new Supply(1, 1, 0, 0);
+    Hash cutHash = Hash.of(cut.array());
+    Checkpoint checkpoint =
+        new Checkpoint(1, Hash.ZERO, cutHash, TIME_MS, PROGRAM, tree.root(), 7, Hash.ZERO, supply);
+    CertifiedReceipt proof =
+        new CertifiedReceipt(
+            receipts().get(index), tree.path(index), certified(signers, checkpoint), finality);
+    assertThat(Decoder.whole(proof.encode(new Encoder()).toArray(), CertifiedReceipt::decode))
+        .isEqualTo(proof);
+    assertThat(proof.isValid(committee)).as(what).isEqualTo(isValid);
+    row("shortReceipts")
+        .put("what", what)
+        .put("timeMs", TIME_MS)
+        .put("valid", isValid)
+        .put("bytes", hex(proof::encode));
+  }
+
+  /** An empty cut of view 9, whose parent is in view 8. */
+  private static Bytes cut(long height, long timeMs) {
+    Encoder head = new Encoder().u8(1).nat(9).nat(8).hash(Hash.ofText("parent"));
+    return Bytes.wrap(head.nat(height).nat(timeMs).nat(0).hash(Hash.ZERO).nat(0).toArray());
+  }
+
+  private Finality finality(Bytes cut, Ballot.Kind kind, int voterCount) {
+    return new Finality(cut, votes(new Ballot(kind, 9, Hash.of(cut.array())), voterCount));
+  }
+
   private void addSnapshot() {
     Store store = new Store();
     store.move(PURSES.getFirst().address(), 0, 1000);
@@ -303,15 +355,18 @@ class VectorsTest {
   }
 
   private CertifiedCheckpoint certified(int voterCount, Checkpoint... chain) {
-    var ballot = chain[chain.length - 1].ballot();
+    return new CertifiedCheckpoint(
+        List.of(chain), votes(chain[chain.length - 1].ballot(), voterCount));
+  }
+
+  private Votes votes(Ballot ballot, int voterCount) {
     List<Bytes> votes =
         validators.stream()
             .limit(voterCount)
             .map(key -> key.vote(ballot.statement(NETWORK)))
             .toList();
     BitSet voters = BitSet.valueOf(new long[] {(1L << voterCount) - 1});
-    return new CertifiedCheckpoint(
-        List.of(chain), new Votes(ballot, voters, committee.scheme().add(votes).orElseThrow()));
+    return new Votes(ballot, voters, committee.scheme().add(votes).orElseThrow());
   }
 
   private ObjectNode row(String list) {

@@ -12,6 +12,7 @@ import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
@@ -65,7 +66,7 @@ final class ReceiptRoutes {
           exchange.setTimer(waitMs, () -> find(id, exchange, reply));
           Consumer<CertifiedReceipt> onFinal =
               proof -> runs.reply(proof, List.of(), request, exchange);
-          exchange.onFinish(validator.await(id, exchange.guard(onFinal))::cancel);
+          exchange.onFinish(validator.await(id, ReceiptForm.FULL, exchange.guard(onFinal))::cancel);
         });
   }
 

@@ -6,6 +6,8 @@ import java.util.function.UnaryOperator;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
@@ -24,6 +26,10 @@ final class Replies {
 
   static long waitMs(Request request) {
     return request.number("waitMs", 0, WAIT_MS_MAX);
+  }
+
+  static ReceiptForm form(Request request) {
+    return request.find("form", Replies::parseForm).orElse(ReceiptForm.FULL);
   }
 
   /** A binary body, or the same bytes from a field of a JSON one. */
@@ -84,6 +90,14 @@ final class Replies {
         Problem.GAP,
         "this validator lacks heights %1$d to %2$d. Older ones go on from cursor %1$d.0, and newer ones from %2$d"
             .formatted(gap.fromHeight(), gap.toHeight()));
+  }
+
+  private static ReceiptForm parseForm(String text) {
+    return switch (text) {
+      case "full" -> ReceiptForm.FULL;
+      case "short" -> ReceiptForm.SHORT;
+      default -> throw new MalformedException("it must be full or short");
+    };
   }
 
   private static String mediaTypeFor(Request request) {

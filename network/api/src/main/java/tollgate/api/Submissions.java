@@ -11,6 +11,7 @@ import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.codec.Hash;
 import tollgate.protocol.Invalid;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Answer;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
@@ -52,7 +53,9 @@ final class Submissions {
   void start(
       Request request, Exchange exchange, List<byte[]> deployments, Consumer<Progress> report) {
     long waitMs = Replies.waitMs(request);
-    Shipment shipment = new Shipment(exchange, deployments.size(), waitMs, exchange.guard(report));
+    ReceiptForm form = Replies.form(request);
+    Shipment shipment =
+        new Shipment(exchange, deployments.size(), waitMs, form, exchange.guard(report));
     exchange.onFinish(shipment::stopWaiting);
     for (int i = 0; i < deployments.size(); i++) {
       int index = i;
@@ -68,6 +71,7 @@ final class Submissions {
   private final class Shipment {
     private final Exchange exchange;
     private final long waitMs;
+    private final ReceiptForm form;
     private final Consumer<Progress> report;
     private final List<Answer> latest;
     private final List<Hash> ids;
@@ -77,9 +81,11 @@ final class Submissions {
     private int awaited;
     private boolean isReportDue;
 
-    Shipment(Exchange exchange, int size, long waitMs, Consumer<Progress> report) {
+    Shipment(
+        Exchange exchange, int size, long waitMs, ReceiptForm form, Consumer<Progress> report) {
       this.exchange = exchange;
       this.waitMs = waitMs;
+      this.form = form;
       this.report = report;
       this.latest = new ArrayList<>(Collections.nCopies(size, new Answer.Pending(0)));
       this.ids = new ArrayList<>(Collections.nCopies(size, Hash.ZERO));
@@ -130,7 +136,8 @@ final class Submissions {
         waiters++;
         awaited++;
         subscriptions.put(
-            index, validator.await(id, proof -> onAwaited(new Answer.Certified(index, proof))));
+            index,
+            validator.await(id, form, proof -> onAwaited(new Answer.Certified(index, proof))));
       }
     }
 

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
 import tollgate.validator.Receipts;
@@ -101,10 +102,10 @@ final class ValidatorProxy {
   }
 
   /** See {@link Receipts#await}. */
-  Subscription await(Hash id, Consumer<CertifiedReceipt> waiter) {
+  Subscription await(Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter) {
     Wait wait = new Wait(waiter);
     validatorLoop.execute(
-        () -> wait.subscription = validator.receipts().await(id, onApiLoop(wait::deliver)));
+        () -> wait.subscription = validator.receipts().await(id, form, onApiLoop(wait::deliver)));
     return wait;
   }
 

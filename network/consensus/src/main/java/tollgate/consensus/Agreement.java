@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message.Appeal;
@@ -42,7 +43,8 @@ final class Agreement {
       VoteLog voteLog,
       Recovery recovery,
       Vigil vigil,
-      Consumer<Certificate> onCertified) {
+      Consumer<Certificate> onCertified,
+      Runnable onShortSum) {
     this.context = context;
     this.order = order;
     this.certificates = order.certificates();
@@ -51,7 +53,7 @@ final class Agreement {
     this.recovery = recovery;
     this.vigil = vigil;
     this.onCertified = onCertified;
-    relay = new Relay(context, certificates, lanes.rosters(), this::onCertificate);
+    relay = new Relay(context, certificates, lanes.rosters(), this::onCertificate, onShortSum);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
     voter = new Voter(context, order, voteLog, ownVotes, vigil.record());
     pacemaker = new Pacemaker(context, order);
@@ -134,6 +136,8 @@ final class Agreement {
     } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
       vigil.sightings().onVote(sender, votes);
       relay.onVotes(sender, votes);
+    } else if (ShortSums.isShort(votes, context.committee())) {
+      vigil.onClaim(sender, votes);
     }
   }
 
@@ -173,6 +177,10 @@ final class Agreement {
     if (recovery.mayVote() && certificates.isOpen(ballot)) {
       ownVotes.send(ownVotes.sign(ballot));
     }
+  }
+
+  Optional<Votes> shortCertificate(Ballot checkpoint) {
+    return relay.shortCertificate(checkpoint);
   }
 
   void onFinalCut(long height) {

@@ -23,6 +23,12 @@ public interface Application {
   /** A checkpoint certified above all before it. It may be ahead of execution, and skip heights. */
   void onCheckpoint(Certificate certificate);
 
+  /** A cut is finalized above all before it. It may be ahead of {@link #onFinal}, and skip cuts. */
+  default void onFinalization(Certificate certificate) {}
+
+  /** {@link Consensus#shortCertificate} may have something new. */
+  default void onShortSum() {}
+
   /** A peer shows a checkpoint that is no news, unless it is another history's. Unverified. */
   default void onOldCheckpoint(int peer, Votes claimed) {}
 

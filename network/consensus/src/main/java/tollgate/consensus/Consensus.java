@@ -1,11 +1,14 @@
 package tollgate.consensus;
 
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signer;
+import tollgate.crypto.Votes;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 
@@ -116,6 +119,14 @@ public final class Consensus {
   /** Votes for the result of a height. It does nothing if that is certified or we may not vote. */
   public void signCheckpoint(long height, Hash digest) {
     started().signCheckpoint(height, digest);
+  }
+
+  /**
+   * Verified votes for a checkpoint that is not yet certified, from at least {@link
+   * Committee#overlap} validators. They are verified only when this asks, and once.
+   */
+  public Optional<Votes> shortCertificate(Ballot checkpoint) {
+    return started().shortCertificate(checkpoint);
   }
 
   /**

@@ -79,6 +79,11 @@ public final class Cut {
         .bytes(content.present.toByteArray());
   }
 
+  /** What {@link #hash} is the hash of. Clients read its head: see {@code protocol.Finality}. */
+  public byte[] toBytes() {
+    return encode(new Encoder(256)).toArray();
+  }
+
   public Content content() {
     return content;
   }

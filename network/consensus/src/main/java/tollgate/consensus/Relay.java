@@ -45,6 +45,7 @@ final class Relay {
 
   private final class Count {
     final Tally tally;
+    final ShortSums shortSums;
     final BitSet senders = new BitSet();
     int sharedVoters;
     long waitMicros = Long.MAX_VALUE;
@@ -52,6 +53,7 @@ final class Relay {
 
     Count(Ballot ballot) {
       tally = new Tally(context, ballot, this::onLie);
+      shortSums = new ShortSums(context, tally, Relay.this::beCareful);
     }
 
     /** What we have passed on may have been false, so it all goes again. */
@@ -66,24 +68,31 @@ final class Relay {
   private final Certificates certificates;
   private final Rosters rosters;
   private final Consumer<Certificate> onFormed;
+  private final Runnable onShortSum;
   private final NavigableMap<Slot, Map<Hash, Count>> counts = new TreeMap<>(BY_KIND_AND_NUMBER);
   private final int[][] ballotsByKindAndSender;
   private long liedMicros = Peers.LONG_AGO;
 
   Relay(
-      Context context, Certificates certificates, Rosters rosters, Consumer<Certificate> onFormed) {
+      Context context,
+      Certificates certificates,
+      Rosters rosters,
+      Consumer<Certificate> onFormed,
+      Runnable onShortSum) {
     this.context = context;
     this.certificates = certificates;
     this.rosters = rosters;
     this.onFormed = onFormed;
+    this.onShortSum = onShortSum;
     ballotsByKindAndSender = new int[Ballot.Kind.values().length][context.committee().size()];
   }
 
-  /** Takes a single vote or a group's sum, for a ballot that is open and near. */
+  /** Takes a single vote, a group's sum or a short sum, for a ballot that is open and near. */
   void onVotes(int sender, Votes votes) {
     Ballot ballot = votes.ballot();
     BitSet inGroup = context.groups().within(context.groups().of(sender), votes.voters());
-    if (inGroup.isEmpty() || !inGroup.equals(votes.voters())) {
+    boolean isOfGroup = !inGroup.isEmpty() && inGroup.equals(votes.voters());
+    if (!isOfGroup && !ShortSums.isShort(votes, context.committee())) {
       context.peers().blame(sender, "votes from outside its group");
       return;
     }
@@ -91,12 +100,45 @@ final class Relay {
     if (count == null) {
       return;
     }
-    count.tally.add(sender, votes);
-    if (count.isHandedOn) {
+    if (!isOfGroup) {
+      count.shortSums.add(sender, votes);
+      onShortSum.run();
       return;
     }
-    int place = isCareful() ? -1 : placeFor(ballot);
-    Optional<Votes> draft = place < 0 ? Optional.empty() : count.tally.certificateDraft();
+    count.tally.add(sender, votes);
+    if (!count.isHandedOn) {
+      advance(count);
+      offerShortSum(count);
+    }
+  }
+
+  /** See {@link Consensus#shortCertificate}. */
+  Optional<Votes> shortCertificate(Ballot checkpoint) {
+    Roster roster = rosterOf(checkpoint);
+    int[] relays = roster == null ? new int[0] : roster.onDuty(context.ownGroup(), Duty.CHECKPOINT);
+    return Optional.ofNullable(find(checkpoint))
+        .flatMap(count -> count.shortSums.certificate(relays));
+  }
+
+  /** Release 0.3.0 would ignore us for a sum over several groups. */
+  private void offerShortSum(Count count) {
+    Ballot ballot = count.tally.ballot();
+    if (!count.isHandedOn
+        && count.shortSums.isWithinReach()
+        && context.peers().areAllUpgraded()
+        && certificates.isOpen(ballot)) {
+      int place = placeFor(ballot);
+      if (place >= 0) {
+        count.shortSums.handOn(place, isCareful());
+      }
+      onShortSum.run();
+    }
+  }
+
+  private void advance(Count count) {
+    int place = isCareful() ? -1 : placeFor(count.tally.ballot());
+    Optional<Votes> draft =
+        place < 0 ? Optional.empty() : count.tally.draft(context.committee().quorum());
     if (draft.isPresent()) {
       count.isHandedOn = true;
       context.peers().sendToGroup(new Vote(draft.get()), place);

@@ -2,10 +2,12 @@ package tollgate.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.consensus.VoteLog.Entry;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Certificate;
+import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.host.Loop.Worker;
 
@@ -60,7 +62,16 @@ final class Run implements Recovery.Progress {
     clockWatch = new ClockWatch(context, order, placement);
     lanes = new Lanes(context, application, order, delivery);
     librarian = new Librarian(context, chain, order.blocks(), archive);
-    agreement = new Agreement(context, order, lanes, voteLog, recovery, vigil, this::onCertified);
+    agreement =
+        new Agreement(
+            context,
+            order,
+            lanes,
+            voteLog,
+            recovery,
+            vigil,
+            this::onCertified,
+            application::onShortSum);
     agreement.restore(votes);
   }
 
@@ -119,6 +130,10 @@ final class Run implements Recovery.Progress {
 
   void hurry() {
     agreement.hurry();
+  }
+
+  Optional<Votes> shortCertificate(Ballot checkpoint) {
+    return agreement.shortCertificate(checkpoint);
   }
 
   void signCheckpoint(long height, Hash digest) {
@@ -255,6 +270,9 @@ final class Run implements Recovery.Progress {
       context.pace().onCertified(certificate.ballot().number());
       application.onCheckpoint(certificate);
     } else {
+      if (certificate.ballot().kind() == Ballot.Kind.FINALIZE) {
+        application.onFinalization(certificate);
+      }
       deliver();
     }
   }

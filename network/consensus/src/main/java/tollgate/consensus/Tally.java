@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tollgate.codec.Bytes;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Certificate;
@@ -75,25 +76,36 @@ final class Tally {
     return sumOf(nearbyParts());
   }
 
-  /** What {@link #certificate} is if no one has lied. */
-  Optional<Votes> certificateDraft() {
-    return isQuorate() ? sumOf(disjointParts()) : Optional.empty();
+  /** Whether so many have voted, if no one has lied. */
+  boolean covers(int voters) {
+    return covered.cardinality() >= voters;
+  }
+
+  /** The unverified sum of all, if it has so many voters. */
+  Optional<Votes> draft(int votersMin) {
+    return covers(votersMin) ? sumOf(disjointParts()) : Optional.empty();
   }
 
   Optional<Certificate> certificate() {
-    while (isQuorate()) {
+    return verified(context.committee().quorum(), context.committee()::certify);
+  }
+
+  Optional<Votes> shortCertificate() {
+    return verified(
+        context.committee().overlap(),
+        sum -> Optional.of(sum).filter(context.committee()::certifiesShort));
+  }
+
+  private <T> Optional<T> verified(int votersMin, Function<Votes, Optional<T>> verify) {
+    while (covers(votersMin)) {
       List<Part> parts = disjointParts();
-      Optional<Certificate> certificate = sumOf(parts).flatMap(context.committee()::certify);
-      if (certificate.isPresent()) {
-        return certificate;
+      Optional<T> verified = sumOf(parts).flatMap(verify);
+      if (verified.isPresent()) {
+        return verified;
       }
       dropLies(parts);
     }
     return Optional.empty();
-  }
-
-  private boolean isQuorate() {
-    return covered.cardinality() >= context.committee().quorum();
   }
 
   private List<Part> nearbyParts() {

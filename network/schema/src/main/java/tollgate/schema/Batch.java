@@ -3,11 +3,13 @@ package tollgate.schema;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptPath;
 
@@ -15,7 +17,8 @@ import tollgate.protocol.ReceiptPath;
  * The binary form of several deployments in one request, and of the answers that stream back.
  *
  * <p>A response is a sequence of frames, each a four-byte length and some answers. Receipts that
- * follow each other in a frame and were certified together share one copy of their checkpoint.
+ * follow each other in a frame and were certified together share one copy of their checkpoint, and
+ * in the short form of their cut.
  */
 public final class Batch {
   public static final int DEPLOYMENTS_MAX = 256;
@@ -25,6 +28,7 @@ public final class Batch {
   private static final int REJECTED = 1;
   private static final int CERTIFIED = 2;
   private static final int CERTIFIED_AS_BEFORE = 3;
+  private static final int CERTIFIED_SHORT = 4;
 
   private Batch() {}
 
@@ -45,19 +49,24 @@ public final class Batch {
   /** A frame, with its length. */
   public static byte[] encodeFrame(List<Answer> answers) {
     Encoder out = new Encoder(512).raw(new byte[Integer.BYTES]).u8(VERSION);
-    CertifiedCheckpoint last = null;
+    CertifiedReceipt last = null;
     for (Answer answer : answers) {
       out.nat(answer.index());
       switch (answer) {
         case Answer.Pending _ -> out.u8(PENDING);
         case Answer.Rejected(_, Problem problem) -> problem.encode(out.u8(REJECTED));
         case Answer.Certified(_, CertifiedReceipt proved) -> {
-          if (proved.certified().equals(last)) {
+          Finality finality = proved.finality();
+          if (last != null
+              && proved.certified().equals(last.certified())
+              && Objects.equals(finality, last.finality())) {
             out.u8(CERTIFIED_AS_BEFORE);
+          } else if (finality == null) {
+            proved.certified().encode(out.u8(CERTIFIED));
           } else {
-            last = proved.certified();
-            last.encode(out.u8(CERTIFIED));
+            finality.encode(proved.certified().encode(out.u8(CERTIFIED_SHORT)));
           }
+          last = proved;
           proved.path().encode(proved.receipt().encode(out));
         }
       }
@@ -72,17 +81,21 @@ public final class Batch {
     in.version(VERSION, "the answer");
     List<Answer> answers = new ArrayList<>();
     CertifiedCheckpoint last = null;
+    Finality finality = null;
     while (in.remaining() > 0) {
       int index = in.natUpTo(DEPLOYMENTS_MAX - 1);
       int kind = in.u8();
-      last = kind == CERTIFIED ? CertifiedCheckpoint.decode(in) : last;
+      if (kind == CERTIFIED || kind == CERTIFIED_SHORT) {
+        last = CertifiedCheckpoint.decode(in);
+        finality = kind == CERTIFIED ? null : Finality.decode(in);
+      }
       if (kind == PENDING) {
         answers.add(new Answer.Pending(index));
       } else if (kind == REJECTED) {
         answers.add(new Answer.Rejected(index, Problem.decode(in)));
-      } else if (kind <= CERTIFIED_AS_BEFORE && last != null) {
+      } else if (kind <= CERTIFIED_SHORT && last != null) {
         CertifiedReceipt proved =
-            new CertifiedReceipt(Receipt.decode(in), ReceiptPath.decode(in), last);
+            new CertifiedReceipt(Receipt.decode(in), ReceiptPath.decode(in), last, finality);
         answers.add(new Answer.Certified(index, proved));
       } else {
         throw new MalformedException("unknown kind of answer");

@@ -17,6 +17,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.WholeRun;
 
@@ -101,7 +102,11 @@ public final class Shapes {
   }
 
   public static Map<String, @Nullable Object> of(CertifiedReceipt certified) {
-    return withProof(of(certified.receipt()), certified::encode);
+    Map<String, @Nullable Object> json = of(certified.receipt());
+    if (certified.form() == ReceiptForm.SHORT) {
+      json.put("form", certified.form());
+    }
+    return withProof(json, certified::encode);
   }
 
   /** A receipt that no one has issued, marked so that it cannot be taken for one. */

@@ -21,6 +21,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Finality;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
@@ -49,6 +50,22 @@ class VectorsTest {
           new Answer.Certified(0, proved(0)),
           new Answer.Certified(1, proved(1)));
 
+  private static final Finality FINALITY =
+      new Finality(
+          bytesOf(new Encoder().u8(1).nat(9).nat(8).hash(Hash.ZERO).nat(1).nat(1_000)), VOTES);
+  private static final List<Answer> MIXED_ANSWERS =
+      List.of(
+          new Answer.Certified(0, provedShort(0)),
+          new Answer.Certified(1, provedShort(1)),
+          new Answer.Certified(2, proved(1)));
+
+  @Test
+  void aFrameKeepsEachReceiptsForm() {
+    byte[] whole = Batch.encodeFrame(MIXED_ANSWERS);
+    assertThat(Batch.decodeFrame(Arrays.copyOfRange(whole, Integer.BYTES, whole.length)))
+        .isEqualTo(MIXED_ANSWERS);
+  }
+
   @Test
   void theBytesAreThoseCommitted() throws IOException {
     BalanceProof absent =
@@ -60,15 +77,26 @@ class VectorsTest {
     String text =
         Json.toIndentedText(
             Json.object(
-                "errorCodes", List.of(ErrorCode.values()),
+                "errorCodes",
+                List.of(ErrorCode.values()),
                 "batchRequest",
-                    Bytes.wrap(Batch.encodeRequest(List.of(new byte[] {7}, new byte[2]))),
-                "batchFrame", Bytes.wrap(Batch.encodeFrame(ANSWERS)),
-                "balancesRequest", Bytes.wrap(Balances.encodeRequest(List.of(ADDRESS))),
-                "balances", bytesOf(new Balances(List.of(absent), CERTIFIED).encode(new Encoder())),
-                "cuts", bytesOf(CUTS.encode(new Encoder())),
-                "history", bytesOf(history.encode(new Encoder())),
-                "receipt", Shapes.of(proved(0))));
+                Bytes.wrap(Batch.encodeRequest(List.of(new byte[] {7}, new byte[2]))),
+                "batchFrame",
+                Bytes.wrap(Batch.encodeFrame(ANSWERS)),
+                "balancesRequest",
+                Bytes.wrap(Balances.encodeRequest(List.of(ADDRESS))),
+                "balances",
+                bytesOf(new Balances(List.of(absent), CERTIFIED).encode(new Encoder())),
+                "cuts",
+                bytesOf(CUTS.encode(new Encoder())),
+                "history",
+                bytesOf(history.encode(new Encoder())),
+                "receipt",
+                Shapes.of(proved(0)),
+                "shortBatchFrame",
+                Bytes.wrap(Batch.encodeFrame(MIXED_ANSWERS)),
+                "shortReceipt",
+                Shapes.of(provedShort(0))));
     Files.writeString(Path.of("target/api.json"), text);
     assertThat(FILE).content().isEqualTo(text);
   }
@@ -107,6 +135,10 @@ class VectorsTest {
 
   private static CertifiedReceipt proved(int index) {
     return new CertifiedReceipt(RECEIPTS.get(index), TREE.path(index), CERTIFIED);
+  }
+
+  private static CertifiedReceipt provedShort(int index) {
+    return new CertifiedReceipt(RECEIPTS.get(index), TREE.path(index), CERTIFIED, FINALITY);
   }
 
   private static Receipt receipt(String name) {

@@ -14,13 +14,17 @@ import tollgate.host.Host;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.execution.Certified;
+import tollgate.validator.execution.Executed;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.History;
 import tollgate.validator.pace.Allowance;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
-/** Holds every checkpoint certificate that peers show against the ones that we have had. */
+/**
+ * Holds every checkpoint certificate that peers show, and every short one that we have served,
+ * against the full ones that we have had.
+ */
 final class ForkWatch {
   private static final int RECENT_MAX = 2048;
   private static final int LOOKUPS_PER_PEER_PER_SECOND = 2;
@@ -35,6 +39,10 @@ final class ForkWatch {
   private final History history;
   private final Consumer<Fork> onFork;
   private final NavigableMap<Long, Ours> recent = new TreeMap<>();
+
+  /** Short certificates that clients hold on our word, until a full one bears them out. */
+  private final NavigableMap<Long, Votes> served = new TreeMap<>();
+
   private final List<Allowance> allowances;
   private long askedHeight = -1;
   private int roundsLeft;
@@ -63,12 +71,25 @@ final class ForkWatch {
         .cuts()
         .forEach(
             cut -> recent.put(cut.height(), new Ours(cut.checkpoint().hash(), certified.votes())));
+    for (Executed cut : certified.cuts()) {
+      checkServed(cut.height(), new Ours(cut.checkpoint().hash(), certified.votes()));
+    }
     while (recent.size() > RECENT_MAX) {
       recent.pollFirstEntry();
     }
   }
 
-  /** Takes what a peer shows as a checkpoint's certificate. */
+  void onServed(Votes shortCertificate) {
+    served.put(shortCertificate.ballot().number(), shortCertificate);
+  }
+
+  /** Takes a full certificate that consensus has verified. */
+  void onCertificate(int self, Votes votes) {
+    checkServed(votes.ballot().number(), new Ours(votes.ballot().digest(), votes));
+    onClaim(self, votes);
+  }
+
+  /** Takes what a peer shows as a checkpoint's certificate, full or short. */
   void onClaim(int peer, Votes theirs) {
     long height = theirs.ballot().number();
     Ours ours = recent.get(height);
@@ -98,6 +119,12 @@ final class ForkWatch {
   }
 
   void tick() {
+    // After a drift, the heights that we served come back by way of history.
+    for (long height : List.copyOf(served.keySet())) {
+      if (history.coverage().spanAt(height).isPresent()) {
+        lookUp(height, stored -> checkServed(height, stored));
+      }
+    }
     if (roundsLeft == 0 || history.span().isEmpty() || host.loop().nowMicros() < roundDueMicros) {
       return;
     }
@@ -118,6 +145,13 @@ final class ForkWatch {
     }
   }
 
+  private void checkServed(long height, Ours certified) {
+    Votes ours = served.remove(height);
+    if (ours != null) {
+      compare(ours, certified);
+    }
+  }
+
   private void lookUp(long height, Consumer<Ours> onFound) {
     history.ask(
         lookups -> lookups.checkpoint(height),
@@ -130,11 +164,17 @@ final class ForkWatch {
 
   private void compare(Votes theirs, Ours ours) {
     Ballot ballot = theirs.ballot();
-    if (!ballot.digest().equals(ours.checkpoint) && peers.committee().certify(theirs).isPresent()) {
+    if (!ballot.digest().equals(ours.checkpoint) && peers.committee().certifiesShort(theirs)) {
       onFork.accept(
           new Fork(
-              "a quorum certified checkpoint %s at height %d, and a quorum also certified %s there"
-                  .formatted(ballot.digest(), ballot.number(), ours.checkpoint),
+              "%s certified checkpoint %s at height %d, and a quorum also certified %s there"
+                  .formatted(
+                      theirs.count() < peers.committee().quorum()
+                          ? "enough for a short receipt"
+                          : "a quorum",
+                      ballot.digest(),
+                      ballot.number(),
+                      ours.checkpoint),
               List.of(theirs, ours.votes)));
     }
   }

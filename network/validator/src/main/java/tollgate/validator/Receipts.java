@@ -13,6 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
@@ -34,7 +35,8 @@ public final class Receipts {
   private final Supplier<Phase> phase;
   private final Predicate<Hash> isInMempool;
   private final Predicate<Hash> isUncertified;
-  private final Map<Hash, List<Consumer<CertifiedReceipt>>> waiters = new HashMap<>();
+  private final Map<Hash, List<Consumer<CertifiedReceipt>>> fullWaiters = new HashMap<>();
+  private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
 
   Receipts(
       History history,
@@ -49,6 +51,12 @@ public final class Receipts {
 
   /** Calls back with an id's final receipt, past or future. The caller cancels when it gives up. */
   public Subscription await(Hash id, Consumer<CertifiedReceipt> waiter) {
+    return await(id, ReceiptForm.FULL, waiter);
+  }
+
+  /** The same, for a caller who may take the short form. */
+  public Subscription await(Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter) {
+    var waiters = form == ReceiptForm.SHORT ? shortWaiters : fullWaiters;
     waiters.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(waiter);
     if (!isInMempool.test(id)) {
       searchHistoryFor(id);
@@ -98,8 +106,8 @@ public final class Receipts {
 
   void onCertified(CertifiedCut cut) {
     List<Receipt> receipts = cut.record().receipts();
-    for (int i = 0; i < receipts.size() && !waiters.isEmpty(); i++) {
-      if (waiters.containsKey(receipts.get(i).id())) {
+    for (int i = 0; i < receipts.size() && (hasShortWaiters() || !fullWaiters.isEmpty()); i++) {
+      if (isAwaited(receipts.get(i).id())) {
         deliverIfFinal(cut.receipt(i));
       }
     }
@@ -109,7 +117,7 @@ public final class Receipts {
    * A receipt that awaits its certificate will come unasked, and a vain search reads every index.
    */
   void searchHistoryFor(Hash id) {
-    if (waiters.containsKey(id) && !isUncertified.test(id)) {
+    if (isAwaited(id) && !isUncertified.test(id)) {
       history.ask(
           lookups -> lookups.receiptsOf(id),
           found -> {
@@ -120,12 +128,33 @@ public final class Receipts {
     }
   }
 
-  private void deliverIfFinal(CertifiedReceipt proof) {
-    List<Consumer<CertifiedReceipt>> all =
-        proof.receipt().status().isFinal() ? waiters.remove(proof.receipt().id()) : null;
+  boolean hasShortWaiters() {
+    return !shortWaiters.isEmpty();
+  }
+
+  boolean isAwaitedShort(Receipt receipt) {
+    return shortWaiters.containsKey(receipt.id()) && CertifiedReceipt.mayBeShort(receipt);
+  }
+
+  void deliverIfFinal(CertifiedReceipt proof) {
+    if (proof.receipt().status().isFinal()) {
+      deliver(proof, shortWaiters);
+      if (proof.form() == ReceiptForm.FULL) {
+        deliver(proof, fullWaiters);
+      }
+    }
+  }
+
+  private static void deliver(
+      CertifiedReceipt proof, Map<Hash, List<Consumer<CertifiedReceipt>>> waiters) {
+    List<Consumer<CertifiedReceipt>> all = waiters.remove(proof.receipt().id());
     if (all != null) {
       all.forEach(waiter -> waiter.accept(proof));
     }
+  }
+
+  private boolean isAwaited(Hash id) {
+    return fullWaiters.containsKey(id) || shortWaiters.containsKey(id);
   }
 
   /** A run that was last heard of under a gap has most likely ended inside it. */

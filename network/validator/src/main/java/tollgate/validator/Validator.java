@@ -74,6 +74,7 @@ public final class Validator implements Network.Receiver {
   private final Freshness freshness;
   private final Publisher publisher;
   private final Receipts receipts;
+  private final ShortReceipts shortReceipts;
   private final StateReads reads;
   private final ForkWatch forkWatch;
   private final ForkEvidence evidence;
@@ -107,6 +108,8 @@ public final class Validator implements Network.Receiver {
     freshness = new Freshness(loop);
     receipts =
         new Receipts(keeper.history, this::phase, lane::isPending, certifier::hasUncertified);
+    shortReceipts =
+        new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
     reads = new StateReads(loop, executor, freshness, this::phase);
     publisher = new Publisher(loop, metrics);
     publisher.subscribe(receipts::onCertified);
@@ -279,6 +282,13 @@ public final class Validator implements Network.Receiver {
       keeper.oldCertificates.seek(height);
     }
     certifier.onExecuted(cut);
+    serveShort();
+  }
+
+  private void serveShort() {
+    if (receipts.hasShortWaiters() && isReady()) {
+      shortReceipts.serve();
+    }
   }
 
   private void onRules(int rules) {
@@ -343,6 +353,16 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public void onFinalization(Certificate certificate) {
+      shortReceipts.onFinalization(certificate.votes());
+    }
+
+    @Override
+    public void onShortSum() {
+      serveShort();
+    }
+
+    @Override
     public void onOldCheckpoint(int peer, Votes claimed) {
       forkWatch.onClaim(peer, claimed);
     }
@@ -354,7 +374,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onCheckpoint(Certificate certificate) {
-      forkWatch.onClaim(self, certificate.votes());
+      forkWatch.onCertificate(self, certificate.votes());
       freshness.onNetworkCertified(
           certificate.ballot().number(), consensus.isReady(), executor.executedHeight());
       door.onNetworkCertified(certificate.ballot().number());

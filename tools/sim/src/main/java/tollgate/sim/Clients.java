@@ -13,7 +13,9 @@ import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Window;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.Member;
@@ -21,7 +23,9 @@ import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.door.Admission;
 
-/** Users who fail over until they have an answer, and verify every one. */
+/**
+ * Users who fail over until they have an answer, and verify every one. Half take the short form.
+ */
 final class Clients {
   private static final long SILENCE_MICROS = 1_500_000;
   private static final long RETRY_MICROS = 300_000;
@@ -108,6 +112,8 @@ final class Clients {
     private final byte[] bytes;
     private final Hash payer;
     private final long atMs;
+    private final Window window;
+    private final ReceiptForm form;
     private @Nullable Receipt receipt;
     private tollgate.load.record.@Nullable Answer answer;
     private boolean wasToldExpired;
@@ -118,6 +124,8 @@ final class Clients {
       this.bytes = deployment.toBytes();
       this.payer = deployment.payer();
       this.atMs = atMs;
+      this.window = deployment.intent().window();
+      this.form = (id.w1() & 1) == 0 ? ReceiptForm.FULL : ReceiptForm.SHORT;
       unanswered++;
     }
 
@@ -140,7 +148,7 @@ final class Clients {
                   bytes,
                   admission -> {
                     if (admission instanceof Admission.Admitted) {
-                      validator.receipts().await(id, proof -> onReceipt(door, proof));
+                      validator.receipts().await(id, form, proof -> onReceipt(door, proof));
                     } else {
                       onTurnedAway(door, admission, attempt);
                     }
@@ -165,7 +173,7 @@ final class Clients {
     private void onReceipt(Member door, CertifiedReceipt proof) {
       Receipt given = proof.receipt();
       BrokenPromise.unless(
-          proof.isValid(cluster.committee()) && given.id().equals(id),
+          proof.isValid(cluster.committee()) && given.id().equals(id) && proof.suits(form, window),
           "a receipt's proof does not hold");
       BrokenPromise.unless(receipt == null || receipt.equals(given), "one id has two answers");
       unanswered -= isOver() ? 0 : 1;

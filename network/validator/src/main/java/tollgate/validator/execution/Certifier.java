@@ -65,6 +65,11 @@ public final class Certifier {
         .anyMatch(cut -> idsByHeight.computeIfAbsent(cut.height(), _ -> idsOf(cut)).contains(id));
   }
 
+  /** The first cuts that have run here and await a certificate. */
+  public List<Executed> oldestUncertified(int countMax) {
+    return uncertified.stream().limit(countMax).toList();
+  }
+
   public void onExecuted(Executed executed) {
     uncertified.add(executed);
     Votes votes = ahead.remove(executed.height());

@@ -27,6 +27,7 @@ import tollgate.load.report.Report;
 import tollgate.load.streams.Followers;
 import tollgate.load.streams.StreamReport;
 import tollgate.load.workload.Workload;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.NetworkFile;
 
 @Command(
@@ -54,6 +55,12 @@ final class LoadCommand implements Action {
       description = "When to start, in seconds since 1970. All processes of a run need the same.")
   @Nullable Long startAtSeconds;
 
+  @Option(
+      names = "--receipts",
+      paramLabel = "FORM",
+      description = "The form of proof to ask for: full (the default) or short.")
+  ReceiptForm form = Options.DEFAULT.form();
+
   @Mixin FloodOptions floodOptions;
 
   @Mixin StreamOptions streamOptions;
@@ -67,7 +74,8 @@ final class LoadCommand implements Action {
     Optional<FloodReport> flooded;
     Optional<StreamReport> followed;
     try (Client client =
-            Client.open(network, Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS));
+            Client.open(
+                network, Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS).withForm(form));
         Followers followers = streamOptions.open(network, request.plan().population())) {
       flooded = send(request, client, console);
       followed = Optional.ofNullable(followers).map(Followers::report);

@@ -29,6 +29,7 @@ final class ReportView {
         "maxMs", all.maxMs(),
         "unservedBecause", report.unservedBecause(),
         "failedOver", report.failedOver(),
+        "shortReceipts", report.shortReceipts(),
         "longestSilence", report.longestSilence(),
         "generatorLateness", report.generatorLateness(),
         "warmUp", report.warmUp(),
@@ -48,6 +49,9 @@ final class ReportView {
     text.append(row("all", report.measured()));
     if (!report.unservedBecause().isEmpty()) {
       text.append("unserved: " + counts(report.unservedBecause()) + "\n");
+    }
+    if (report.shortReceipts() > 0) {
+      text.append(report.shortReceipts() + " receipts came in the short form.\n");
     }
     Report.Silence silence = report.longestSilence();
     return text

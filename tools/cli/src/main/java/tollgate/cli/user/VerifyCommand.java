@@ -24,6 +24,7 @@ import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
@@ -34,7 +35,7 @@ import tollgate.schema.Shapes;
 final class VerifyCommand implements Action {
   /** A file that release 0.3.0 saved has none of these. */
   private static final Set<String> ADDED_FIELDS =
-      Set.of("outputData", "errorOutputData", "eventData", "earlierReceipts", "rules");
+      Set.of("outputData", "errorOutputData", "eventData", "earlierReceipts", "rules", "form");
 
   @Parameters(paramLabel = "FILE", description = "What --json or the API printed.")
   Path file;
@@ -118,7 +119,9 @@ final class VerifyCommand implements Action {
       if (saved.find("wholeRun").isPresent()) {
         return claimOfRun(saved.get("wholeRun"), proof, committee);
       }
-      return new Claim(proof.isValid(committee), Shapes.of(proof), ReceiptText.of(proof.receipt()));
+      String form = proof.form() == ReceiptForm.SHORT ? "in the short form, " : "";
+      return new Claim(
+          proof.isValid(committee), Shapes.of(proof), form + ReceiptText.of(proof.receipt()));
     }
     if (saved.find("balance").isPresent()) {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);

@@ -60,6 +60,9 @@ final class VerdictCheck implements Check {
     Answer answer = sent.answer();
     if (answer != null) {
       findings.checked("answers", 1);
+      if (answer.isShort()) {
+        findings.checked("shortAnswers", 1);
+      }
       if (!answer.isOf(receipt)) {
         findings.broke(
             Promise.SAVED,

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import tollgate.client.Client;
-import tollgate.client.Options;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Shape;
 import tollgate.load.record.Line;
@@ -20,9 +19,6 @@ import tollgate.protocol.DevelopmentPurses;
 
 /** One process's share of a run, with the slow preparations done and only its start to fix. */
 public final class LoadRun {
-  private static final Options NEWCOMERS =
-      Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS).withIdleMs(0);
-
   private final Client client;
   private final Plan plan;
   private final Share share;
@@ -64,7 +60,8 @@ public final class LoadRun {
             Regions.of(client.network()).names(),
             share);
     try (RecordWriter record = new RecordWriter(recordFile, header);
-        Client newcomers = hasNewcomers() ? Client.open(client.network(), NEWCOMERS) : null) {
+        Client newcomers =
+            hasNewcomers() ? Client.open(client.network(), client.options().withIdleMs(0)) : null) {
       for (Line.Opening opening : openingBalances) {
         record.write(opening);
       }

@@ -149,6 +149,7 @@ final class Sender {
     Answer answer =
         unserved == null && result.fate() instanceof Fate.Final it
             ? Answer.of(it.receipt(), waitMs, result.validator(), result.attempts())
+                .in(it.proof().form())
             : null;
     return new Line.Sent(ended.id(), planned, lateMs, answer, unserved);
   }

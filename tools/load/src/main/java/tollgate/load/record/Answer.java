@@ -1,7 +1,9 @@
 package tollgate.load.record;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 
 /**
  * A verified, certified receipt in brief.
@@ -11,16 +13,32 @@ import tollgate.protocol.Receipt;
  * @param attempts how many requests it took
  * @param refused whether the merge refused the deployment; otherwise it ran
  * @param digest the first bits of the receipt's hash
+ * @param form of its proof, which a record leaves out if it is the full one
  */
 public record Answer(
-    long waitMs, int validator, int attempts, boolean refused, long height, int digest) {
+    long waitMs,
+    int validator,
+    int attempts,
+    boolean refused,
+    long height,
+    int digest,
+    @Nullable ReceiptForm form) {
   public static Answer of(Receipt receipt, long waitMs, int validator, int attempts) {
     int digest = (int) (Hash.of(receipt.toBytes()).w0() >>> Integer.SIZE);
     boolean refused = receipt.refusal() != null;
-    return new Answer(waitMs, validator, attempts, refused, receipt.height(), digest);
+    return new Answer(waitMs, validator, attempts, refused, receipt.height(), digest, null);
+  }
+
+  public Answer in(ReceiptForm given) {
+    ReceiptForm noted = given == ReceiptForm.FULL ? null : given;
+    return new Answer(waitMs, validator, attempts, refused, height, digest, noted);
+  }
+
+  public boolean isShort() {
+    return form == ReceiptForm.SHORT;
   }
 
   public boolean isOf(Receipt receipt) {
-    return equals(of(receipt, waitMs, validator, attempts));
+    return in(ReceiptForm.FULL).equals(of(receipt, waitMs, validator, attempts));
   }
 }

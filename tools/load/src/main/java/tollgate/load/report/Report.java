@@ -20,6 +20,7 @@ import tollgate.load.record.Run;
  *
  * @param unservedBecause how many deployments went unanswered for each reason
  * @param failedOver how many took more than one request
+ * @param shortReceipts how many were answered in the short form
  * @param longestSilence the longest time for which something was waiting and no receipt came
  */
 public record Report(
@@ -29,6 +30,7 @@ public record Report(
     Map<String, Waits> byKind,
     Map<String, Long> unservedBecause,
     long failedOver,
+    long shortReceipts,
     Lateness generatorLateness,
     Silence longestSilence,
     List<Second> perSecond) {
@@ -58,6 +60,7 @@ public record Report(
             .filter(Objects::nonNull)
             .collect(groupingBy(reason -> reason, TreeMap::new, counting())),
         measured.stream().filter(s -> s.answer() != null && s.answer().attempts() > 1).count(),
+        measured.stream().filter(s -> s.answer() != null && s.answer().isShort()).count(),
         lateness(measured),
         longestSilence(measured),
         perSecond(run.sent()));

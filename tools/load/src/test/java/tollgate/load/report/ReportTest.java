@@ -64,7 +64,7 @@ class ReportTest {
   }
 
   private void answered(long atMs, long waitMs, int region) {
-    Answer answer = new Answer(waitMs, 0, 1, false, 1, 0);
+    Answer answer = new Answer(waitMs, 0, 1, false, 1, 0, null);
     sent.add(new Line.Sent(Hash.ZERO, planned(atMs, region), 0, answer, null));
   }
 

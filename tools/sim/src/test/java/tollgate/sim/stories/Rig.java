@@ -53,7 +53,16 @@ final class Rig {
   }
 
   Rig(long seed, int size, Settings settings, Genesis genesis) {
-    cluster = new Cluster(seed, size, false, genesis, settings);
+    this(new Cluster(seed, size, false, genesis, settings));
+  }
+
+  /** With the round trips of four regions. */
+  static Rig worldwide(long seed, int size) {
+    return new Rig(new Cluster(seed, size, true, GENESIS, SETTINGS));
+  }
+
+  private Rig(Cluster cluster) {
+    this.cluster = cluster;
     world = cluster.world();
     committee = cluster.committee();
     members().forEach(this::awaitReady);

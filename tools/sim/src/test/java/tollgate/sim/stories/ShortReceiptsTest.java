@@ -1,0 +1,209 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
+import tollgate.consensus.Message;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Votes;
+import tollgate.host.fake.FakeLinks;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.ReceiptForm;
+import tollgate.sim.faults.Liar;
+import tollgate.sim.faults.Lie;
+import tollgate.validator.Phase;
+import tollgate.validator.metrics.Count;
+
+/** Each payment is awaited in both forms. Member {@code i} is in region {@code i % 4}. */
+class ShortReceiptsTest {
+  /** It does not lead in these stories, so cuts go on whatever it says. */
+  private static final int LIAR = 6;
+
+  /** What came for one payment, in order: first for the short waiter. */
+  private record Wait(Deployment payment, List<CertifiedReceipt> proofs) {
+    boolean wasShort() {
+      return !proofs.isEmpty() && proofs.getFirst().form() == ReceiptForm.SHORT;
+    }
+  }
+
+  /** The smaller committees send their votes to everyone, and the larger through relays. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8, 24})
+  void aShortReceiptComesFirstAndTheFullOneAgrees(int size) {
+    Rig rig = Rig.worldwide(1, size);
+    List<Wait> waits = pay(rig, 80, rig.members().boxed().toList());
+
+    assertBorneOut(rig, waits);
+    assertThat(waits).filteredOn(Wait::wasShort).hasSizeGreaterThan(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "8, INVALID_VOTES",
+    "24, INVALID_VOTES",
+    "24, BAD_RELAY",
+    "24, VOTE_TWICE",
+    "24, WITHHOLD_VOTES",
+    "24, REPLAY"
+  })
+  void noOneLiarTurnsTheFormOffForItsRegion(int size, Lie lie) {
+    Rig rig = Rig.worldwide(2, size);
+    Liar.turn(rig.cluster, rig.member(LIAR), lie);
+    assertServedBesideTheLiar(rig);
+  }
+
+  @Test
+  void norDoesOneThatClaimsItsWholeRegionsVotesAtEveryHeight() {
+    Rig rig = Rig.worldwide(3, 24);
+    BitSet region = new BitSet();
+    rig.members().filter(member -> member % 4 == LIAR % 4).forEach(region::set);
+    rig.member(LIAR)
+        .corrupt(
+            (peer, frame) -> {
+              Votes own = checkpointVotesIn(frame);
+              if (own == null || own.count() > 1) {
+                return List.of(frame);
+              }
+              Votes spoilt = new Votes(own.ballot(), region, own.signature());
+              return List.of(frame, new Message.Vote(spoilt).toFrame());
+            });
+    assertServedBesideTheLiar(rig);
+  }
+
+  @Test
+  void aValidatorThatHasDriftedServesNothingThoughOthersHaveEnoughVotes() {
+    Rig rig = Rig.worldwide(4, 7);
+    Runnable heal = hearOnlyVotesOf(rig, List.of(1, 2, 3, 4));
+    assertThat(pay(rig, 1, List.of(0))).allMatch(Wait::wasShort);
+    heal.run();
+    rig.world.runFor(SECOND);
+
+    heal = hearOnlyVotesOf(rig, List.of(1, 2, 3, 4));
+    rig.member(0).tamper();
+    assertThat(pay(rig, 1, List.of(0))).allMatch(wait -> wait.proofs.isEmpty());
+    heal.run();
+    rig.await("drift is noticed", () -> rig.count(0, Count.DRIFTS) == 1);
+    rig.world.runFor(5 * SECOND);
+    assertThat(rig.members()).noneMatch(member -> rig.at(member).phase() == Phase.FORKED);
+  }
+
+  @Test
+  void aSplitThatLeavesNoQuorumIsAnsweredForAFewCutsOnly() {
+    Rig rig = Rig.worldwide(5, 7);
+    long height = rig.at(0).status().executedHeight();
+    List.of(0, 1, 2).forEach(member -> rig.member(member).tamper());
+    List<Wait> waits = pay(rig, 100, rig.members().boxed().toList());
+
+    List<Wait> answered = waits.stream().filter(wait -> !wait.proofs.isEmpty()).toList();
+    assertThat(answered).isNotEmpty().hasSizeLessThan(30).allMatch(Wait::wasShort);
+    assertThat(answered).allMatch(wait -> wait.proofs.getFirst().receipt().height() <= height + 18);
+  }
+
+  /** One drifts, and two liars sign its result for it alone: one fault more than the limit. */
+  @Test
+  void aFullCertificateThatContradictsAShortOneStopsEveryone() {
+    Rig rig = Rig.worldwide(6, 7);
+    rig.member(0).tamper();
+    rig.member(0)
+        .corrupt(
+            (peer, frame) -> {
+              Votes own = checkpointVotesIn(frame);
+              if (peer == 1 && own != null && own.count() == 1) {
+                List.of(5, 6).forEach(liar -> second(rig, liar, own.ballot()));
+              }
+              return List.of(frame);
+            });
+    Runnable heal = hearOnlyVotesOf(rig, List.of(5, 6));
+    List<Wait> waits = pay(rig, 1, List.of(0));
+    heal.run();
+    rig.world.runFor(10 * SECOND);
+
+    assertThat(waits).allMatch(Wait::wasShort);
+    assertThat(rig.members()).allMatch(member -> rig.at(member).phase() == Phase.FORKED);
+  }
+
+  /** Keeps full certificates from member 0, and all other checkpoint votes. Returns the cure. */
+  private static Runnable hearOnlyVotesOf(Rig rig, List<Integer> voters) {
+    return rig.cluster
+        .weather()
+        .add(
+            (from, to, frame) -> {
+              boolean isHeard =
+                  to != 0
+                      || frame[0] >= Message.TAG_END
+                      || switch (Message.fromFrame(frame)) {
+                        case Message.Vote(Votes votes) ->
+                            votes.ballot().kind() != Ballot.Kind.CHECKPOINT
+                                || (votes.count() == 1 && voters.contains(from));
+                        case Message.Answer _, Message.Appeal _ -> false;
+                        default -> true;
+                      };
+              return isHeard ? 0 : FakeLinks.Weather.LOST;
+            });
+  }
+
+  private static void second(Rig rig, int liar, Ballot ballot) {
+    Bytes signature = FakeSignatures.signer(liar).vote(ballot.statement(rig.committee.domain()));
+    Message vote = new Message.Vote(Votes.single(ballot, liar, signature));
+    rig.cluster.links().networkOf(liar).send(0, vote.toFrame());
+  }
+
+  private static @Nullable Votes checkpointVotesIn(byte[] frame) {
+    return frame[0] < Message.TAG_END
+            && Message.fromFrame(frame) instanceof Message.Vote(Votes votes)
+            && votes.ballot().kind() == Ballot.Kind.CHECKPOINT
+        ? votes
+        : null;
+  }
+
+  private static void assertServedBesideTheLiar(Rig rig) {
+    List<Integer> neighbours =
+        rig.members().filter(member -> member % 4 == LIAR % 4 && member != LIAR).boxed().toList();
+    List<Wait> waits = pay(rig, 80, neighbours);
+    assertBorneOut(rig, waits);
+    assertThat(waits).filteredOn(Wait::wasShort).hasSizeGreaterThan(60);
+  }
+
+  private static void assertBorneOut(Rig rig, List<Wait> waits) {
+    for (Wait wait : waits) {
+      assertThat(wait.proofs).hasSize(2).allMatch(proof -> proof.isValid(rig.committee));
+      CertifiedReceipt first = wait.proofs.getFirst();
+      assertThat(first.suits(ReceiptForm.SHORT, wait.payment.intent().window())).isTrue();
+      assertThat(wait.proofs.getLast().form()).isEqualTo(ReceiptForm.FULL);
+      assertThat(wait.proofs.getLast().receipt()).isEqualTo(first.receipt());
+    }
+  }
+
+  private static List<Wait> pay(Rig rig, int count, List<Integer> doors) {
+    List<Wait> waits = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Wait wait = new Wait(rig.payment(), new ArrayList<>());
+      waits.add(wait);
+      rig.member(doors.get(i % doors.size()))
+          .call(
+              validator ->
+                  validator.submit(
+                      0,
+                      wait.payment.toBytes(),
+                      _ -> {
+                        for (ReceiptForm form : ReceiptForm.values()) {
+                          validator.receipts().await(wait.payment.id(), form, wait.proofs::add);
+                        }
+                      }));
+      rig.world.runFor(SECOND / 20);
+    }
+    rig.world.runFor(4 * SECOND);
+    return waits;
+  }
+}
