@@ -1,13 +1,19 @@
 import { Decoder, demand, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
-import type { Deployment, Import, Name } from "./deployment.js";
+import type { Deployment, Import, Name, Window } from "./deployment.js";
 import { Follower, type News, pathOf, type Subject } from "./events.js";
 import { carry, type Job, type Timing } from "./failover.js";
 import { type History, verifyHistory } from "./history.js";
 import type { Network } from "./network.js";
 import { parseJson, Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
-import { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
+import {
+  type Balance,
+  type Certified,
+  type ReceiptForm,
+  verifyBalance,
+  verifyReceipt,
+} from "./proofs.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
 import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
@@ -25,6 +31,12 @@ export interface Options extends Timing {
   readonly streamSilenceMs: number;
   /** The indexes of the validators to try first, such as those in this region. */
   readonly prefer: readonly number[];
+  /**
+   * The proof that ends a submission. `short` saves the wait for the farthest votes, but is off: it
+   * guards less against a bug that splits validators, and takes two pairings. Turn it on where the
+   * wait matters more: see journal/short-receipts.md. Every read takes only the full form.
+   */
+  readonly form: ReceiptForm;
 }
 
 const DEFAULTS: Options = {
@@ -32,6 +44,7 @@ const DEFAULTS: Options = {
   patienceMs: 30_000,
   streamSilenceMs: 20_000,
   prefer: [],
+  form: "full",
 };
 
 /** What is known of a deployment when the client stops trying. */
@@ -75,15 +88,17 @@ export class Client {
 
   /** Sends the same bytes to validators until their fate is known. It never throws. */
   submit(deployment: Deployment): Promise<Fate> {
+    const { form } = this.#options;
+    const window = form === "short" ? deployment.intent : undefined;
     const request = {
-      path: `/v1/deployments?waitMs=${RECEIPT_WAIT_MS}`,
+      path: `/v1/deployments?waitMs=${RECEIPT_WAIT_MS}&form=${form}`,
       body: deployment.toBytes(),
     };
     const witnesses = { invalid: new Set<Peer>(), expired: new Set<Peer>() };
     const sweep = new Sweep(this.#peers.length);
     const job: Job<Fate> = {
       ask: async (peer, signal) => {
-        const receipt = this.#receiptOf(deployment.id, await peer.fetch(request, signal));
+        const receipt = this.#receiptOf(deployment.id, await peer.fetch(request, signal), window);
         demand(isFinal(receipt), "the receipt is not the final one");
         return { kind: "final", receipt };
       },
@@ -233,8 +248,8 @@ export class Client {
       verifyHistory(await peer.fetch({ path }, signal), subject, this.#committee);
   }
 
-  #receiptOf(id: Hash, proof: Uint8Array): Certified<Receipt> {
-    const receipt = verifyReceipt(proof, this.#committee);
+  #receiptOf(id: Hash, proof: Uint8Array, window?: Window): Certified<Receipt> {
+    const receipt = verifyReceipt(proof, this.#committee, window);
     demand(receipt.id === id, "the receipt is another deployment's");
     return receipt;
   }

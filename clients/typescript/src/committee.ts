@@ -1,9 +1,10 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { type Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
+import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
 import { type Network, statement } from "./network.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const VOTE_BYTES = 96;
+const FINALIZE_BALLOT = 1;
 const CHECKPOINT_BALLOT = 3;
 const REMEMBERED_MAX = 1024;
 
@@ -46,6 +47,25 @@ export function decodeCheckpoint(from: Decoder): Checkpoint {
   return { hash: Encoder.tagged("C").raw(bytes).digest(), ...fields };
 }
 
+type Ballot = readonly [kind: number, viewOrHeight: number, digest: Hash];
+
+function readChain(from: Decoder): { first: Checkpoint; last: Checkpoint } {
+  const [first, ...descendants] = from.list(decodeCheckpoint);
+  demand(first !== undefined, "the proof has no checkpoint");
+  const last = descendants.reduce((parent, child) => {
+    demand(child.parent === parent.hash, "the proof's checkpoints are not a chain");
+    return child;
+  }, first);
+  return { first, last };
+}
+
+function decodeCutHead(from: Decoder) {
+  from.version(1, "the cut");
+  const view = from.nat();
+  const parent = { view: from.nat(), hash: from.hash() };
+  return { view, parent, height: from.nat(), timeMs: from.nat() };
+}
+
 /** Checks certificates against a network's validators, and each certificate only once. */
 export class Committee {
   readonly #voteKeys: InstanceType<typeof G2.Point>[] = [];
@@ -55,30 +75,49 @@ export class Committee {
 
   /** Reads a checkpoint, its descendants and the votes for the last. Throws unless they hold. */
   readCertified(from: Decoder): Checkpoint {
-    const [first, ...descendants] = from.list(decodeCheckpoint);
-    demand(first !== undefined, "the proof has no checkpoint");
-    const last = descendants.reduce((parent, child) => {
-      demand(child.parent === parent.hash, "the proof's checkpoints are not a chain");
-      return child;
-    }, first);
-    const [isForLast, ballot] = from.withBytes(
-      () =>
-        from.u8() === CHECKPOINT_BALLOT && from.nat() === last.height && from.hash() === last.hash,
-    );
-    demand(isForLast, "the votes are for something else");
-    this.#checkVotes(ballot, from.bytes(), from.bytes());
+    const { first, last } = readChain(from);
+    this.#readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], this.#quorum);
     return first;
   }
 
-  #checkVotes(ballot: Uint8Array, voterBits: Uint8Array, signature: Uint8Array): void {
-    const memo = new Encoder().bytes(ballot).bytes(voterBits).bytes(signature).digest();
-    if (this.#verified.has(memo)) return;
+  /**
+   * The same in the short form: the votes of as many as two quorums share, then the cut, and a
+   * quorum's finalization of it. The cut must be from `sinceMs` or later, so that old keys and an
+   * old finalization prove nothing.
+   */
+  readShortCertified(from: Decoder, sinceMs: number): Checkpoint {
+    const { first, last } = readChain(from);
+    const overlap = 2 * this.#quorum - this.network.validators.length;
+    this.#readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], overlap);
+    const cut = from.bytes();
+    const { view, height, timeMs } = decodeCutHead(new Decoder(cut));
+    demand(
+      hashOf(cut) === last.cutHash && height === last.height && timeMs === last.timeMs,
+      "the cut is not the checkpoint's",
+    );
+    demand(timeMs >= sinceMs, "the cut is from before the deployment's window");
+    this.#readVotes(from, [FINALIZE_BALLOT, view, last.cutHash], this.#quorum);
+    return first;
+  }
+
+  get #quorum(): number {
+    return Math.floor((2 * this.network.validators.length) / 3) + 1;
+  }
+
+  #readVotes(from: Decoder, [kind, number, digest]: Ballot, votersMin: number): void {
+    const [isForIt, ballot] = from.withBytes(
+      () => from.u8() === kind && from.nat() === number && from.hash() === digest,
+    );
+    demand(isForIt, "the votes are for something else");
+    const [voterBits, signature] = [from.bytes(), from.bytes()];
     const size = this.network.validators.length;
     demand(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
     const voters = [...voterBits].flatMap((byte, at) =>
       [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * at + bit),
     );
-    demand(3 * voters.length > 2 * size, "the voters are not a quorum");
+    demand(voters.length >= votersMin, "the voters are not a quorum");
+    const memo = new Encoder().bytes(ballot).bytes(voterBits).bytes(signature).digest();
+    if (this.#verified.has(memo)) return;
     const key = voters.reduce((sum, voter) => sum.add(this.#voteKey(voter)), G2.Point.ZERO);
     const message = statement(this.network, "vote", hashOf(ballot));
     demand(isSignedBy(key, message, signature), "the committee did not sign the checkpoint");

@@ -13,7 +13,14 @@ export { type PublicKey, SigningKey } from "./key.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
 export { ApiError, type ErrorCode } from "./problem.js";
 export { type Call, Program, type Sort } from "./program.js";
-export { type Balance, type Certified, verifyBalance, verifyReceipt } from "./proofs.js";
+export {
+  type Balance,
+  type Certified,
+  formOf,
+  type ReceiptForm,
+  verifyBalance,
+  verifyReceipt,
+} from "./proofs.js";
 export { hasEarlier, type Run } from "./run.js";
 export type { ContractState, Field, StateQuery } from "./state.js";
 export { Purse } from "./purse.js";

@@ -1,8 +1,11 @@
 import { Decoder, demand, Encoder, type Hash, HASH_BYTES } from "./codec.js";
 import type { Committee } from "./committee.js";
-import { decodeReceipt, type Receipt } from "./receipt.js";
+import type { Window } from "./deployment.js";
+import { decodeReceipt, isFinal, type Receipt } from "./receipt.js";
+import { hasEarlier } from "./run.js";
 
 const VERSION = 1;
+const SHORT_VERSION = 2;
 const LEAF_TAG = 0;
 const BRANCH_TAG = 0x10;
 const FAN_OUT = 4;
@@ -18,14 +21,34 @@ export interface Balance {
   readonly timeMs: number;
 }
 
-/** The receipt in a proof. Throws unless the committee issued it. The caller checks its id. */
-export function verifyReceipt(proof: Uint8Array, committee: Committee): Certified<Receipt> {
-  return { ...Decoder.whole(proof, (from) => readReceipt(from, committee)), proof };
+/** What a client will take as a receipt's proof. `short` takes whichever comes first. */
+export type ReceiptForm = "full" | "short";
+
+export function formOf({ proof }: Certified<Receipt>): ReceiptForm {
+  return proof[0] === SHORT_VERSION ? "short" : "full";
+}
+
+/**
+ * The receipt in a proof. Throws unless the committee issued it. The caller checks its id.
+ *
+ * @param window the deployment's. Without it, a proof in the short form is refused
+ */
+export function verifyReceipt(
+  proof: Uint8Array,
+  committee: Committee,
+  window?: Window,
+): Certified<Receipt> {
+  return { ...Decoder.whole(proof, (from) => readReceipt(from, committee, window)), proof };
 }
 
 /** Reads a receipt and its proof, and throws unless the committee issued it. */
-export function readReceipt(from: Decoder, committee: Committee): Receipt {
-  from.version(VERSION, "the certified receipt");
+export function readReceipt(from: Decoder, committee: Committee, window?: Window): Receipt {
+  const version = from.u8();
+  const isShort = version === SHORT_VERSION && window !== undefined;
+  demand(
+    isShort || version === VERSION,
+    `a certified receipt of version ${version} is not taken here`,
+  );
   const [receipt, bytes] = from.withBytes(decodeReceipt);
   const root = from
     .list(() => ({ isLeft: from.bool(), sibling: from.hash() }))
@@ -33,10 +56,11 @@ export function readReceipt(from: Decoder, committee: Committee): Receipt {
       (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
       Encoder.tagged("R").raw(bytes).digest(),
     );
-  demand(
-    committee.readCertified(from).receiptsRoot === root,
-    "the receipt is not in its checkpoint",
-  );
+  demand(!isShort || mayBeShort(receipt), "this receipt needs the full certificate");
+  const { receiptsRoot } = isShort
+    ? committee.readShortCertified(from, window.fromMs)
+    : committee.readCertified(from);
+  demand(receiptsRoot === root, "the receipt is not in its checkpoint");
   return receipt;
 }
 
@@ -63,6 +87,11 @@ export function verifyBalance(proof: Uint8Array, committee: Committee): Certifie
     const tokens = leaf.find((entry) => entry.key === key)?.tokens ?? 0n;
     return { address, tokens, height, timeMs, proof };
   });
+}
+
+function mayBeShort(receipt: Receipt): boolean {
+  const hasExpired = receipt.status === "refused" && receipt.refusal.code === "expired";
+  return isFinal(receipt) && !hasEarlier(receipt) && !hasExpired;
 }
 
 function join(left: Hash, right: Hash): Hash {

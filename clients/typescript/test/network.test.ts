@@ -16,6 +16,7 @@ import {
   Deployment,
   formatAddress,
   formatPublicKey,
+  formOf,
   type News,
   type Options,
   Purse,
@@ -115,6 +116,32 @@ test("a payment runs once however often it is sent, and the command line accepts
   );
   assert.equal((await net.client.balance(payee, receipt.height)).tokens, 500n);
   await assert.rejects(net.client.receipt("0".repeat(64)), { code: "unknown" });
+});
+
+test("a short receipt is borne out by the full one, and the command line verifies it", async () => {
+  const client = new Client(net.network, { form: "short", patienceMs: 60_000 });
+  const forms = new Set<string>();
+  for (let tries = 0; tries < 20 && !forms.has("short"); tries++) {
+    const fate = await client.submit(transfer.call(net.network, paying(newPayee())));
+    assert.ok(fate.kind === "final");
+    forms.add(formOf(fate.receipt));
+    await net.client.balance(addressOf(alice), fate.receipt.height);
+    const full = await net.client.receipt(fate.receipt.id);
+    assert.deepEqual({ ...fate.receipt, proof: full.proof }, full);
+  }
+  assert.ok(forms.has("short"));
+
+  let saved = "";
+  for (let tries = 0; tries < 20 && !saved.includes('"form":"short"'); tries++) {
+    const deployment = base64.encode(transfer.call(net.network, paying(newPayee())).toBytes());
+    const url = `${at(net.network.validators, 1).api}/v1/deployments?waitMs=30000&form=short`;
+    const headers = { "content-type": "application/json" };
+    const body = JSON.stringify({ deployment });
+    saved = await (await fetch(url, { method: "POST", headers, body })).text();
+  }
+  assert.match(await net.run("verify", net.write("short.json", saved)), /in the short form/);
+  const passedOff = saved.replace('"form":"short"', '"form":"full"');
+  await assert.rejects(net.run("verify", net.write("short.json", passedOff)), /form/);
 });
 
 test("a joint purse is co-signed here and by the command line", async () => {

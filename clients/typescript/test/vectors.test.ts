@@ -135,6 +135,17 @@ test("receipts and balances get Java's verdicts", () => {
   }
 });
 
+test("a short receipt gets Java's verdict, and only inside its window", () => {
+  for (const { what, timeMs, valid, bytes } of ledger.shortReceipts) {
+    const verify = (fromMs: number) => () =>
+      verifyReceipt(hex.decode(bytes), committee, { fromMs, untilMs: fromMs });
+    if (valid) verify(timeMs)();
+    else assert.throws(verify(0), MalformedError, what);
+    assert.throws(verify(timeMs + 1), MalformedError, what);
+    assert.throws(() => verifyReceipt(hex.decode(bytes), committee), /not taken here/);
+  }
+});
+
 test("a proof with any byte changed or missing is refused", () => {
   // A balance's proof starts with its address, and holds for any address that shares its leaf.
   const verifyOwnBalance = (proof: Uint8Array) =>

@@ -39,6 +39,7 @@ interface Ledger {
     refusal: string | null;
     bytes: string;
   }[];
+  shortReceipts: { what: string; timeMs: number; valid: boolean; bytes: string }[];
   certifiedBalances: { address: string; balance: number; valid: boolean; bytes: string }[];
 }
 
