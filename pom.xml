@@ -37,6 +37,7 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <jvm.modules/>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <accp.classifier>linux-x86_64</accp.classifier>
@@ -106,7 +107,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap}</argLine>
+          <argLine>${jvm.modules} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <tollgate.root>${maven.multiModuleProjectDirectory}</tollgate.root>

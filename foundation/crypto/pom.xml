@@ -40,4 +40,22 @@
       <version>1.87</version>
     </dependency>
   </dependencies>
+
+  <properties>
+    <jvm.modules>--add-modules=jdk.incubator.vector</jvm.modules>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <arg>${jvm.modules}</arg>
+            <arg>-Xlint:-incubating</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -42,7 +42,17 @@ final class BlsScheme implements Scheme {
 
   @Override
   public boolean isSignedBy(int member, Hash statement, Bytes signature) {
-    return members.get(member).identity().verifies(statement.toBytes(), signature.array());
+    return toSigned(new Claim(member, statement, signature)).isValid();
+  }
+
+  @Override
+  public BitSet verify(List<Claim> claims) {
+    return Signatures.verify(claims.stream().map(this::toSigned).toList());
+  }
+
+  private Signed toSigned(Claim claim) {
+    PublicKey key = members.get(claim.member()).identity();
+    return new Signed(key, Bytes.wrap(claim.statement().toBytes()), claim.signature());
   }
 
   @Override

@@ -28,16 +28,15 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
   public static final int SIGNATURE_BYTES = 64;
 
   private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
-  private static final BigInteger FIELD = BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
   private static final BigInteger ORDER_EIGHT_Y =
       new BigInteger("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16);
   private static final Set<BigInteger> SMALL_ORDER_YS =
       Set.of(
           BigInteger.ZERO,
           BigInteger.ONE,
-          FIELD.subtract(BigInteger.ONE),
+          Edwards.P.subtract(BigInteger.ONE),
           ORDER_EIGHT_Y,
-          FIELD.subtract(ORDER_EIGHT_Y));
+          Edwards.P.subtract(ORDER_EIGHT_Y));
 
   public PublicKey {
     if (bytes.length() != BYTES) {
@@ -72,7 +71,7 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
   }
 
   public boolean verifies(byte[] message, byte[] signature) {
-    if (signature.length != SIGNATURE_BYTES || !isCanonicalAndOfLargeOrder()) {
+    if (!mayVerify(signature)) {
       return false;
     }
     try {
@@ -95,14 +94,12 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
     return bytes.toString();
   }
 
-  private boolean isCanonicalAndOfLargeOrder() {
-    byte[] bigEndian = new byte[BYTES];
-    for (int i = 0; i < BYTES; i++) {
-      bigEndian[i] = bytes.array()[BYTES - 1 - i];
-    }
-    bigEndian[0] &= 0x7F;
-    BigInteger y = new BigInteger(bigEndian);
-    return y.compareTo(FIELD) < 0 && !SMALL_ORDER_YS.contains(y);
+  /** Whether the signature has the right length, and this key is canonical and of large order. */
+  boolean mayVerify(byte[] signature) {
+    BigInteger y = Edwards.toNumber(bytes.array(), 0, BYTES).clearBit(255);
+    return signature.length == SIGNATURE_BYTES
+        && y.compareTo(Edwards.P) < 0
+        && !SMALL_ORDER_YS.contains(y);
   }
 
   /** Apart, because a class that names the provider makes the JVM check its signed jar: 0.1 s. */

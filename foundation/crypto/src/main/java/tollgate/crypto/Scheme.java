@@ -8,6 +8,19 @@ import tollgate.codec.Hash;
 
 /** Checks the signatures of one committee's members. Any thread may use it. */
 public interface Scheme {
+  /** That a member's identity key signed a statement. */
+  record Claim(int member, Hash statement, Bytes signature) {}
+
+  /** The places of the true ones. Several together may cost less each. */
+  default BitSet verify(List<Claim> claims) {
+    BitSet valid = new BitSet();
+    for (int i = 0; i < claims.size(); i++) {
+      Claim claim = claims.get(i);
+      valid.set(i, isSignedBy(claim.member, claim.statement, claim.signature));
+    }
+    return valid;
+  }
+
   /** Whether a member's identity key signed the statement. */
   boolean isSignedBy(int member, Hash statement, Bytes signature);
 

@@ -1,11 +1,15 @@
 package tollgate.protocol;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
+import tollgate.crypto.Signatures;
+import tollgate.crypto.Signed;
 
 /** A deployment for this network, signed by all its signers, who may spend all its purses. */
 public final class Authorized {
@@ -15,6 +19,17 @@ public final class Authorized {
   /** Taken here, so that it is hashed by whoever checks, while the intent is in its cache. */
   private final Hash id;
 
+  /** A deployment whose signatures stand in a longer list, from place {@code first} on. */
+  private record Unverified(Deployment deployment, int first) {
+    Verdict<Authorized> judge(BitSet valid) {
+      List<PublicKey> signers = deployment.intent().signers();
+      int bad = valid.nextClearBit(first) - first;
+      return bad < signers.size()
+          ? new Invalid.BadSignature(signers.get(bad)).verdict()
+          : new Verdict.Valid<>(new Authorized(deployment, Parties.of(deployment.intent())));
+    }
+  }
+
   private Authorized(Deployment deployment, Parties parties) {
     this.deployment = deployment;
     this.parties = parties;
@@ -23,26 +38,18 @@ public final class Authorized {
 
   /** Checks the cheap things first, and then one signature, about 40 µs, for each signer. */
   public static Verdict<Authorized> check(Deployment deployment, Domain network) {
-    return checkEndorsed(deployment, network)
-        .then(
-            authorized ->
-                signatureFault(deployment)
-                    .<Verdict<Authorized>>map(Invalid::verdict)
-                    .orElseGet(() -> new Verdict.Valid<>(authorized)));
+    return checkAll(List.of(new Verdict.Valid<>(deployment)), network).getFirst();
   }
 
-  /**
-   * Checks all but the signatures. It is only for bytes whose signatures an honest validator is
-   * known to have verified.
-   */
-  public static Verdict<Authorized> checkEndorsed(Deployment deployment, Domain network) {
-    Intent intent = deployment.intent();
-    if (!intent.domain().equals(network)) {
-      return new Invalid.WrongNetwork(intent.domain(), network).verdict();
+  /** Checks each that was read, for less than one by one. Those that were not keep their reason. */
+  public static List<Verdict<Authorized>> checkAll(List<Verdict<Deployment>> read, Domain network) {
+    List<Signed> signatures = new ArrayList<>(read.size());
+    List<Verdict<Unverified>> all = new ArrayList<>(read.size());
+    for (Verdict<Deployment> each : read) {
+      all.add(each.then(deployment -> checkAllButSignatures(deployment, network, signatures)));
     }
-    return policyFault(intent)
-        .<Verdict<Authorized>>map(Invalid::verdict)
-        .orElseGet(() -> new Verdict.Valid<>(new Authorized(deployment, Parties.of(intent))));
+    BitSet valid = Signatures.verify(signatures);
+    return all.stream().map(each -> each.then(waiting -> waiting.judge(valid))).toList();
   }
 
   public Deployment deployment() {
@@ -84,18 +91,25 @@ public final class Authorized {
     return Optional.empty();
   }
 
-  private static Optional<Invalid> signatureFault(Deployment deployment) {
+  private static Verdict<Unverified> checkAllButSignatures(
+      Deployment deployment, Domain network, List<Signed> toVerify) {
+    Intent intent = deployment.intent();
+    if (!intent.domain().equals(network)) {
+      return new Invalid.WrongNetwork(intent.domain(), network).verdict();
+    }
+    Optional<Invalid> fault = policyFault(intent);
+    if (fault.isPresent()) {
+      return fault.get().verdict();
+    }
     List<PublicKey> awaited = deployment.awaitedSigners();
     if (!awaited.isEmpty()) {
-      return Optional.of(new Invalid.MissingSignature(awaited.getFirst()));
+      return new Invalid.MissingSignature(awaited.getFirst()).verdict();
     }
-    byte[] statement = deployment.statement().toBytes();
-    List<PublicKey> signers = deployment.intent().signers();
-    for (int i = 0; i < signers.size(); i++) {
-      if (!signers.get(i).verifies(statement, deployment.signature(i).array())) {
-        return Optional.of(new Invalid.BadSignature(signers.get(i)));
-      }
+    Unverified unverified = new Unverified(deployment, toVerify.size());
+    Bytes statement = Bytes.wrap(deployment.statement().toBytes());
+    for (int i = 0; i < intent.signers().size(); i++) {
+      toVerify.add(new Signed(intent.signers().get(i), statement, deployment.signature(i)));
     }
-    return Optional.empty();
+    return new Verdict.Valid<>(unverified);
   }
 }

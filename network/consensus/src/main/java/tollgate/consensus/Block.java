@@ -7,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
+import tollgate.crypto.Scheme;
 import tollgate.crypto.Signer;
 
 /** A payload that a validator proposes in its own lane. Blocks compare by identity. */
@@ -79,9 +80,9 @@ public final class Block {
     return id.sizeBytes();
   }
 
-  boolean isSignedByOwner(Committee committee) {
-    return id.lane < committee.size()
-        && committee.scheme().isSignedBy(id.lane, statement(id, committee.domain()), signature);
+  /** That the lane's owner signed this. */
+  Scheme.Claim claim(Domain domain) {
+    return new Scheme.Claim(id.lane, statement(id, domain), signature);
   }
 
   private static Hash statement(Id id, Domain domain) {

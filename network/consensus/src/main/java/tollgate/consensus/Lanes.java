@@ -1,8 +1,12 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import tollgate.consensus.Message.Blocks;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Signatures;
 
 /** The traffic in blocks: ours going out, everyone's coming in, and those that must be fetched. */
 final class Lanes {
@@ -62,14 +66,19 @@ final class Lanes {
   /** Keeps the new blocks that are wanted or have room, and returns them, verified. */
   List<Block> take(int sender, List<Block> blocks) {
     List<Block> taken = new ArrayList<>();
-    for (Block block : blocks) {
-      if (order.blocks().get(block.id()) == null && isWelcome(block)) {
-        if (!block.isSignedByOwner(context.committee())) {
+    for (Iterator<Block> rest = blocks.iterator(); rest.hasNext(); ) {
+      List<Block> group = nextGroup(rest);
+      BitSet signed = signedByOwners(group);
+      for (int i = 0; i < group.size(); i++) {
+        if (!signed.get(i)) {
           context.peers().blame(sender, "a forged block");
-          break;
+          return taken;
         }
-        order.blocks().add(block);
-        taken.add(block);
+        // An earlier one of the group may have taken its place.
+        if (isWelcome(group.get(i))) {
+          order.blocks().add(group.get(i));
+          taken.add(group.get(i));
+        }
       }
     }
     return taken;
@@ -95,8 +104,28 @@ final class Lanes {
     }
   }
 
+  /** Only a few, so that a frame full of forgeries or copies wastes little. */
+  private List<Block> nextGroup(Iterator<Block> rest) {
+    List<Block> group = new ArrayList<>();
+    while (rest.hasNext() && group.size() < Signatures.GROUP) {
+      Block block = rest.next();
+      if (isWelcome(block)) {
+        group.add(block);
+      }
+    }
+    return group;
+  }
+
+  private BitSet signedByOwners(List<Block> blocks) {
+    Committee committee = context.committee();
+    return committee
+        .scheme()
+        .verify(blocks.stream().map(block -> block.claim(committee.domain())).toList());
+  }
+
   private boolean isWelcome(Block block) {
-    return block.lane() < context.committee().size()
+    return order.blocks().get(block.id()) == null
+        && block.lane() < context.committee().size()
         && (gaps.wants(block.id())
             || (block.id().sequence() > order.chain().delivered().sequences().of(block.lane())
                 && order.blocks().hasRoomFor(block)));

@@ -39,6 +39,7 @@ public final class NodeMain {
     // Loading and catching up are over sooner with optimised code, and no client waits on them.
     node.awaitServing();
     CompilerPriority.lower();
+    VectorWarmUp.run();
     new CountDownLatch(1).await();
   }
 

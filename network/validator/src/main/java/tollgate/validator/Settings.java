@@ -11,8 +11,6 @@ import tollgate.validator.snapshot.StateSizes;
  *
  * @param snapshotIntervalMs in cut time. It must be the same everywhere, since a snapshot is
  *     fetched only at a height that several peers offer.
- * @param busyPerSecond the deployments a second from which a small committee shares out the
- *     checking of signatures
  * @param rulebook the rules that this validator can run, from those of the network's genesis
  * @param switchWaitMs how long after first announcing the next rules it agrees to switch to them
  *     without the validators that have not
@@ -21,7 +19,6 @@ public record Settings(
     Tuning tuning,
     Retention retention,
     long snapshotIntervalMs,
-    int busyPerSecond,
     Rulebook rulebook,
     long switchWaitMs,
     StateSizes state) {
@@ -30,7 +27,6 @@ public record Settings(
           Tuning.STANDARD,
           Retention.STANDARD,
           60_000,
-          2_000,
           Rulebook.CURRENT,
           Duration.ofDays(3).toMillis(),
           StateSizes.STANDARD);
@@ -42,36 +38,26 @@ public record Settings(
   }
 
   public Settings withTuning(Tuning other) {
-    return new Settings(
-        other, retention, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs, state);
+    return new Settings(other, retention, snapshotIntervalMs, rulebook, switchWaitMs, state);
   }
 
   public Settings withRetention(Retention other) {
-    return new Settings(
-        tuning, other, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs, state);
+    return new Settings(tuning, other, snapshotIntervalMs, rulebook, switchWaitMs, state);
   }
 
   public Settings withSnapshotIntervalMs(long other) {
-    return new Settings(tuning, retention, other, busyPerSecond, rulebook, switchWaitMs, state);
-  }
-
-  public Settings withBusyPerSecond(int other) {
-    return new Settings(
-        tuning, retention, snapshotIntervalMs, other, rulebook, switchWaitMs, state);
+    return new Settings(tuning, retention, other, rulebook, switchWaitMs, state);
   }
 
   public Settings withRulebook(Rulebook other) {
-    return new Settings(
-        tuning, retention, snapshotIntervalMs, busyPerSecond, other, switchWaitMs, state);
+    return new Settings(tuning, retention, snapshotIntervalMs, other, switchWaitMs, state);
   }
 
   public Settings withSwitchWaitMs(long other) {
-    return new Settings(
-        tuning, retention, snapshotIntervalMs, busyPerSecond, rulebook, other, state);
+    return new Settings(tuning, retention, snapshotIntervalMs, rulebook, other, state);
   }
 
   public Settings withState(StateSizes other) {
-    return new Settings(
-        tuning, retention, snapshotIntervalMs, busyPerSecond, rulebook, switchWaitMs, other);
+    return new Settings(tuning, retention, snapshotIntervalMs, rulebook, switchWaitMs, other);
   }
 }

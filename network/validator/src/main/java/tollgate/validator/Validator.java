@@ -38,7 +38,6 @@ import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Drift;
-import tollgate.validator.execution.Endorsement;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
@@ -92,8 +91,8 @@ public final class Validator implements Network.Receiver {
     consensus = new Consensus(host, committee, signer, settings.tuning(), new Ordered());
     self = committee.indexOf(signer.identity()).orElseThrow();
     Verdicts verdicts = new Verdicts(committee.domain());
-    var seat = new BlockChecks.Seat(committee, self, settings.busyPerSecond());
-    checks = new BlockChecks(host, seat, verdicts, metrics, this::executedTimeMs, this::onChecked);
+    checks =
+        new BlockChecks(loop, committee, verdicts, metrics, this::executedTimeMs, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
@@ -154,8 +153,6 @@ public final class Validator implements Network.Receiver {
     }
     if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
       consensus.onFrame(peer, frame);
-    } else if (frame[0] == Endorsement.KIND) {
-      checks.onEndorsement(peer, frame);
     } else if (Announcement.isFrame(frame)) {
       switcher.onFrame(peer, frame);
     } else {

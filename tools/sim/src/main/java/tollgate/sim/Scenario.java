@@ -49,14 +49,11 @@ public record Scenario(
 
   public static Scenario of(long seed, int size) {
     SplittableRandom random = new SplittableRandom(seed ^ 0x5CE7A210L);
-    // These rates are low, so half the seeds count any rate as busy, and share out signatures.
-    int busyPerSecond = seed % 2 == 0 ? 0 : Settings.STANDARD.busyPerSecond();
     Settings settings =
         new Settings(
             tuning(random),
             RETENTION,
             random.nextLong(2_000, 8_000),
-            busyPerSecond,
             Rulebook.CURRENT,
             Settings.STANDARD.switchWaitMs(),
             STATE_SIZES.get(Math.floorMod(seed, STATE_SIZES.size())));

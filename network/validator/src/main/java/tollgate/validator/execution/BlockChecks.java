@@ -2,31 +2,25 @@ package tollgate.validator.execution;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
-import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.consensus.Block;
 import tollgate.crypto.Committee;
-import tollgate.host.Host;
 import tollgate.host.Loop;
-import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.rules.SwitchCertificate;
 
-/**
- * Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. A block
- * that the {@link Rota} gives to others waits for their endorsements.
- */
+/** Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. */
 public final class BlockChecks {
   private static final int BATCH_BYTES = 32 << 10;
   private static final int OWN_ENTRIES_MAX = 2048;
@@ -35,8 +29,6 @@ public final class BlockChecks {
   static final class Check {
     private final Block block;
     private final long arrivedMicros;
-    private boolean isFinal;
-    private boolean isEndorsed;
     private @Nullable CheckedBlock result;
 
     private Check(Block block, long arrivedMicros) {
@@ -47,14 +39,7 @@ public final class BlockChecks {
     @Nullable CheckedBlock result() {
       return result;
     }
-
-    private Hash payload() {
-      return block.id().hash();
-    }
   }
-
-  /** Our place in the committee, and the rate from which it shares out signatures. */
-  public record Seat(Committee committee, int self, int busyPerSecond) {}
 
   private final Loop loop;
   private final Committee committee;
@@ -62,30 +47,25 @@ public final class BlockChecks {
   private final Metrics metrics;
   private final LongSupplier executedTimeMs;
   private final Consumer<CheckedBlock> onChecked;
-  private final Endorsers endorsers;
-  private final Rota rota;
   private final Map<Block, Check> notYetFinal = new HashMap<>();
-  private final Map<Hash, Check> leftToOthers = new LinkedHashMap<>();
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
   private boolean isChecking;
 
   public BlockChecks(
-      Host host,
-      Seat seat,
+      Loop loop,
+      Committee committee,
       Verdicts verdicts,
       Metrics metrics,
       LongSupplier executedTimeMs,
       Consumer<CheckedBlock> onChecked) {
-    this.loop = host.loop();
-    this.committee = seat.committee();
+    this.loop = loop;
+    this.committee = committee;
     this.verdicts = verdicts;
     this.metrics = metrics;
     this.executedTimeMs = executedTimeMs;
     this.onChecked = onChecked;
-    this.endorsers = new Endorsers(seat.committee());
-    this.rota = new Rota(host, seat, endorsers);
   }
 
   /** Spares a second check of a payload whose entries our own door has checked. */
@@ -96,42 +76,17 @@ public final class BlockChecks {
   public void onBlock(Block block) {
     Check check = new Check(block, loop.nowMicros());
     notYetFinal.put(block, check);
-    List<Entry> vouched = own.remove(check.payload());
+    List<Entry> vouched = own.remove(block.id().hash());
     if (vouched != null) {
-      settle(check, new CheckedBlock(block.lane(), vouched, 0));
-    } else if (rota.isOurs(block)
-        || endorsers.areEnoughFor(check.payload())
-        || leftToOthers.putIfAbsent(check.payload(), check) != null) {
+      check.result = new CheckedBlock(block.lane(), vouched, 0);
+    } else {
       early.add(check);
-      checkNext();
+      checkSoon();
     }
   }
 
   public void onDropped(Block block) {
-    Check check = notYetFinal.remove(block);
-    early.remove(check);
-    leftToOthers.remove(block.id().hash(), check);
-  }
-
-  /** Takes a peer's frame of the kind {@link Endorsement#KIND}. */
-  public void onEndorsement(int peer, byte[] frame) {
-    if (!rota.isInUse()) {
-      return;
-    }
-    Endorsement endorsement;
-    try {
-      endorsement = Decoder.whole(frame, Endorsement::decode);
-    } catch (MalformedException _) {
-      return;
-    }
-    rota.onHeard(peer);
-    for (Hash payload : endorsement.payloads()) {
-      endorsers.add(peer, payload);
-      if (endorsers.areEnoughFor(payload)) {
-        takeUp(payload);
-      }
-    }
-    checkNext();
+    early.remove(notYetFinal.remove(block));
   }
 
   /** The checks of a final cut's blocks. */
@@ -140,80 +95,52 @@ public final class BlockChecks {
     for (Block block : blocks) {
       Check known = notYetFinal.remove(block);
       Check check = known == null ? new Check(block, loop.nowMicros()) : known;
-      check.isFinal = true;
       if (known == null || early.remove(check)) {
         urgent.add(check);
       }
       checks.add(check);
     }
-    checkNext();
+    checkSoon();
     return checks;
   }
 
   /** Forgets the checks of final cuts that will never be run. */
   void abandon(List<Check> checks) {
-    for (Check check : checks) {
-      leftToOthers.remove(check.payload(), check);
-      urgent.remove(check);
-    }
+    checks.forEach(urgent::remove);
   }
 
-  /** Whether any block waits for endorsements. */
-  boolean isWaitingForOthers() {
-    return !leftToOthers.isEmpty();
-  }
-
-  /** Verifies here whichever of these still wait, and stands in for those who kept them waiting. */
-  void stopWaitingFor(List<Check> checks) {
-    List<Check> overdue =
-        checks.stream().filter(check -> leftToOthers.remove(check.payload(), check)).toList();
-    if (overdue.isEmpty()) {
-      return;
-    }
-    metrics.count(Count.ENDORSEMENTS_OVERDUE, overdue.size());
-    urgent.addAll(overdue);
-    // Passing someone over changes the rota, so a second block would blame the wrong ones.
-    rota.onOverdue(overdue.getFirst().block);
-    for (Check check : List.copyOf(leftToOthers.values())) {
-      if (rota.isOurs(check.block)) {
-        takeUp(check.payload());
-      }
-    }
-    checkNext();
-  }
-
-  private void takeUp(Hash payload) {
-    Check check = leftToOthers.remove(payload);
-    if (check != null) {
-      (check.isFinal ? urgent : early).add(check);
+  /** Waits for the rest of the bundle, since signatures cost less together. */
+  private void checkSoon() {
+    if (!isChecking && !(urgent.isEmpty() && early.isEmpty())) {
+      isChecking = true;
+      loop.after(0, this::checkNext);
     }
   }
 
   private void checkNext() {
     SequencedSet<Check> queue = urgent.isEmpty() ? early : urgent;
-    if (isChecking || queue.isEmpty()) {
+    isChecking = !queue.isEmpty();
+    if (!isChecking) {
       return;
     }
     List<Check> batch = new ArrayList<>();
     for (int bytes = 0; bytes < BATCH_BYTES && !queue.isEmpty(); ) {
       Check check = queue.removeFirst();
-      check.isEndorsed = endorsers.areEnoughFor(check.payload());
       batch.add(check);
       bytes += check.block.payload().length;
     }
-    isChecking = true;
+    List<Block> blocks = batch.stream().map(check -> check.block).toList();
     long pastMs = executedTimeMs.getAsLong();
-    loop.work(
-        Loop.Worker.CHECK,
-        () -> batch.stream().map(check -> perform(check, pastMs)).toList(),
-        results -> finish(batch, results));
+    loop.work(Loop.Worker.CHECK, () -> perform(blocks, pastMs), results -> finish(batch, results));
   }
 
-  private CheckedBlock perform(Check check, long pastMs) {
-    if (SwitchCertificate.isPayload(check.block.payload())) {
-      return checkCertificate(check.block, pastMs);
-    }
-    return check.isEndorsed ? verdicts.checkEndorsed(check.block) : verdicts.check(check.block);
+  private List<CheckedBlock> perform(List<Block> blocks, long pastMs) {
+    Predicate<Block> isCertificate = block -> SwitchCertificate.isPayload(block.payload());
+    Iterator<CheckedBlock> others =
+        verdicts.checkBlocks(blocks.stream().filter(isCertificate.negate()).toList()).iterator();
+    return blocks.stream()
+        .map(block -> isCertificate.test(block) ? checkCertificate(block, pastMs) : others.next())
+        .toList();
   }
 
   private CheckedBlock checkCertificate(Block block, long pastMs) {
@@ -226,22 +153,11 @@ public final class BlockChecks {
   }
 
   private void finish(List<Check> batch, List<CheckedBlock> results) {
-    isChecking = false;
     checkNext();
     for (int i = 0; i < batch.size(); i++) {
-      settle(batch.get(i), results.get(i));
+      batch.get(i).result = results.get(i);
       metrics.time(Stage.BLOCK_CHECK, loop.nowMicros() - batch.get(i).arrivedMicros);
     }
     results.forEach(onChecked);
-  }
-
-  private void settle(Check check, CheckedBlock result) {
-    check.result = result;
-    rota.count(result.entries().size());
-    if (check.isEndorsed) {
-      metrics.count(Count.ENDORSED_ENTRIES, result.entries().size());
-    } else if (result.invalidEntries() == 0) {
-      rota.endorse(check.block);
-    }
   }
 }

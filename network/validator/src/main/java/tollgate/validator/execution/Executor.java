@@ -32,12 +32,6 @@ public final class Executor {
   /** In a smaller cut, a second thread would save under 2 ms. */
   private static final int ASSISTED_ENTRIES_MIN = 512;
 
-  /**
-   * How long a final cut waits for endorsements. Behind a backlog it waits until its turn, since
-   * verifying more would only lengthen the backlog.
-   */
-  private static final long PATIENCE_MICROS = 200_000;
-
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
   /** One ledger's life. Results from an earlier one are thrown away. */
@@ -124,9 +118,6 @@ public final class Executor {
     Invariant.check(cut.cut().height() == finalHeight + 1, "final cuts come in order");
     finalHeight++;
     waiting.add(new Waiting(cut.anchor(), checks.onFinal(cut.blocks()), loop.nowMicros()));
-    if (checks.isWaitingForOthers()) {
-      loop.after(PATIENCE_MICROS, this::runChecked);
-    }
     runChecked();
   }
 
@@ -138,9 +129,6 @@ public final class Executor {
         && !waiting.isEmpty()) {
       Waiting cut = waiting.element();
       if (cut.checks().stream().anyMatch(check -> check.result() == null)) {
-        if (loop.nowMicros() - cut.finalMicros() >= PATIENCE_MICROS) {
-          checks.stopWaitingFor(cut.checks());
-        }
         return;
       }
       waiting.remove();

@@ -1,10 +1,13 @@
 package tollgate.validator.execution;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.SequencedMap;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -57,49 +60,59 @@ public final class Verdicts {
   }
 
   public Verdict<Entry> check(byte[] bytes) {
-    Hash key = Hash.of(bytes);
-    Remembered<Entry> known = entries.get(key);
-    if (known != null) {
-      return known.verdict();
-    }
-    Verdict<Entry> verdict = read(bytes, Authorized::check);
-    entries.put(key, new Remembered<>(verdict, bytes.length));
-    return verdict;
+    return checkAll(List.of(bytes)).getFirst();
   }
 
-  CheckedBlock check(Block block) {
-    return checkEach(block, this::check);
-  }
-
-  /**
-   * All but the signatures, for a block in which an honest validator has verified them. These
-   * verdicts are not remembered, so what we endorse is always first hand.
-   */
-  CheckedBlock checkEndorsed(Block block) {
-    return checkEach(block, bytes -> read(bytes, Authorized::checkEndorsed));
-  }
-
-  private Verdict<Entry> read(
-      byte[] bytes, BiFunction<Deployment, Domain, Verdict<Authorized>> authorize) {
-    return Deployment.read(bytes)
-        .then(deployment -> authorize.apply(deployment, domain))
-        .then(authorized -> withProgram(authorized, bytes.length));
-  }
-
-  private static CheckedBlock checkEach(Block block, Function<byte[], Verdict<Entry>> check) {
-    List<byte[]> encoded;
-    try {
-      encoded = Decoder.whole(block.payload(), Payload::decode);
-    } catch (MalformedException e) {
-      return new CheckedBlock(block.lane(), List.of(), 1);
-    }
-    List<Entry> valid = new ArrayList<>(encoded.size());
-    for (byte[] bytes : encoded) {
-      if (check.apply(bytes) instanceof Verdict.Valid<Entry>(Entry entry)) {
-        valid.add(entry);
+  /** A verdict for each, in order. Together their signatures cost less. */
+  public List<Verdict<Entry>> checkAll(List<byte[]> encoded) {
+    List<Hash> keys = encoded.stream().map(Hash::of).toList();
+    Map<Hash, Verdict<Entry>> verdicts = HashMap.newHashMap(keys.size());
+    SequencedMap<Hash, byte[]> unknown = LinkedHashMap.newLinkedHashMap(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      Remembered<Entry> known = entries.get(keys.get(i));
+      if (known == null) {
+        unknown.put(keys.get(i), encoded.get(i));
+      } else {
+        verdicts.put(keys.get(i), known.verdict());
       }
     }
-    return new CheckedBlock(block.lane(), valid, encoded.size() - valid.size());
+    Iterator<Verdict<Authorized>> checked =
+        Authorized.checkAll(unknown.values().stream().map(Deployment::read).toList(), domain)
+            .iterator();
+    unknown.forEach(
+        (key, bytes) -> {
+          Verdict<Entry> verdict = checked.next().then(good -> withProgram(good, bytes.length));
+          entries.put(key, new Remembered<>(verdict, bytes.length));
+          verdicts.put(key, verdict);
+        });
+    return keys.stream().map(verdicts::get).toList();
+  }
+
+  List<CheckedBlock> checkBlocks(List<Block> blocks) {
+    List<List<byte[]>> contents = blocks.stream().map(Verdicts::entriesOf).toList();
+    Iterator<Verdict<Entry>> verdicts =
+        checkAll(contents.stream().flatMap(List::stream).toList()).iterator();
+    List<CheckedBlock> checked = new ArrayList<>(blocks.size());
+    for (int i = 0; i < blocks.size(); i++) {
+      int count = contents.get(i).size();
+      List<Entry> valid = new ArrayList<>(count);
+      for (int seen = 0; seen < count; seen++) {
+        if (verdicts.next() instanceof Verdict.Valid<Entry>(Entry entry)) {
+          valid.add(entry);
+        }
+      }
+      checked.add(new CheckedBlock(blocks.get(i).lane(), valid, count - valid.size()));
+    }
+    return checked;
+  }
+
+  /** A payload that cannot be read counts as one invalid entry. */
+  private static List<byte[]> entriesOf(Block block) {
+    try {
+      return Decoder.whole(block.payload(), Payload::decode);
+    } catch (MalformedException _) {
+      return List.of(new byte[0]);
+    }
   }
 
   private Verdict<Entry> withProgram(Authorized authorized, int bytes) {

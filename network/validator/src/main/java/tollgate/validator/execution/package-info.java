@@ -3,9 +3,7 @@
  *
  * <ul>
  *   <li>A block's check is a pure function of its bytes. Caches change only how long it takes.
- *   <li>A signature is verified here, or else more than a third of the committee have each said
- *       that they verified it ({@link tollgate.validator.execution.Endorsers}). One of those is
- *       honest, so the result is the same. All else in a block is always checked here.
+ *   <li>Every signature and proof is checked here. No other validator's word counts.
  *   <li>Nothing is shown to a client until a certificate covers it, and then at once: that path has
  *       no disk and no timer on it.
  *   <li>A certificate that differs from our own checkpoint is drift, and we are the one at fault.

@@ -19,8 +19,6 @@ public enum Count {
   ENTRY_BYTES("bytes of entries in final cuts"),
   INVALID_ENTRIES("entries in final cuts with a bad signature or proof"),
   DUPLICATE_ENTRIES("entries in final cuts that were already judged"),
-  ENDORSED_ENTRIES("entries whose signatures were taken on other validators' word"),
-  ENDORSEMENTS_OVERDUE("final blocks that were checked here because endorsements were late"),
   LANES_HELD_BACK("times that a lane was held back"),
   SNAPSHOTS_WRITTEN("snapshots written"),
   DAMAGED_STATES("times that the state on disk did not read back"),

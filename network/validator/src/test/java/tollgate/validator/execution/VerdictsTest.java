@@ -72,6 +72,7 @@ class VerdictsTest {
   }
 
   private CheckedBlock check(byte[] payload) {
-    return verdicts.check(Block.sign(0, 1, payload, DOMAIN, FakeSignatures.signer(0)));
+    Block block = Block.sign(0, 1, payload, DOMAIN, FakeSignatures.signer(0));
+    return verdicts.checkBlocks(List.of(block)).getFirst();
   }
 }

@@ -14,7 +14,6 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.host.Disk;
 import tollgate.host.fake.MemoryDisk;
-import tollgate.validator.execution.Endorsement;
 import tollgate.validator.execution.Payload;
 import tollgate.validator.peers.Message;
 import tollgate.validator.snapshot.SampleSnapshot;
@@ -32,7 +31,6 @@ class VectorsTest {
     lines.add("payload " + Bytes.wrap(Payload.of(List.of(new byte[] {1, 2}, new byte[] {3}))));
     lines.add("record " + Bytes.wrap(records.get(6).encode(new Encoder()).toArray()));
     addFrames();
-    lines.add("Endorsement " + Bytes.wrap(new Endorsement(List.of(Hash.ofText("a"))).toFrame()));
     addFileHashes();
 
     Files.write(Path.of("target", "validator.txt"), lines);

@@ -1,9 +1,9 @@
 package tollgate.sim.faults;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import tollgate.codec.Bytes;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.FakeSignatures;
@@ -11,7 +11,6 @@ import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
 import tollgate.host.fake.Mangler;
 import tollgate.sim.world.Cluster;
-import tollgate.validator.execution.Endorsement;
 import tollgate.validator.peers.Message;
 import tollgate.validator.rules.Announcement;
 
@@ -50,8 +49,8 @@ final class EdgeRequests {
         Votes vote = Votes.single(ballot, self, signer.vote(ballot.statement(Cluster.DOMAIN)));
         yield new Message.CertificateReply(vote).toFrame();
       }
-      case 7 ->
-          new Endorsement(Collections.nCopies(small() % 257, Hash.ofText("" + height))).toFrame();
+      // An endorsement, as release 0.3.0 sends them.
+      case 7 -> new Encoder().u8(0x60).u8(1).nat(1).hash(Hash.ofText("" + height)).toArray();
       default -> {
         var terms =
             new Announcement.Terms(small() % Short.MAX_VALUE, values.around(cluster.nowMs()), true);

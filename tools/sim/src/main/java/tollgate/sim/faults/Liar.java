@@ -15,7 +15,6 @@ import tollgate.crypto.Ballot;
 import tollgate.crypto.Votes;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.Member;
-import tollgate.validator.execution.Endorsement;
 import tollgate.validator.execution.Payload;
 
 /** Tells one {@link Lie}, by rewriting what the real code sends. */
@@ -118,9 +117,6 @@ public final class Liar implements Member.Mouth {
           case INVALID_ENTRIES -> replaceOwn(honest, Junk::mixedInto);
           default -> honest.blocks();
         };
-    if (lie == Lie.INVALID_ENTRIES) {
-      endorseAsAllLiars(peer, blocks);
-    }
     return blocks.isEmpty() ? List.of() : List.of(new Message.Blocks(honest.hop(), blocks));
   }
 
@@ -142,18 +138,6 @@ public final class Liar implements Member.Mouth {
       conspire(peer, told.cut().view(), told.cut().hash());
     }
     return List.of(told);
-  }
-
-  /** Every liar tells a peer, twice, that it has verified these blocks' signatures. */
-  private void endorseAsAllLiars(int peer, List<Block> blocks) {
-    byte[] frame =
-        new Endorsement(blocks.stream().map(each -> each.id().hash()).toList()).toFrame();
-    for (Member liar : cluster.members()) {
-      if (liar.isLiar() && liar.index() != peer) {
-        cluster.links().networkOf(liar.index()).send(peer, frame);
-        cluster.links().networkOf(liar.index()).send(peer, frame);
-      }
-    }
   }
 
   /** Every liar tells a peer that it backs whichever cut that peer was shown. */

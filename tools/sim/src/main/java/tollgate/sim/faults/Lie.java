@@ -15,7 +15,7 @@ public enum Lie {
   VOTE_TWICE,
   /** Gives half its peers other blocks under the same numbers. */
   FORK_LANE,
-  /** Fills its blocks with bad signatures, unsound proofs and junk. All liars endorse them. */
+  /** Fills its blocks with bad signatures, unsound proofs and junk. */
   INVALID_ENTRIES,
   /** Sends votes and sums whose signatures are false, or that name voters who did not vote. */
   INVALID_VOTES,

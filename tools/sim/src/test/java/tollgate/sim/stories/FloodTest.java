@@ -35,8 +35,7 @@ class FloodTest {
   private static final long SPARE_BYTES = 12 * SPARE_COST;
   private static final long SPARE_PAYMENTS = SPARE_COST / 118;
 
-  /** Each validator checks every signature: starting to share them out holds up a cut. */
-  private final Rig rig = new Rig(1, DOORS, Settings.STANDARD.withBusyPerSecond(Integer.MAX_VALUE));
+  private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
 
   private final List<Admission> honest = new ArrayList<>();
   private int served;

@@ -1,0 +1,10 @@
+package tollgate.crypto;
+
+import tollgate.codec.Bytes;
+
+/** A message with what is said to be a key's signature on it. */
+public record Signed(PublicKey key, Bytes message, Bytes signature) {
+  public boolean isValid() {
+    return key.verifies(message.array(), signature.array());
+  }
+}
