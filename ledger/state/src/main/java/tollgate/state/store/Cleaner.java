@@ -39,8 +39,9 @@ final class Cleaner extends Sweep {
       storage.log().expect(expectedOffset, READ_AHEAD_BYTES);
       expectedOffset += READ_AHEAD_BYTES;
     }
-    if (length > lengthMax) {
-      cleanOffset += resume(tree.writableRoot()) ? stepBytes() : 0;
+    long cleanEnough = storage.log().end() - lengthMax;
+    while (cleanOffset < cleanEnough && resume(tree.writableRoot())) {
+      cleanOffset += stepBytes();
     }
   }
 
@@ -59,7 +60,7 @@ final class Cleaner extends Sweep {
 
   @Override
   void leave(Node parent, int index, Node child) {
-    child.findOldestPlace();
+    child.findOldestPlace(Frames.firstPlaceAt(storage.log().end()));
   }
 
   private long stepBytes() {

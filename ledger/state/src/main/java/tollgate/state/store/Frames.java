@@ -18,6 +18,10 @@ final class Frames {
     return place >>> LENGTH_BITS;
   }
 
+  static long firstPlaceAt(long offset) {
+    return offset << LENGTH_BITS;
+  }
+
   static int length(long place) {
     return UNIT_BYTES * (int) (place & ((1 << LENGTH_BITS) - 1));
   }
@@ -30,7 +34,7 @@ final class Frames {
 
   @SuppressWarnings("ByteBufferBackingArray") // It comes from begin, and so is a whole array.
   static long append(NodeLog log, ByteBuffer frame) {
-    long place = log.end() << LENGTH_BITS | frame.capacity() / UNIT_BYTES;
+    long place = firstPlaceAt(log.end()) | frame.capacity() / UNIT_BYTES;
     log.append(frame.putInt(0, checksum(place, frame.array())).array());
     return place;
   }

@@ -31,8 +31,8 @@ abstract sealed class Node permits Branch, Page, Payload {
   /** Where it is saved. */
   long place = NOWHERE;
 
-  /** The lowest place of it and all below it. While it is unsaved, this is only a hint. */
-  long oldestPlace = Long.MAX_VALUE;
+  /** The lowest place of it and all below it. While it is unsaved, this may be too low. */
+  long oldestPlace;
 
   /** Views of this generation or a later one may see it. */
   long generation;
@@ -188,9 +188,11 @@ abstract sealed class Node permits Branch, Page, Payload {
     links = childCount == 0 ? NO_LINKS : new long[2 * childCount];
   }
 
-  /** Works {@link #oldestPlace} out again, from its children's. */
-  final void findOldestPlace() {
-    oldestPlace = isSaved() ? place : Long.MAX_VALUE;
+  /**
+   * Works {@link #oldestPlace} out again, from its children's and the least that its own can be.
+   */
+  final void findOldestPlace(long ownPlaceMin) {
+    oldestPlace = ownPlaceMin;
     for (int i = 0; i < childCount(); i++) {
       if (loaded(i) != null || placeOf(i) != NOWHERE) {
         oldestPlace = Math.min(oldestPlace, oldestPlaceOf(i));
@@ -200,6 +202,6 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   private void settleAt(long savedPlace) {
     place = savedPlace;
-    findOldestPlace();
+    findOldestPlace(savedPlace);
   }
 }

@@ -125,6 +125,22 @@ class DiskTest {
     assertThat(store.balance(address(49_999))).isEqualTo(50_000);
   }
 
+  /** The top of the writer's tree is then always a copy, and is itself never saved. */
+  @Test
+  void theLogIsCleanedThoughEverySaveIsOvertakenByWrites() {
+    Store store = funded(50_000, 200_000);
+    Random random = new Random(6);
+    for (int round = 0; round < 300; round++) {
+      try (StoreView view = store.view()) {
+        random.ints(50, 0, 200).forEach(i -> store.move(address(i), 0, 1));
+        store.commit();
+        log.forgetBelow(view.save(Long.MAX_VALUE).orElseThrow().keepFromOffset());
+      }
+    }
+    assertThat(log.end()).isGreaterThan(8 * 50_000 * 40);
+    assertThat(log.end() - log.frames.firstKey()).isLessThan(4 * 50_000 * 40 + SLACK_BYTES);
+  }
+
   @Test
   void aViewDoesNotKeepWhatTheCacheHasLetGo() {
     Store store = funded(100_000, 1 << 20);
