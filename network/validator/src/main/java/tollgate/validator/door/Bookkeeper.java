@@ -1,11 +1,9 @@
 package tollgate.validator.door;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Amount;
@@ -44,10 +42,10 @@ final class Bookkeeper {
   void onExecuted(Executed cut) {
     Shares shares = gate.shares;
     shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
-    Set<Hash> ran = new HashSet<>();
+    Map<Hash, Receipt> ran = new HashMap<>();
     for (Receipt receipt : cut.applied().receipts()) {
       if (receipt.refusal() == null) {
-        ran.add(receipt.id());
+        ran.putIfAbsent(receipt.id(), receipt);
       }
       receipt.movements().credits().forEach(sum -> shares.onReceived(sum.purse(), sum.tokens()));
     }
@@ -62,14 +60,18 @@ final class Bookkeeper {
                 id ->
                     gate.onExecuted(id, cut.height(), finalMicros).orElseGet(() -> claimOf(entry)));
         if (unjudged.merge(entry.id(), -1, Integer::sum) < 0) {
-          shares.onJudged(claim, ran.contains(entry.id()));
+          Receipt run = ran.get(entry.id());
+          shares.onJudged(claim, run != null);
+          if (run != null) {
+            gate.onWoke(claim, Cost.ofWaking(run));
+          }
         }
       }
     }
     weigh(
         claims.values().stream()
             .filter(claim -> unjudged.getOrDefault(claim.id(), 0) < 0)
-            .filter(claim -> claim.isDear() || !ran.contains(claim.id()))
+            .filter(claim -> claim.isDear() || !ran.containsKey(claim.id()))
             .map(Claim::payer)
             .distinct()
             .toList());

@@ -6,6 +6,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
 import tollgate.protocol.Verdict;
 
 /** Roughly what a deployment costs each validator, in microseconds of a slow core. */
@@ -19,10 +20,13 @@ final class Cost {
   private static final long BASE = 50;
   private static final long PER_SIGNATURE = 50;
   private static final long BYTES_PER_MICRO = 12;
-  private static final long STEPS_PER_MICRO = 8;
+  private static final long STEPS_PER_MICRO = 4;
+
+  /** The base covers so many, which is a payout of 50 rows. */
+  private static final long STEPS_INCLUDED = 600;
 
   /** A cut's budget spreads a longer run over time, and the largest must be able to enter. */
-  private static final long STEPS_MAX = 800_000;
+  private static final long STEPS_MAX = 400_000;
 
   private Cost() {}
 
@@ -36,8 +40,18 @@ final class Cost {
     return BASE
         + PER_SIGNATURE * deployment.intent().signers().size()
         + carried / BYTES_PER_MICRO
-        + Math.min(bound, STEPS_MAX) / STEPS_PER_MICRO
+        + ofSteps(bound)
         + (isNew ? NEW_PROGRAM : 0);
+  }
+
+  /** The steps that a run set off beyond its own fuel. One that is carried has more to come. */
+  static long ofWaking(Receipt receipt) {
+    long woken = receipt.reductions() - receipt.bound();
+    return ofSteps(receipt.status() == Receipt.Status.RUNNING ? 4 * woken : woken);
+  }
+
+  private static long ofSteps(long steps) {
+    return Math.clamp(steps - STEPS_INCLUDED, 0, STEPS_MAX) / STEPS_PER_MICRO;
   }
 
   private static int programBytes(Deployment deployment) {

@@ -16,6 +16,10 @@ enum Denial {
       Reason.BUSY,
       "the name that it calls is not published yet, and too many calls wait for theirs"),
   QUEUE_FULL(Count.DENIED_QUEUE_FULL, Reason.BUSY, Unavailable.BUSY.message()),
+  FAILING(
+      Count.DENIED_FAILING,
+      Reason.THROTTLED,
+      "most of what this connection has lately sent was invalid or unfunded; try another validator"),
   NO_SPARE_ROOM(
       Count.DENIED_SHARE,
       Reason.THROTTLED,

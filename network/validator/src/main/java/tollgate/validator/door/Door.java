@@ -1,7 +1,6 @@
 package tollgate.validator.door;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,13 +24,14 @@ import tollgate.validator.history.Lookups;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
+import tollgate.validator.pace.DecayingSum;
 
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {
   /** For what is likely to pass. About 4,000 may wait. */
   static final CheckQueue.Limits PROMPT = new CheckQueue.Limits(500_000, 500_000, 12_000, 48);
 
-  /** For a connection whose last deployment failed its check, or whose first is a large one. */
+  /** For a connection that is failing, or whose first deployment is a large one. */
   static final CheckQueue.Limits DOUBTFUL = new CheckQueue.Limits(40_000, 100_000, 4_000, 1);
 
   private static final int CONNECTIONS_MAX = 16_384;
@@ -53,7 +53,7 @@ public final class Door {
   private final Metrics metrics;
   private final CheckQueue prompt;
   private final CheckQueue doubtful;
-  private final Recent<Long, Boolean> didLastPass = new Recent<>(CONNECTIONS_MAX);
+  private final Recent<Long, DecayingSum> passesLessFailures = new Recent<>(CONNECTIONS_MAX);
   private final Lag lag = new Lag();
 
   public Door(
@@ -140,16 +140,31 @@ public final class Door {
     if (lane.isPending(submission.deployment().id())) {
       return Optional.empty();
     }
-    return lag.isLong(executor.executedHeight(), loop.nowMicros())
-        ? Optional.of(Denial.LAGGING)
+    if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
+      return Optional.of(Denial.LAGGING);
+    }
+    return isFailing(submission.source()) && !lane.gate().isQuiet()
+        ? Optional.of(Denial.FAILING)
         : lane.denialOf(submission, 0);
   }
 
   private void queue(Submission submission) {
+    boolean isKnown = passesLessFailures.get(submission.source()) != null;
     boolean isPromising =
-        Objects.requireNonNullElse(
-            didLastPass.get(submission.source()), submission.checkCost() <= Cost.ORDINARY);
+        isKnown ? !isFailing(submission.source()) : submission.checkCost() <= Cost.ORDINARY;
     (isPromising ? prompt : doubtful).add(submission);
+  }
+
+  /** Whether most of what a connection has lately sent failed its check. */
+  private boolean isFailing(long source) {
+    DecayingSum record = passesLessFailures.get(source);
+    return record != null && record.get(loop.nowMicros()) < -0.5;
+  }
+
+  private void onChecked(long source, boolean hasPassed) {
+    passesLessFailures
+        .getOrAdd(source, () -> new DecayingSum(Shares.MEMORY_MICROS))
+        .add(hasPassed ? 1 : -1, loop.nowMicros());
   }
 
   private void deny(Submission submission, Denial denial) {
@@ -254,19 +269,19 @@ public final class Door {
       case Admission.Admitted(_, boolean isNew) -> {
         if (isNew) {
           metrics.count(Count.ADMITTED);
-          didLastPass.put(source, true);
+          onChecked(source, true);
         }
       }
       case Admission.Rejected _ -> {
         metrics.count(Count.INVALID);
-        didLastPass.put(source, false);
+        onChecked(source, false);
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
         metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
         if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
           metrics.count(Count.DENIED_UNFUNDED);
-          didLastPass.put(source, false);
+          onChecked(source, false);
         }
       }
       case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);

@@ -36,7 +36,7 @@ final class Gate {
   private final LongSupplier lateMicros;
   private final Backlog backlog;
   private final SpareRoom spare;
-  private final DecayingSum dearHere = new DecayingSum(2 * JOURNEY_MICROS);
+  private final DecayingSum dearHere = new DecayingSum(JOURNEY_MICROS);
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
   private final Recent<Hash, Boolean> executed = new Recent<>(EXECUTED_IDS_MAX);
   private final Queue<Landed> uncertified = new ArrayDeque<>();
@@ -107,6 +107,19 @@ final class Gate {
     flight.ifPresent(it -> uncertified.add(new Landed(it, height)));
     spare.onWait(now() - finalMicros);
     return flight.map(Flight::claim);
+  }
+
+  /** Its run has set off work that others had parked, which no door could foresee. */
+  void onWoke(Claim claim, long cost) {
+    if (cost > 0) {
+      shares.onWoke(claim.payer(), cost);
+      spare.take(shares.rankOf(claim), cost);
+    }
+  }
+
+  /** Whether next to nothing asks for spare room. */
+  boolean isQuiet() {
+    return spare.isQuiet();
   }
 
   void onCertified(long height) {

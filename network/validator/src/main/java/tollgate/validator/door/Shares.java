@@ -111,6 +111,10 @@ final class Shares {
     payer.runs.add(hasRun ? 1 : 0, now);
   }
 
+  void onWoke(Hash payer, long cost) {
+    open(payer).unpaid.add(cost, loop.nowMicros());
+  }
+
   /** Anyone can copy a deployment, so copies add nothing to its payer's load. */
   void onCopied(Hash payer) {
     open(payer).copiedUntilMicros = loop.nowMicros() + MEMORY_MICROS;

@@ -81,7 +81,7 @@ class CommitteeTest {
     traffic.finish();
 
     assertThat(flood.costPerSecond(0, 1)).isLessThan(CORE);
-    assertThat(flood.costPerSecond(4, 8)).isLessThan(CORE / 4);
+    assertThat(flood.costPerSecond(4, 8)).isLessThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 3);
     assertThat(payments.waitMicros(1)).isLessThan(2 * QUIET_WAIT_MICROS);
     assertThat(programs.waitMicros(1)).isLessThan(2 * SECOND);
   }
@@ -99,10 +99,10 @@ class CommitteeTest {
   @Test
   void spareRoomGrowsForHonestUseOnValidatorsThatHaveIt() {
     Traffic traffic = new Traffic(1, 4, 10 * CORE);
-    Flow growing = traffic.longPayouts(200);
+    Flow growing = traffic.longPayouts(150);
     traffic.run(60);
     growing.stop();
-    Flow later = traffic.longPayouts(200);
+    Flow later = traffic.longPayouts(150);
     traffic.run(5);
     traffic.finish();
 

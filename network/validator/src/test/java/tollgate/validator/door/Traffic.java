@@ -81,7 +81,7 @@ final class Traffic {
   }
 
   Flow longPayouts(int perSecond) {
-    return fromAnyUser(perSecond, 2_200);
+    return fromAnyUser(perSecond, 3_050);
   }
 
   Flow occasionalPayments(int perSecond) {
@@ -98,7 +98,7 @@ final class Traffic {
         perSecond,
         () -> {
           int bytes = 2048 << doors.random.nextInt(6);
-          return order(hostileKey(keys), newProgram(bytes) + bytes / 2, AVERAGE_BALANCE, true);
+          return order(hostileKey(keys), newProgram(bytes) + bytes, AVERAGE_BALANCE, true);
         });
   }
 

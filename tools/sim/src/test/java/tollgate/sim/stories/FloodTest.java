@@ -29,8 +29,8 @@ class FloodTest {
   private static final int STEPS_PER_SECOND = 50;
   private static final int SECONDS = 3;
 
-  /** The spare room's least rate, after growing by a tenth in each second of a test. */
-  private static final long SPARE_COST = 240_000;
+  /** The spare room's usual rate, after growing by a tenth in each second of a test. */
+  private static final long SPARE_COST = 265_000;
 
   private static final long SPARE_BYTES = 12 * SPARE_COST;
   private static final long SPARE_PAYMENTS = SPARE_COST / 118;
@@ -71,7 +71,7 @@ class FloodTest {
                 door,
                 rig.deployments.run(
                     Bytes.wrap(Family.reseed(bloated, sent)), hostileUser(), rig.window(30_000)));
-    assertThat(flood(600, hostile).entries()).isLessThan(SPARE_COST / 1_500);
+    assertThat(flood(600, hostile).entries()).isLessThan(SPARE_COST / 2_300);
 
     Bytes fresh = Deployments.payProgram("new");
     rig.deploy(0, rig.deployments.pay(fresh, 1, Hash.ZERO, 1, rig.window(30_000)));
@@ -144,7 +144,23 @@ class FloodTest {
             1000,
             door -> send(door, rig.deployments.run(program, hostileUser(), rig.window(30_000))));
 
-    assertThat(leak.entries()).isLessThan(2 * SPARE_COST / 12_500);
+    assertThat(leak.entries()).isLessThan(2 * SPARE_COST / 25_000);
+  }
+
+  @Test
+  void aConnectionThatSendsMostlyJunkGetsNotEvenItsPaymentsInBesideLongRuns() {
+    Bytes program = Deployments.idleProgram(100_000);
+    Leak leak =
+        flood(
+            200,
+            door -> {
+              rig.at(door).submit(HOSTILE_SOURCE, new byte[] {1}, _ -> {});
+              rig.at(door).submit(HOSTILE_SOURCE, new byte[] {2}, _ -> {});
+              send(door, rig.deployments.run(program, hostileUser(), rig.window(30_000)));
+              send(door, rig.deployments.pay(hostileUser(), Hash.ZERO, 1, rig.window(30_000)));
+            });
+
+    assertThat(leak.entries()).isLessThan(10);
   }
 
   @Test
