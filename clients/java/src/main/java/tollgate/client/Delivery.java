@@ -21,6 +21,9 @@ import tollgate.schema.Problem;
 /**
  * Carries one deployment to its fate. It keeps one timer, for the next thing to do if nothing is
  * heard. Attempts that it has moved on from stay open, and may still bring the receipt.
+ *
+ * <p>An answer that is overdue by what the client has seen gets an <i>early</i> copy, if the budget
+ * for copies allows. Otherwise, and with nothing seen, the options' times apply.
  */
 final class Delivery implements Dispatch.Job {
   private static final Set<String> REBUFFS = Set.of("short-of-funds", "too-early");
@@ -51,6 +54,7 @@ final class Delivery implements Dispatch.Job {
   private int setbacks;
   private int rebuffs;
   private boolean isLate;
+  private boolean hasCopiedEarly;
   private boolean isCheckedLocally;
 
   Delivery(
@@ -93,15 +97,19 @@ final class Delivery implements Dispatch.Job {
                 : lastProblem));
   }
 
-  void onAdmitted(Peer peer) {
+  void onAdmitted(Attempt attempt) {
+    Peer peer = attempt.peer();
+    learn(dispatch.waitsAt(peer).admission(), attempt);
     lastProblem = Problem.PENDING;
     lastValidator = peer.index();
     if (peer.equals(current)) {
-      after(hedgeMs, () -> hedge(peer, 1));
+      awaitReceipt(attempt);
     }
   }
 
-  void onReceipt(Peer peer, CertifiedReceipt proof) {
+  void onReceipt(Attempt attempt, CertifiedReceipt proof) {
+    Peer peer = attempt.peer();
+    learn(dispatch.waitsAt(peer).receipt(), attempt);
     if (proof.receipt().status() != Receipt.Status.REFUSED) {
       dispatch.onProgramRun(deployment.programHash());
     }
@@ -252,15 +260,81 @@ final class Delivery implements Dispatch.Job {
     }
   }
 
-  private void onSilence(Peer silent) {
-    long silenceMs = dispatch.options().silenceMs();
-    if (silent.wasHeardWithin(silenceMs / 2)) {
-      after(Math.max(0, hedgeMs - silenceMs), () -> hedge(silent, 1));
-    } else {
-      silent.suspect();
-      itinerary.doubtRegionOf(silent);
-      tryNext();
+  /** What a validator says on waking, after another has answered, tells nothing of the usual. */
+  private void learn(UsualWait usual, Attempt attempt) {
+    if (!result.isDone()) {
+      usual.add(attempt.ageMs());
     }
+  }
+
+  private void awaitAdmission(Attempt attempt) {
+    long overdueMs = dispatch.waitsAt(attempt.peer()).admission().overdueMs();
+    if (overdueMs < dispatch.options().silenceMs()) {
+      atAge(attempt, overdueMs, () -> onAdmissionOverdue(attempt, overdueMs));
+    } else {
+      awaitSilence(attempt);
+    }
+  }
+
+  /** A validator that is answering other requests is slow, and not dead. */
+  private void onAdmissionOverdue(Attempt attempt, long overdueMs) {
+    if (attempt.peer().wasHeardWithin(overdueMs)) {
+      awaitReceipt(attempt);
+    } else if (tryEarlyCopy(attempt.peer())) {
+      attempt.peer().suspect();
+    } else {
+      awaitSilence(attempt);
+    }
+  }
+
+  private void awaitSilence(Attempt attempt) {
+    long silenceMs = dispatch.options().silenceMs();
+    atAge(
+        attempt,
+        silenceMs,
+        () -> {
+          if (attempt.peer().wasHeardWithin(silenceMs / 2)) {
+            awaitHedge(attempt);
+          } else {
+            attempt.peer().suspect();
+            itinerary.doubtRegionOf(attempt.peer());
+            tryNext();
+          }
+        });
+  }
+
+  private void awaitReceipt(Attempt attempt) {
+    long overdueMs = dispatch.waitsAt(attempt.peer()).receipt().overdueMs();
+    if (overdueMs < hedgeMs && !isLate) {
+      atAge(
+          attempt,
+          overdueMs,
+          () -> {
+            isLate = true;
+            if (!tryEarlyCopy(attempt.peer())) {
+              awaitHedge(attempt);
+            }
+          });
+    } else {
+      awaitHedge(attempt);
+    }
+  }
+
+  private void awaitHedge(Attempt attempt) {
+    atAge(attempt, hedgeMs, () -> hedge(attempt.peer(), 1));
+  }
+
+  /** The first may go to a neighbour, which is nearest, and often has the receipt already. */
+  private boolean tryEarlyCopy(Peer overdue) {
+    if (!dispatch.tryHedge()) {
+      return false;
+    }
+    if (hasCopiedEarly) {
+      itinerary.doubtRegionOf(overdue);
+    }
+    hasCopiedEarly = true;
+    tryNext();
+    return true;
   }
 
   private void tryNext() {
@@ -276,8 +350,15 @@ final class Delivery implements Dispatch.Job {
   private void send(Peer peer, Deployment copy) {
     current = peer;
     attempts++;
-    after(dispatch.options().silenceMs(), () -> onSilence(peer));
-    peer.send(new Attempt(this, peer, Bytes.wrap(copy.toBytes()), copy.programBytes().isPresent()));
+    Bytes bytes = Bytes.wrap(copy.toBytes());
+    Attempt attempt =
+        new Attempt(this, peer, bytes, copy.programBytes().isPresent(), System.nanoTime());
+    awaitAdmission(attempt);
+    peer.send(attempt);
+  }
+
+  private void atAge(Attempt attempt, long ageMs, Runnable step) {
+    after(Math.max(0, ageMs - attempt.ageMs()), step);
   }
 
   /** Replaces the timer. If the deadline comes first, the delivery gives up then. */

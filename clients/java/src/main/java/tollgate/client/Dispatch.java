@@ -1,8 +1,10 @@
 package tollgate.client;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -26,12 +28,16 @@ final class Dispatch {
     void giveUp();
   }
 
+  /** How long a region's validators take to admit a deployment, and to send its receipt. */
+  record Waits(UsualWait admission, UsualWait receipt) {}
+
   private final List<Peer> peers;
   private final Domain domain;
   private final Options options;
   private final Threads threads;
   private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
   private final Set<Job> open = new HashSet<>();
+  private final Map<String, Waits> waitsByRegion = new HashMap<>();
   private final RetryBudget retries;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
@@ -46,6 +52,12 @@ final class Dispatch {
 
   RetryBudget retries() {
     return retries;
+  }
+
+  /** By region, since one of 300 validators is used too seldom to learn from. */
+  Waits waitsAt(Peer peer) {
+    return waitsByRegion.computeIfAbsent(
+        peer.region(), _ -> new Waits(new UsualWait(), new UsualWait()));
   }
 
   Options options() {

@@ -9,9 +9,10 @@ import tollgate.protocol.ReceiptForm;
 /**
  * How long a client waits for what, and whom it uses.
  *
- * @param silenceMs a validator that has said nothing for this long is passed over
+ * @param silenceMs a validator that has said nothing for this long is passed over, and sooner once
+ *     the client has seen how long validators take
  * @param hedgeMs a deployment that has no receipt after this long also goes to a second validator,
- *     and to a third after twice as long again
+ *     and to a third after twice as long again. The first copy too may go sooner
  * @param patienceMs after this long, a deployment's fate is reported as unknown
  * @param rebuffsMax the same, once it has been turned away this often for a fault of its own, such
  *     as an empty purse

@@ -121,10 +121,10 @@ final class Shipment implements Listener {
     ended.set(answer.index(), !(answer instanceof Answer.Pending));
     Attempt attempt = attempts.get(answer.index());
     switch (answer) {
-      case Answer.Pending _ -> attempt.delivery().onAdmitted(attempt.peer());
+      case Answer.Pending _ -> attempt.delivery().onAdmitted(attempt);
       case Answer.Rejected(_, Problem problem) -> attempt.delivery().onProblem(attempt, problem);
       case Answer.Certified(_, CertifiedReceipt proof) ->
-          attempt.delivery().onReceipt(attempt.peer(), proof);
+          attempt.delivery().onReceipt(attempt, proof);
     }
   }
 }

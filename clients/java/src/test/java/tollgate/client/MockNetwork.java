@@ -52,6 +52,7 @@ final class MockNetwork implements AutoCloseable {
     final HttpServer server;
     volatile Script onSubmit = gives(deployment -> receipt(deployment.id(), quorum()));
     volatile byte[] onRead = new byte[0];
+    volatile boolean admitsFirst;
     volatile int readStatus = 200;
 
     Mock() throws IOException {
@@ -79,6 +80,11 @@ final class MockNetwork implements AutoCloseable {
         answers.add(answer.get().apply(answers.size()));
       }
       exchange.sendResponseHeaders(200, 0);
+      if (admitsFirst) {
+        List<Answer> admitted =
+            IntStream.range(0, answers.size()).<Answer>mapToObj(Answer.Pending::new).toList();
+        exchange.getResponseBody().write(Batch.encodeFrame(admitted));
+      }
       exchange.getResponseBody().write(Batch.encodeFrame(answers));
       exchange.getResponseBody().flush();
       if (answers.stream().noneMatch(Answer.Pending.class::isInstance)) {

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Votes;
@@ -93,6 +95,42 @@ class SubmitTest {
     reopen(PATIENT.withHedgeMs(20));
     network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
     assertThat(submit().validator()).isEqualTo(1);
+  }
+
+  /** The options alone would wait for ever. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerThatIsOverdueByWhatHasBeenSeenIsSoughtFromANeighbour(boolean pausesAfterAdmitting) {
+    reopen(PATIENT.withOnly(List.of(0, 2)).withPatienceMs(30_000));
+    network.get(0).admitsFirst = true;
+    network.get(2).admitsFirst = true;
+    for (int i = 0; i < 2 * UsualWait.SAMPLES_MIN; i++) {
+      submit();
+    }
+    network.get(0).admitsFirst = false;
+    network.get(0).onSubmit =
+        _ -> pausesAfterAdmitting ? Optional.of(Answer.Pending::new) : Optional.empty();
+    Result result = submit();
+    receiptOf(result);
+    assertThat(result.validator()).isEqualTo(2);
+  }
+
+  @Test
+  void earlyCopiesStopWithTheirBudgetWhenNoOneAnswers() {
+    reopen(PATIENT.withPatienceMs(3_000));
+    Stream.of(0, 1, 2, 3).forEach(index -> network.get(index).admitsFirst = true);
+    for (int i = 0; i < 2 * UsualWait.SAMPLES_MIN; i++) {
+      submit();
+    }
+    network.all(_ -> Optional.of(Answer.Pending::new));
+    Stream.of(0, 1, 2, 3).forEach(index -> network.get(index).admitsFirst = false);
+    List<CompletableFuture<Result>> results =
+        Stream.generate(this::deployment)
+            .limit(600)
+            .map(each -> client.submit(each, IN_ORDER))
+            .toList();
+    assertThat(results.stream().mapToInt(result -> result.join().attempts()).sum())
+        .isLessThanOrEqualTo(600 + 200);
   }
 
   @Test
