@@ -61,6 +61,20 @@ class FormatsTest(unittest.TestCase):
         ):
             self.assertEqual(broken(*spoiled), {"signed-by-a-quorum"})
 
+    def test_a_short_receipt_holds_only_if_it_is_true_and_was_asked_for(self) -> None:
+        keys, domain = [m["voteKey"] for m in VECTORS["committee"]], VECTORS["networkId"] + "00"
+        header = record.Header(len(keys), domain, keys)
+
+        def holds(body: bytes, takes_short: bool) -> bool:
+            id_ = body[2:34].hex()
+            answer = record.Exchange("submit", 0, id_, 0, 2**62, 200, body, takes_short)
+            return not Report(Evidence.of([header, answer], Load())).broken()
+
+        for vector in VECTORS["shortReceipts"]:
+            body = bytes.fromhex(vector["bytes"])
+            self.assertEqual(holds(body, takes_short=True), vector["valid"], vector)
+            self.assertFalse(holds(body, takes_short=False))
+
     def test_balance_proofs_lead_to_the_state_root(self) -> None:
         vectors = [each for each in VECTORS["certifiedBalances"] if each["valid"]]
         self.assertTrue(vectors)

@@ -41,6 +41,9 @@ class Shown:
     def is_about_now(self) -> bool:
         return self.exchange.kind in ("checkpoint", "balances") or self.exchange.says_ready()
 
+    def is_short(self) -> bool:
+        return bool(self.chain) and len(self.chain[-1].votes) > 1
+
     def __str__(self) -> str:
         asked = self.exchange
         return (
@@ -169,6 +172,8 @@ class Evidence:
                 cuts, chain = wire.read_cuts(reader, self.validators)
                 self.history += map(Cut, chain, chain[1:], cuts)
             case _:
-                receipt, chain = wire.read_certified_receipt(reader, self.validators)
+                receipt, chain = wire.read_certified_receipt(
+                    reader, self.validators, exchange.takes_short
+                )
                 wire.require(receipt.id.hex() == exchange.subject, "another deployment's receipt")
         return Shown(exchange, chain[0].height, chain[0].state_root, chain, receipt, balances)

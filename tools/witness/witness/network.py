@@ -18,6 +18,7 @@ from witness.wire import digest, many, nat, sized, statement
 TIMEOUT_S = 6
 _BINARY = "application/octet-stream"
 _TEXTUAL = ("status", "history", "metrics", "run")
+_SHORT = "&form=short"
 _USERS_MAX = 40_000
 _INT, _STRING, _BYTES = b"\2", b"\3", b"\5"
 
@@ -138,7 +139,9 @@ class Api:
         return self._ask("checkpoint", validator, "/v1/checkpoints/latest")
 
     def submit(self, validator: int, id_: str, deployment: bytes) -> Exchange:
-        return self._ask("submit", validator, "/v1/deployments?waitMs=3000", id_, deployment)
+        """Half of all ids take the short form."""
+        path = "/v1/deployments?waitMs=3000" + (_SHORT if id_ < "8" else "")
+        return self._ask("submit", validator, path, id_, deployment)
 
     def lookup(self, validator: int, id_: str) -> Exchange:
         return self._ask("lookup", validator, f"/v1/deployments/{id_}", id_)
@@ -174,7 +177,9 @@ class Api:
             # Whatever broke this one has probably broken the others.
             self._hang_up(validator)
             code, answer = 0, b""
-        exchange = Exchange(kind, validator, subject, sent_ms, now_ms(), code, answer)
+        exchange = Exchange(
+            kind, validator, subject, sent_ms, now_ms(), code, answer, _SHORT in path
+        )
         self.recorder.write(exchange)
         return exchange
 

@@ -11,6 +11,7 @@ from witness.wire import Refusal, Status, digest, statement
 
 _KEPT_MS = 60 * 60_000
 _SIGNATURES = 30
+_SHORT_ONES = 5
 _VERDICT = 1
 _STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
 
@@ -24,8 +25,10 @@ def signed_by_a_quorum(evidence: Evidence) -> Iterator[Finding]:
     """An even sample. It starts at the newest, whose hash covers every checkpoint below it."""
     proved = [shown for shown in evidence.shown if shown.chain and evidence.vote_keys]
     proved.sort(key=lambda shown: -shown.chain[-1].height)
-    for shown in proved[:: 1 + len(proved) // _SIGNATURES]:
-        if votes := shown.chain[-1].votes:
+    short = [shown for shown in proved if shown.is_short()]
+    sample = proved[:: 1 + len(proved) // _SIGNATURES] + short[:: 1 + len(short) // _SHORT_ONES]
+    for shown in sample:
+        for votes in shown.chain[-1].votes:
             keys = [
                 key for voter, key in enumerate(evidence.vote_keys) if votes.voters >> voter & 1
             ]

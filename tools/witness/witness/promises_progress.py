@@ -126,11 +126,15 @@ def leaders_passed(evidence: Evidence, from_ms: int, until_ms: int) -> list[int]
 
 
 def _receipts_since(evidence: Evidence, since_ms: int) -> list[tuple[int, int]]:
-    """When each came, and its height, for the probes' deployments that were signed since then."""
+    """When each came, and its height, for the probes' deployments that were signed since then.
+
+    Short ones are left out, since they can go on coming while no quorum certifies.
+    """
     return sorted(
         (shown.exchange.got_ms, shown.receipt.height)
         for shown in evidence.shown
         if shown.receipt
+        and not shown.is_short()
         and shown.receipt.id in evidence.payments
         and evidence.payments[shown.receipt.id].signed_ms >= since_ms
     )

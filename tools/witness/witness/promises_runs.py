@@ -15,10 +15,10 @@ def runs_are_linked(evidence: Evidence) -> Iterator[Finding]:
     for id_ in evidence.receipts:
         run = _run(evidence, id_)
         if run and run[0].debits:
-            yield expect(not _links(run[0]), f"{id_.hex()} begins with a link")
+            yield expect(not run[0].links(), f"{id_.hex()} begins with a link")
         for earlier, later in pairwise(run):
             if evidence.rules[later.height] >= _NOTES_SINCE_RULES:
-                is_linked = _links(later) == [f"after {earlier.height}"]
+                is_linked = later.links() == [f"after {earlier.height}"]
                 yield expect(is_linked, f"{id_.hex()} has a wrong link at height {later.height}")
 
 
@@ -49,7 +49,3 @@ def _typed_run(evidence: Evidence, id_: bytes) -> list[Receipt]:
     run = _run(evidence, id_)
     has_ended = run and run[-1].status != Status.RUNNING
     return run if has_ended and evidence.rules[run[0].height] >= _NOTES_SINCE_RULES else []
-
-
-def _links(receipt: Receipt) -> list[str]:
-    return [note for note in receipt.notes if note.startswith("after ")]

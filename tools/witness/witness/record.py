@@ -65,6 +65,8 @@ class Exchange:
     got_ms: int
     code: int
     body: bytes
+    takes_short: bool = False
+    """Whether it asked for a receipt in the short form."""
 
     def says_ready(self) -> bool:
         """A stalled validator's status comes with 200 too."""

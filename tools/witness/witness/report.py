@@ -76,6 +76,7 @@ class Report:
             lines += [f"    {problem}" for problem in problems[:_EXAMPLES]]
         sizes = len(evidence.history), len(evidence.receipts), len(evidence.shown)
         lines += ["", "{} heights, {} deployments, {} answers".format(*sizes)]
+        lines += [f"{sum(each.is_short() for each in evidence.shown)} receipts were short"]
         lines += [f"{len(evidence.load.answers)} of the load's answers were held to that history"]
         return "\n".join([*lines, "clean" if self.is_clean() else "NOT CLEAN"])
 

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 T = TypeVar("T")
 ZERO = bytes(32)
+_FINALIZE, _CHECKPOINT = 1, 3
 _RULES_MARK = b"tollgate rules"
 
 
@@ -127,6 +128,10 @@ class Receipt:
     """The purse that fell short, and the demand on it."""
     deposit: int = 0
 
+    def links(self) -> list[str]:
+        """Its notes on the receipt before it in a run."""
+        return [note for note in self.notes if note.startswith("after ")]
+
     def concerns(self, purse: bytes) -> bool:
         """Events aside."""
         amounts = [*self.debits, *self.credits, *filter(None, [self.shortfall])]
@@ -155,8 +160,9 @@ class Checkpoint:
     held: int
     spent: int
     rules: int
-    votes: Votes | None = field(default=None, compare=False)
-    """Only the last of a chain has them."""
+    cut: bytes
+    votes: tuple[Votes, ...] = field(default=(), compare=False)
+    """Only the last of a chain has them. In a short receipt, its cut's finalization follows."""
 
 
 def read_receipt(r: Reader) -> Receipt:
@@ -218,39 +224,71 @@ def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None
 def read_checkpoint(r: Reader) -> Checkpoint:
     start = r.at
     r.version()
-    height, parent, _cut, time_ms = r.nat(), r.hash(), r.hash(), r.nat()
+    height, parent, cut, time_ms = r.nat(), r.hash(), r.hash(), r.nat()
     state, receipts, count, pairings = r.hash(), r.hash(), r.nat(), r.hash()
     supply = r.nat(), r.nat(), r.nat(), r.nat()
     own = digest(b"C" + r.data[start : r.at])
     rules = int.from_bytes(pairings[14:16]) if pairings.startswith(_RULES_MARK) else 3
-    return Checkpoint(own, height, parent, time_ms, state, receipts, count, *supply, rules)
+    return Checkpoint(own, height, parent, time_ms, state, receipts, count, *supply, rules, cut)
 
 
-def read_certified(r: Reader, validators: int) -> list[Checkpoint]:
-    """A chain of checkpoints whose last has the votes of more than two-thirds."""
+def read_certified(r: Reader, validators: int, is_short: bool = False) -> list[Checkpoint]:
+    """A chain of checkpoints whose last has the votes of more than two-thirds.
+
+    In the short form those finalized its cut, and as many as two quorums share signed it.
+    """
+    quorum = 2 * validators // 3 + 1
     chain = r.many(lambda: read_checkpoint(r))
-    kind, height, voted, voters = r.tag(), r.nat(), r.hash(), int.from_bytes(r.sized(), "little")
-    votes = Votes(bytes([kind]) + nat(height) + voted, voters, r.sized())
     require(bool(chain), "no checkpoint")
-    require((kind, height, voted) == (3, chain[-1].height, chain[-1].hash), "votes for another")
-    require(voters >> validators == 0, "a voter outside the committee")
-    require(3 * voters.bit_count() > 2 * validators, "too few voters")
+    last = chain[-1]
+    signers = 2 * quorum - validators if is_short else quorum
+    needs = [(_ballot(_CHECKPOINT, last.height, last.hash), _read_votes(r), signers)]
+    if is_short:
+        view = _read_view(r.sized(), last)
+        needs += [(_ballot(_FINALIZE, view, last.cut), _read_votes(r), quorum)]
+    for ballot, votes, least in needs:
+        require(votes.ballot == ballot, "votes for another")
+        require(votes.voters >> validators == 0, "a voter outside the committee")
+        require(votes.voters.bit_count() >= least, "too few voters")
     for below, above in pairwise(chain):
         require((above.parent, above.height) == (below.hash, below.height + 1), "a broken chain")
-    return [*chain[:-1], replace(chain[-1], votes=votes)]
+    return [*chain[:-1], replace(last, votes=tuple(votes for _, votes, _ in needs))]
+
+
+def _ballot(kind: int, number: int, subject: bytes) -> bytes:
+    return bytes([kind]) + nat(number) + subject
+
+
+def _read_votes(r: Reader) -> Votes:
+    ballot = _ballot(r.tag(), r.nat(), r.hash())
+    return Votes(ballot, int.from_bytes(r.sized(), "little"), r.sized())
+
+
+def _read_view(cut: bytes, checkpoint: Checkpoint) -> int:
+    r = Reader(cut)
+    r.version()
+    view, _parent_view, _parent, height, time_ms = r.nat(), r.nat(), r.hash(), r.nat(), r.nat()
+    named = checkpoint.cut, checkpoint.height, checkpoint.time_ms
+    require((digest(cut), height, time_ms) == named, "another checkpoint's cut")
+    return view
 
 
 def _join(left: bytes, right: bytes) -> bytes:
     return digest(b"J" + left + right)
 
 
-def read_certified_receipt(r: Reader, validators: int) -> tuple[Receipt, list[Checkpoint]]:
-    r.version()
+def read_certified_receipt(
+    r: Reader, validators: int, may_be_short: bool = False
+) -> tuple[Receipt, list[Checkpoint]]:
+    form = r.tag()
+    require(form == 1 or (form == 2 and may_be_short), "a receipt in a form not asked for")
     receipt = read_receipt(r)
     node = digest(b"R" + receipt.raw)
     for is_left, sibling in r.many(lambda: (r.tag(), r.hash())):
         node = _join(sibling, node) if is_left else _join(node, sibling)
-    chain = read_certified(r, validators)
+    chain = read_certified(r, validators, is_short=form == 2)
+    is_alone = receipt.status != Status.RUNNING and not receipt.links()
+    require(form == 1 or (is_alone and receipt.refusal != Refusal.EXPIRED), "not to be short")
     require(node == chain[0].receipts_root, "a receipt outside the receipts root")
     return receipt, chain
 
