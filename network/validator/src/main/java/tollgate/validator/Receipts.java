@@ -91,7 +91,7 @@ public final class Receipts {
             page.lacking() == null
                 && (order == Order.OLDEST_FIRST
                     ? !cursor.equals(Cursor.START)
-                    : page.next() != null);
+                    : page.next() != null || reachesBeginning(page, subject));
     ask(lookups -> lookups.about(subject, cursor, order, limit), standsAlone, answer);
   }
 
@@ -167,6 +167,17 @@ public final class Receipts {
                         || lookups.span().holds(found.receipt().height()))
             .toList();
     return new Trail(receipts, isPending, lookups.span().fromMs());
+  }
+
+  /** Whether a page that goes back in time ends with the first receipt of its deployment. */
+  private static boolean reachesBeginning(Page page, Subject subject) {
+    if (page.items().isEmpty()) {
+      return false;
+    }
+    Receipt oldest = page.items().getLast().receipt().receipt();
+    return subject.equals(Subject.deployment(oldest.id()))
+        && oldest.status() != Receipt.Status.FOLLOW_UP
+        && !oldest.hasEarlier();
   }
 
   /** Whether no older receipt could change what a trail says. */

@@ -295,6 +295,10 @@ class ComingBackTest {
     Deployment fresh = rig.payment();
     assertThat(rig.deploy(0, fresh).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
     assertThat(rig.<Trail>given(answer -> receipts.find(fresh.id(), answer)).receipts()).hasSize(1);
+    Subject own = Subject.deployment(fresh.id());
+    Cursor newest = new Cursor(rig.at(0).status().height() + 1, 0);
+    Page run = rig.given(answer -> receipts.about(own, newest, Order.NEWEST_FIRST, 9, answer));
+    assertThat(run.items()).hasSize(1);
     assertThat(rig.submit(0, old)).isInstanceOf(Admission.NotAdmitted.class);
     assertWithheld(rig, (Consumer<Answer<Trail>> answer) -> receipts.find(old.id(), answer));
     assertWithheld(
