@@ -91,6 +91,9 @@ Three mistakes on the way:
 Those who rejoin voted to finalize at once, were listed as present, and became relays while their cores were full. Holding those votes back took the worst second from 1,632 and 1,368 to 840 and 1,117 (100 validators, two seeds).
 Attaching resent blocks to their cut made it worse, 1,252 and 1,579, and was dropped. A spare bundler needs its own kind of hop, since sender and receiver often hold different rosters.
 
+The new timing also led seed 384 to an old deadlock. A snapshot could be durable before the cuts below it, and a restart from it forgets their votes. After power cuts everywhere, a validator one cut short
+found that cut nowhere. Snapshots now wait for the archive's sync.
+
 ## Placing leaders
 
 | Option | |

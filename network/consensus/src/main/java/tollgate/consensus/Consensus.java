@@ -136,6 +136,14 @@ public final class Consensus {
     started().jumpTo(anchor);
   }
 
+  /**
+   * Makes the delivered cuts durable. A snapshot must wait for this: a restart from it forgets the
+   * votes below it, and peers that are a little behind may find those cuts nowhere else.
+   */
+  public void syncCuts(Runnable done) {
+    started().syncCuts(done);
+  }
+
   /** Frees the cuts below a height. */
   public void pruneBelow(long height) {
     started().pruneBelow(height);

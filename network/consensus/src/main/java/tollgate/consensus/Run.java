@@ -148,6 +148,10 @@ final class Run implements Recovery.Progress {
     }
   }
 
+  void syncCuts(Runnable done) {
+    context.loop().work(Worker.BULK, archive::sync, done);
+  }
+
   void pruneBelow(long height) {
     long limit = Math.min(height, chain.delivered().height());
     context.loop().work(Worker.BULK, archive.forgetBelow(limit), () -> {});

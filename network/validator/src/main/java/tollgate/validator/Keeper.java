@@ -44,7 +44,8 @@ final class Keeper {
       Peers peers,
       Settings settings,
       Metrics metrics,
-      Consumer<Certificate> onOldCertificate) {
+      Consumer<Certificate> onOldCertificate,
+      Consumer<Runnable> syncCuts) {
     history = new History(host, settings.retention());
     backfill = new Backfill(host, history, peers, metrics);
     server = new HistoryServer(history, peers);
@@ -53,7 +54,10 @@ final class Keeper {
     snapshots = new Snapshots(host, peers, saved);
     writer =
         new SnapshotWriter(
-            host.loop(), snapshots, history::sync, () -> metrics.count(Count.SNAPSHOTS_WRITTEN));
+            host.loop(),
+            snapshots,
+            done -> syncCuts.accept(() -> history.sync(done)),
+            () -> metrics.count(Count.SNAPSHOTS_WRITTEN));
   }
 
   /** What is left of a phase once history is considered, for a ledger that began at a height. */

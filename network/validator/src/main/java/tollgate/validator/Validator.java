@@ -97,7 +97,8 @@ public final class Validator implements Network.Receiver {
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
     peers = new Peers(host, committee, self);
-    keeper = new Keeper(host, peers, settings, metrics, certifier::onCertificate);
+    keeper =
+        new Keeper(host, peers, settings, metrics, certifier::onCertificate, consensus::syncCuts);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
