@@ -14,6 +14,7 @@ import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.state.Account;
+import tollgate.machine.state.ForeignCode;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
@@ -193,6 +194,7 @@ final class Activation implements Patterns.Slots {
 
   void add(Effect effect) {
     requireInHand(effect.fuel());
+    ForeignCode.check(effect.values(), author, cut.meter());
     promised += effect.fuel();
     effects.add(effect);
   }

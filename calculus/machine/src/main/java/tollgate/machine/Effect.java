@@ -20,6 +20,17 @@ sealed interface Effect {
     return 0;
   }
 
+  /** The values of the term that it adds. */
+  default Rope values() {
+    return switch (this) {
+      case Send send -> send.fields();
+      case Park park -> park.captures();
+      case Start start -> start.captures();
+      case Register entry -> Rope.of(entry.value());
+      default -> Rope.EMPTY;
+    };
+  }
+
   /** About what the term that an effect adds will count as. */
   static long units(Effect effect) {
     return switch (effect) {

@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,58 @@ import tollgate.machine.value.Fault;
 /** The machine's ceilings, at their edges. */
 class LimitsTest {
   private static final int SMALL_STACK_BYTES = 512 * 1024;
+  private static final int PADDING_BYTES = 50_000;
+
+  @Test
+  void aTermHoldsNamesOfOnlySoMuchCodeAndItsContractGoesOn() {
+    World world = new World().restartingAfterEachCut();
+    world.deploy(
+        "club",
+        """
+        new enter, members, o(`rho:io:stdout`) in {
+          publish enter | members!([]) |
+          contract enter(who) = {
+            for (@all: List <- members) {
+              try { members!(all ++ [*who]) | o!(all.length() + 1) } else { members!(all) | o!("full") }
+            }
+          }
+        }
+        """);
+    world.settle();
+    List<String> answers = new ArrayList<>();
+    for (String padding : List.of("a", "b", "c", "a", "")) {
+      Hash id = world.deploy("guest", withPadding("new me in { enter!(*me) }", "enter", padding));
+      world.settle();
+      answers.addAll(world.outputOf(id));
+    }
+    assertThat(answers).containsExactly("1", "2", "\"full\"", "3", "4");
+  }
+
+  @Test
+  void aCallLoadsFewOfTheProgramsWhoseNamesLieBesideItsEntry() {
+    World world = new World();
+    world.deploy(
+        "book",
+        """
+        new put, entries in {
+          publish put | contract put(@key: String, who) = { entries!(key, *who) }
+        }
+        """);
+    world.settle();
+    for (char key = 'a'; key <= 'l'; key++) {
+      String call = "new me in { put!(\"%s\", *me) }".formatted(key);
+      world.deploy("guest", withPadding(call, "put", String.valueOf(key)));
+      world.settle();
+    }
+    world.deploy("guest", withPadding("new me in { put!(\"z\", *me) }", "put", ""));
+    long oneProgram = 8L * PADDING_BYTES;
+    assertThat(world.cut().ticks()).isLessThan(3 * oneProgram);
+  }
+
+  private static String withPadding(String call, String imported, String padding) {
+    return "import %s\n%s | if (now() < 0) { emit(\"%s\") }"
+        .formatted(imported, call, padding.repeat(PADDING_BYTES));
+  }
 
   @Test
   void anActivationPastTheWorkLimitFaultsAndTryDoesNotCatchIt() {

@@ -111,10 +111,7 @@ final class Page implements Cache.Item {
   }
 
   long weightAt(int at) {
-    return ENTRY_WEIGHT
-        + (values.get(at) instanceof Stored stored
-            ? Cost.bytesOf(stored.term) + Cost.bytesOf(stored.depositOrNone())
-            : 0);
+    return ENTRY_WEIGHT + (values.get(at) instanceof Stored stored ? stored.weight() : 0);
   }
 
   /** A long stack's nodes are loaded as they are used, so they could outgrow any estimate. */

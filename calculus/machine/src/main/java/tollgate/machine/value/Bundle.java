@@ -55,4 +55,9 @@ public record Bundle(Value inside, boolean maySend, boolean mayReceive) implemen
   public long newestRun() {
     return inside.newestRun();
   }
+
+  @Override
+  public boolean holdsCode() {
+    return inside.holdsCode();
+  }
 }

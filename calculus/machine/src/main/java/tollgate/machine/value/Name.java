@@ -45,4 +45,9 @@ public record Name(
   public long newestRun() {
     return run;
   }
+
+  @Override
+  public boolean holdsCode() {
+    return true;
+  }
 }

@@ -51,6 +51,11 @@ public final class Quoted extends Shared implements Value {
     public long newestRun() {
       return captures.newestRun();
     }
+
+    @Override
+    public boolean holdsCode() {
+      return captures.holdsCode();
+    }
   }
 
   private Quoted(Rope parts, @Nullable Closure closure) {
@@ -117,6 +122,11 @@ public final class Quoted extends Shared implements Value {
   @Override
   public long newestRun() {
     return Math.max(parts.newestRun(), captures().newestRun());
+  }
+
+  @Override
+  public boolean holdsCode() {
+    return closure != null || parts.holdsCode();
   }
 
   /**

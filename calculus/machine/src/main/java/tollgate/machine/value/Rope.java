@@ -28,6 +28,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   private long footprint;
   private long tokens;
   private long newestRun;
+  private boolean holdsCode;
 
   /** Takes over the array. */
   public static Rope of(Value... items) {
@@ -77,6 +78,11 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   /** The greatest {@link Value#newestRun} of its items. */
   public final long newestRun() {
     return newestRun;
+  }
+
+  /** Whether any of its items {@link Value#holdsCode}. */
+  public final boolean holdsCode() {
+    return holdsCode;
   }
 
   public final Value get(int index) {
@@ -243,6 +249,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       super.bytes += item.bytes();
       super.tokens += item.tokens();
       super.newestRun = Math.max(super.newestRun, item.newestRun());
+      super.holdsCode |= item.holdsCode();
       super.footprint += item.footprint();
     }
 
@@ -283,6 +290,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       super.footprint = left.footprint + right.footprint + Footprint.ofShared(super.bytes);
       super.tokens = left.tokens + right.tokens;
       super.newestRun = Math.max(left.newestRun, right.newestRun);
+      super.holdsCode = left.holdsCode || right.holdsCode;
     }
 
     public Rope left() {

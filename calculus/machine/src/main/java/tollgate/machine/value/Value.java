@@ -53,6 +53,11 @@ public sealed interface Value
     return 0;
   }
 
+  /** Whether a fresh name or a quote is in it, either of which keeps its program stored. */
+  default boolean holdsCode() {
+    return false;
+  }
+
   /** This value, or a fault if it is too heavy or too deep. */
   default Value withinLimits() {
     checkWeight(bytes());
@@ -249,6 +254,11 @@ public sealed interface Value
     public long newestRun() {
       return items.newestRun();
     }
+
+    @Override
+    public boolean holdsCode() {
+      return items.holdsCode();
+    }
   }
 
   /** A map: its keys in order, and the value of each at the same index. */
@@ -281,6 +291,11 @@ public sealed interface Value
     @Override
     public long newestRun() {
       return Math.max(keys.newestRun(), values.newestRun());
+    }
+
+    @Override
+    public boolean holdsCode() {
+      return keys.holdsCode() || values.holdsCode();
     }
   }
 }
