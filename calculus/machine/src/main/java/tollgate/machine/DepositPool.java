@@ -2,7 +2,6 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.state.Port;
@@ -27,6 +26,9 @@ final class DepositPool {
   /** The units by which the run may yet grow the state in this cut, where that is checked. */
   long spareUnits;
 
+  /** The tokens that it has burnt in this cut while that was checked. */
+  long burnt;
+
   DepositPool(Run run, Stack own, long spareUnits) {
     this.run = run;
     this.own = own;
@@ -37,16 +39,15 @@ final class DepositPool {
     return run;
   }
 
-  void add(Port.@Nullable Id channel, Stack deposit, Consumer<Stack> sendHome) {
+  /** Takes in a deposit that came free, and returns one that must go home to make room, if any. */
+  Stack add(Port.@Nullable Id channel, Stack deposit) {
     Hash source = deposit.run(0).source();
     if (deposit.runCount() == 1 && source.equals(run.deployment())) {
       own = own.join(deposit);
-      return;
-    }
-    if (freed.size() == FREED_MAX) {
-      sendHome.accept(freed.removeFirst().deposit());
+      return Stack.EMPTY;
     }
     freed.add(new Freed(channel, deposit));
+    return freed.size() > FREED_MAX ? freed.removeFirst().deposit() : Stack.EMPTY;
   }
 
   /** So many tokens for a term on a channel, or all that there are. */

@@ -57,7 +57,10 @@ final class Deposits {
     }
   }
 
-  /** Whether an activation may publish. It always may while the ledger has little unpaid. */
+  /**
+   * Whether an activation may publish. It always may while the ledger has little unpaid. After
+   * that, a token that its run has burnt counts as one put up, since it cost no less.
+   */
   boolean covers(Activation activation, Task.Work work) {
     if (unpaidUnits <= Tariff.units(tariff.unpaidBytesMax())) {
       return true;
@@ -67,7 +70,8 @@ final class Deposits {
       growth += Effect.units(effect);
     }
     DepositPool pool = poolOf(activation.run());
-    if (growth > pool.spareUnits) {
+    pool.burnt += activation.steps();
+    if (growth > pool.spareUnits + tariff.unitsFor(pool.burnt)) {
       return false;
     }
     pool.spareUnits -= growth;
@@ -84,7 +88,9 @@ final class Deposits {
       Stack deposit = discharge(gone);
       if (deposit.tokens() > 0) {
         pool.spareUnits += Math.max(0, tariff.unitsFor(deposit.tokens()) - gone.term().units());
-        pool.add(channelOf(gone.term()), deposit, books::sendHome);
+        Stack overflow = pool.add(channelOf(gone.term()), deposit);
+        pool.spareUnits -= tariff.unitsFor(overflow.tokens());
+        books.sendHome(overflow);
       }
     }
     for (Term term : storage.takeArrivals()) {

@@ -289,6 +289,53 @@ class DepositTest {
     assertThat(exchange.money(STRANGER)).isEqualTo(9);
   }
 
+  @Test
+  void aRunThatBurnsAsMuchAsItWouldHavePutUpDoesNotDependOnOthers() {
+    exchange = new Exchange(Budget.DEFAULT, RICH, new Tariff(1, 4 << 20));
+    useUpTheUnpaidEighth();
+    String inSlot =
+        """
+        new down, top, stdout(`rho:io:stdout`) in {
+          contract down(@i: Nat, up) = {
+            if (i > 0) { new k in { down!(i - 1, *k) | for (@v <- k) { up!(v + 1) } } } else { up!(0) }
+          } |
+          let @fuel <- draw(payer, 50000) in {% down!(500, *top) | for (@v <- top) { stdout!(v) } %}[fuel] else { Nil }
+        }""";
+    Receipt receipt = exchange.answer(run(exchange.deploy(1, inSlot)));
+
+    assertThat(Exchange.faults(receipt)).isEmpty();
+    assertThat(receipt.effects().output()).containsExactly("500");
+  }
+
+  @Test
+  void depositsThatWentHomeLetNoRunKeepMoreUnpaid() {
+    exchange = exchangeOf(4 << 20);
+    useUpTheUnpaidEighth();
+    String fill =
+        "new go in { go!(100) | contract go(@n) = { if (n > 0) { @0!(n) | go!(n - 1) } } }";
+    run(exchange.deploy(1, fill));
+    long unpaid = exchange.ledger.storageUse().orElseThrow().unpaidBytes();
+    String swap =
+        """
+        new take, put in {
+          contract take(@n: Nat) = { if (n > 0) { for (_ <- @0) { take!(n - 1) } } else { put!(100) } } |
+          contract put(@n: Nat) = { if (n > 0) { @1!(n) | put!(n - 1) } } |
+          let @fuel <- draw(payer, 5000) in {% take!(100) %}[fuel] else { Nil }
+        }""";
+    Receipt receipt = exchange.answer(run(exchange.sendTo(2, swap)));
+
+    assertThat(Exchange.faults(receipt)).contains("no-room");
+    assertThat(exchange.ledger.storageUse().orElseThrow().unpaidBytes()).isLessThan(unpaid + 2000);
+  }
+
+  private void useUpTheUnpaidEighth() {
+    run(exchange.deploy(7, COPIER));
+    Receipt last;
+    do {
+      last = exchange.answer(run(exchange.sendTo(7, SMUGGLER, text(20_000))));
+    } while (Exchange.faults(last).isEmpty());
+  }
+
   private static Exchange exchangeOf(long capacityBytes) {
     return new Exchange(Budget.DEFAULT, RICH, new Tariff(PRICE, capacityBytes));
   }

@@ -40,7 +40,8 @@ public final class ForeignCode {
     }
     ForeignCode found = new ForeignCode(author.serial());
     found.visit(values);
-    meter.charge(NODE_TICKS * found.nodes);
+    // Gathering the values has paid for the top level.
+    meter.charge(NODE_TICKS * (found.nodes - Math.min(found.nodes, values.size())));
     if (found.ticks > TICKS_MAX) {
       throw new Fault(
           Fault.Reason.SIZE_LIMIT,
