@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import tollgate.machine.state.Term;
 import tollgate.machine.state.Usage;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Stack;
+import tollgate.machine.value.Weight;
 
 /**
  * Moves deposits during one cut: from a run's {@link DepositPool} to the terms that it stores, back
@@ -65,7 +67,7 @@ final class Deposits {
     if (unpaidUnits <= Tariff.units(tariff.unpaidBytesMax())) {
       return true;
     }
-    long growth = -work.units();
+    long growth = -unitsUsedUpBy(work);
     for (Effect effect : activation.effects()) {
       growth += Effect.units(effect);
     }
@@ -76,6 +78,21 @@ final class Deposits {
     }
     pool.spareUnits -= growth;
     return true;
+  }
+
+  /** Counted as {@link Effect#units} counted them, or each message passed would earn some room. */
+  private static long unitsUsedUpBy(Task.Work work) {
+    if (work instanceof Task.Start start) {
+      return start.isRoot() ? 0 : Weight.unitsOfTerm(start.frame(), Stack.EMPTY, 1);
+    }
+    Task.Firing firing = (Task.Firing) work;
+    List<Term> used = new ArrayList<>(firing.taken());
+    if (!firing.continuation().receive().persistent()) {
+      used.add(firing.continuation());
+    }
+    return used.stream()
+        .mapToLong(term -> Weight.unitsOfTerm(term.values(), Stack.EMPTY, term.ports().size()))
+        .sum();
   }
 
   /** Puts the terms that came and went since the last call down to a run. */

@@ -37,7 +37,7 @@ sealed interface Effect {
       case Send send when send.port().isConsole() && send.term().timeMs() == null -> 0;
       case Send send -> Weight.unitsOfTerm(send.fields(), Stack.EMPTY, 1);
       case Park park -> Weight.unitsOfTerm(park.captures(), Stack.EMPTY, park.ports().size());
-      case Start start -> Weight.unitsOfTerm(start.captures(), start.funds(), 1);
+      case Start start -> Weight.unitsOfTerm(start.captures(), Stack.EMPTY, 1);
       case Register entry -> Weight.unitsOfTerm(Rope.of(entry.value()), Stack.EMPTY, 0);
       default -> 0;
     };

@@ -117,9 +117,9 @@ class LimitsTest {
   void longOutputIsSpreadOverCutsAndNoneIsLost() {
     int lines = 48;
     String text = "x".repeat(60_000);
-    String source = "param x\nnew o(`rho:io:stdout`) in { Nil %s }";
+    String source = "param x\nnew o(`rho:io:stdout`) in { Nil" + "| o!(x)".repeat(lines) + "}";
     World world = new World();
-    Hash id = world.deploy("a", source.formatted("| o!(x)".repeat(lines)), new Data.Text(text));
+    Hash id = world.deploy("a", source, new Data.Text(text));
     world.settle();
 
     assertThat(world.outputOf(id)).hasSize(lines).containsOnly('"' + text + '"');

@@ -6,7 +6,9 @@ import static tollgate.state.Exchange.wallet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -326,6 +328,24 @@ class DepositTest {
 
     assertThat(Exchange.faults(receipt)).contains("no-room");
     assertThat(exchange.ledger.storageUse().orElseThrow().unpaidBytes()).isLessThan(unpaid + 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noExampleFaultsForRoomOnceTheUnpaidEighthIsUsedUp(int seed) {
+    exchange = exchangeOf(16 << 20);
+    useUpTheUnpaidEighth();
+    RandomHistory history = new RandomHistory(exchange, new Random(seed));
+    List<Receipt> receipts = new ArrayList<>();
+    for (int cut = 0; cut < 60; cut++) {
+      List<Cut.Entry> entries = Stream.generate(history::honest).limit(16).toList();
+      receipts.addAll(exchange.cutOf(List.of(entries)).receipts());
+    }
+
+    assertThat(receipts)
+        .hasSizeGreaterThan(900)
+        .flatMap(Exchange::faults)
+        .doesNotContain("no-room");
   }
 
   private void useUpTheUnpaidEighth() {

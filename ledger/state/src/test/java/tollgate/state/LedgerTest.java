@@ -299,6 +299,9 @@ class LedgerTest {
       exchange.nowMs += random.nextInt(40) == 0 ? 40_000 : random.nextInt(100);
       exchange.cutOf(lanes);
     }
+    exchange.runOut();
+    sent.add(exchange.bid(1, "0", auctions.getFirst(), 5));
+    exchange.cut(sent.getLast());
     Map<Hash, Long> change = new HashMap<>();
     for (Receipt receipt : exchange.receipts) {
       receipt.movements().debits().forEach(it -> change.merge(it.purse(), -it.tokens(), Long::sum));
