@@ -1,0 +1,74 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries are as they were written, so [the manual](../README.md#documents) is the place for how things are now.
+
+## The calculus
+
+- [The proof system: tolls on names, reserves on continuations](proof-system.md)
+- [The checker's cost for each byte](checker-cost.md)
+- [The prover](prover.md)
+- [Proving ordinary business programs](business-programs.md)
+
+## The machine
+
+- [The machine's state: terms, ropes and shared records](machine-state.md)
+- [Scheduling: tokens pay for steps, and a second meter shares out time](machine-scheduling.md)
+- [Keeping money from going astray](money.md)
+- [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
+- [Is execution the limit?](execution-speed.md)
+
+## The ledger
+
+- [The merge rule](merge.md)
+- [One deposit for all that is kept](deposit.md)
+- [The store on disk](state-on-disk.md)
+- [Rules that switch on by themselves](switching-rules.md)
+- [A checksummed form for addresses](addresses.md)
+
+## Consensus and the network
+
+- [Consensus: pipelined Simplex with long terms](consensus.md)
+- [The wait: what is left above the wire](the-wait.md)
+- [Liars, clocks and forks](liars-clocks-forks.md)
+- [Links between validators](links.md)
+- [A third that goes silent](pauses.md)
+- [Strain: keeping trouble from making more work](strain.md)
+- [Three hundred validators](scale.md)
+- [Who verifies a signature](signatures.md)
+
+## A validator
+
+- [One rule for admission](admission.md)
+- [Event streams](event-streams.md)
+- [Snapshots and history](snapshots-and-history.md)
+- [Snapshots that are true, and come slowly](slow-snapshots.md)
+- [One fetcher](one-fetcher.md)
+- [Finding old receipts](finding-old-receipts.md)
+- [A validator's JVM options](jvm-options.md)
+- [Warming up on one core](warm-up.md)
+- [Starting validators](starting-validators.md)
+
+## Clients
+
+- [One round trip, and whom to ask next](client-failover.md)
+- [The explorer and the TypeScript client](explorer-and-typescript.md)
+
+## Checks and measurements
+
+- [The simulator, and what it found](simulator.md)
+- [Checking the promises from outside](fault-tests.md)
+- [Faults on real processes](process-faults.md)
+- [Measuring the main job, and auditing the measurement](load-and-audit.md)
+- [The code against what it relies on](dependencies.md)
+- [The baseline](baseline.md)
+- [Measurements on one quiet machine](measurements.md)
+- [Against BFT-SMaRt](peers.md)
+
+## Designs that have been replaced
+
+- [Room: a ceiling on what programs keep](room.md)
+- [Booking: room is sold at acceptance](booking.md)
+- [Lodging: paying an address that was not booked](lodging.md)
+- [The authenticated store](state-store.md)
+- [The door under a flood](door.md)
+- [Keeping the API cheap under a flood](api-under-flood.md)
