@@ -104,11 +104,11 @@ final class Scheduler {
     for (Run run = agenda.firstSlow();
         run != null && bucket.ticks() > 0 && stuck < agenda.slowRuns();
         run = agenda.firstSlow()) {
-      long start = slice.ticks();
+      long start = slice.pacedTicks();
       boolean moved = worker.serve(run, Math.min(bucket.ticks(), budget.sliceTicks()), true);
       stuck = moved ? 0 : stuck + 1;
-      slowRuns.charge(run, moved ? slice.ticks() - start : budget.sliceTicks());
-      bucket.spend(Math.max(1, slice.ticks() - start));
+      slowRuns.charge(run, moved ? slice.pacedTicks() - start : budget.sliceTicks());
+      bucket.spend(Math.max(1, slice.pacedTicks() - start));
     }
   }
 

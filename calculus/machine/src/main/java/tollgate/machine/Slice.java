@@ -23,6 +23,14 @@ final class Slice {
   }
 
   /**
+   * The same with what a large state costs more. Carried work is paced by this, while slices are
+   * not, so that what fits a slice does so at any size.
+   */
+  long pacedTicks() {
+    return ticks() + state.coldTicks();
+  }
+
+  /**
    * Begins a task.
    *
    * @param mustAdvance whether its first indivisible part may overrun, so that every task can end

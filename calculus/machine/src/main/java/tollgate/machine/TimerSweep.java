@@ -56,7 +56,7 @@ final class TimerSweep {
   private boolean fireEarliest(Bucket bucket, long ticksKept) {
     boolean isLapIdle = position.equals(Alarm.FIRST);
     while (bucket.ticks() > Math.max(0, ticksKept) && mayFire()) {
-      long start = cut.slice().ticks();
+      long start = cut.slice().pacedTicks();
       Alarm next = timetable.from(position);
       if (next != null && !precedence.isHeld(next)) {
         switch (visit(next, start, bucket)) {
@@ -84,7 +84,7 @@ final class TimerSweep {
   private void fireLatest(Bucket bucket) {
     Alarm bound = Alarm.endOf(precedence.unheldUntilMs());
     while (bucket.ticks() > 0 && mayFire()) {
-      long start = cut.slice().ticks();
+      long start = cut.slice().pacedTicks();
       Alarm next = timetable.upTo(bound);
       if (next == null) {
         fireEarliest(bucket, 0);
@@ -102,7 +102,7 @@ final class TimerSweep {
   /** Takes a step at an alarm, and spends all the work since some tick. */
   private Step visit(Alarm next, long startTicks, Bucket bucket) {
     Step step = step(next);
-    long used = VISIT_TICKS + Math.max(0, cut.slice().ticks() - startTicks);
+    long used = VISIT_TICKS + Math.max(0, cut.slice().pacedTicks() - startTicks);
     bucket.spend(used);
     count(next, step == Step.FIRED, used);
     return step;

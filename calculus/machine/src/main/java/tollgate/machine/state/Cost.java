@@ -13,6 +13,12 @@ public final class Cost {
   /** Reading, writing or removing one record of the ledger. */
   public static final int RECORD_TICKS = 400;
 
+  /** What a page costs more, with the purses and shared records beside it, on a disk. */
+  static final int COLD_PAGE_TICKS = 3_000;
+
+  /** A ledger that keeps more than this has outgrown a validator's caches. */
+  static final long WARM_BYTES_MAX = 256 << 20;
+
   /** A byte of a receipt. It is dearer than its time, since every validator keeps it for hours. */
   public static final int RECEIPT_BYTE_TICKS = 8;
 

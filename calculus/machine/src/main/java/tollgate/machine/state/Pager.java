@@ -123,6 +123,7 @@ final class Pager {
       // Most new tables are empty again when their run ends. Otherwise their terms have paid.
       boolean isFleeting = page.record == null && Family.TABLE.hasNumbered(page.key);
       tally.ticks += isFleeting ? 0 : Cost.ofWriting(page.weight);
+      tally.pagesUsed += isFleeting ? 0 : 1;
     }
     if (!root.hasChanges) {
       root.hasChanges = true;
@@ -215,6 +216,7 @@ final class Pager {
     touched.put(key, page);
     page.references.forEach(shared::touch);
     tally.ticks += Cost.ofReading(page.weight);
+    tally.pagesUsed++;
     if (tally.ticks > ticksMax) {
       throw new Fault(Fault.Reason.WORK_LIMIT, TOO_MUCH);
     }

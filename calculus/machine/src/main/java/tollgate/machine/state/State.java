@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Author;
@@ -126,6 +127,12 @@ public final class State {
     return tally.ticks;
   }
 
+  /** What this cut's pages cost on top of {@link #ticks}, if most of the state is not in memory. */
+  public long coldTicks() {
+    boolean isCold = counters.usage().keptUnits() > Tariff.units(Cost.WARM_BYTES_MAX);
+    return isCold ? tally.pagesUsed * Cost.COLD_PAGE_TICKS : 0;
+  }
+
   /** Runs something that changes nothing, and has it fault if its loads take more than so much. */
   public <T extends @Nullable Object> T withLoadsUpTo(long ticks, Supplier<T> reading) {
     pager.limitLoads(ticks);
@@ -195,6 +202,7 @@ public final class State {
   public void begin() {
     pager.begin(nextSerial);
     tally.ticks = 0;
+    tally.pagesUsed = 0;
   }
 
   public void add(Term term) {

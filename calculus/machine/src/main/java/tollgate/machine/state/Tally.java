@@ -11,8 +11,9 @@ final class Tally {
   /** Numbers the pages that are not roots, and the nodes of long stacks. */
   long nextRecord;
 
-  /** Not stored. */
+  // Not stored.
   long ticks;
+  long pagesUsed;
 
   void read(Decoder in) {
     heldTokens = in.nat();
