@@ -183,8 +183,10 @@ final class Books {
     List<Hash> emptied = new ArrayList<>();
     heldChanges.forEach(
         (purse, change) -> {
+          // A held total that changes is read anyway, and may spare a cold read of the balance.
           if (change[BALANCE] <= 0
               && change[HELD] <= 0
+              && (change[HELD] == 0 || heldBefore.applyAsLong(purse) + change[HELD] == 0)
               && purses.balance(purse) + change[BALANCE] == 0
               && heldBefore.applyAsLong(purse) + change[HELD] == 0) {
             emptied.add(purse);
@@ -192,6 +194,18 @@ final class Books {
         });
     emptied.sort(null);
     return emptied;
+  }
+
+  /** The purses whose held totals this cut has changed so far. */
+  List<Hash> heldChanged() {
+    List<Hash> purses = new ArrayList<>(heldChanges.size());
+    heldChanges.forEach(
+        (purse, change) -> {
+          if (change[HELD] != 0) {
+            purses.add(purse);
+          }
+        });
+    return purses;
   }
 
   List<Progress> progress() {

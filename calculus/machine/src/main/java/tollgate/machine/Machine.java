@@ -223,6 +223,7 @@ public final class Machine {
     cut.deposits().carry();
     long ticks = cut.slice().ticks();
     state.commit();
+    prefetch(List.of(), books.heldChanged());
     cut.placeholders().settle(this::held);
     state.commit();
     List<Progress> progress = books.progress();

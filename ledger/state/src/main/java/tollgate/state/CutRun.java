@@ -12,6 +12,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
+import tollgate.machine.Need;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
@@ -31,6 +32,9 @@ import tollgate.state.store.RecordWrites;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
+  /** An entry that is fit to be judged, before it is priced. */
+  private record Taken(Call call, Need need, Candidate.Origin origin) {}
+
   private final Books books;
   private final Cut cut;
   private final Checkpoint previous;
@@ -95,7 +99,7 @@ final class CutRun {
   }
 
   private List<List<Candidate>> takeInLanes() {
-    List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
+    List<List<Taken>> lanes = new ArrayList<>(cut.lanes().size());
     EntryLookahead lookahead = new EntryLookahead(cut);
     List<Cut.Entry> entries = cut.lanes().stream().flatMap(it -> it.entries().stream()).toList();
     BitSet crowdedOut =
@@ -105,7 +109,7 @@ final class CutRun {
     for (Cut.Lane lane : cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
       lastIndex = lane.index();
-      List<Candidate> candidates = new ArrayList<>(lane.entries().size());
+      List<Taken> candidates = new ArrayList<>(lane.entries().size());
       for (Cut.Entry entry : lane.entries()) {
         lookahead.next();
         Dropped.Reason reason =
@@ -120,11 +124,23 @@ final class CutRun {
         lanes.add(candidates);
       }
     }
-    return lanes;
+    return priced(lanes);
+  }
+
+  /** Pricing asks for each payee's balance, so those reads are first made together. */
+  private List<List<Candidate>> priced(List<List<Taken>> lanes) {
+    List<Hash> payees = new ArrayList<>();
+    lanes.forEach(lane -> lane.forEach(taken -> payees.addAll(taken.need().payees())));
+    books.store().balances(payees);
+    return lanes.stream().map(lane -> lane.stream().map(this::priced).toList()).toList();
+  }
+
+  private Candidate priced(Taken taken) {
+    return pricing.candidate(taken.call(), taken.need(), 0, cut.timeMs(), taken.origin());
   }
 
   /** Adds the entry to the candidates, or says why not. */
-  private Dropped.@Nullable Reason takeIn(int lane, Cut.Entry entry, List<Candidate> candidates) {
+  private Dropped.@Nullable Reason takeIn(int lane, Cut.Entry entry, List<Taken> candidates) {
     Authorized authorized = entry.authorized();
     Window window = authorized.deployment().window();
     if (cut.timeMs() < window.fromMs()) {
@@ -144,9 +160,7 @@ final class CutRun {
       return Dropped.Reason.INVALID;
     }
     Call call = admitted.call();
-    candidates.add(
-        pricing.candidate(
-            call, pricing.needOf(call), 0, cut.timeMs(), new Candidate.Origin(lane, authorized)));
+    candidates.add(new Taken(call, pricing.needOf(call), new Candidate.Origin(lane, authorized)));
     return null;
   }
 
