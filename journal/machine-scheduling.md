@@ -1,5 +1,7 @@
 # Scheduling: tokens pay for steps, and a second meter shares out time
 
+This is the scheduler of rules 3. [Bounded cuts](bounded-cuts.md) tells what replaced it, and `tollgate bench dearest` took over from `Measurements prices`.
+
 ## The problem
 
 Every reduction costs one token, but reductions differ. To keep proofs tight, a comparison or a pattern costs one step whatever

@@ -1,5 +1,7 @@
 # The machine's state: terms, ropes and shared records
 
+These are the records of rules 3. [The machine on disk](machine-on-disk.md) tells what replaced them.
+
 ## The problem
 
 Every cut gets a state root, and a validator must be able to restart from a snapshot in the middle of a carried run. So the
