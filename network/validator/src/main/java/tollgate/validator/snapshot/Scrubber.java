@@ -11,14 +11,16 @@ import tollgate.state.store.DamagedStateException;
  * damage could otherwise lie hidden until others were out, and take one validator too many.
  */
 final class Scrubber {
-  /** It takes a tenth of the bulk worker's time, and so of a cold disk's. */
-  private static final int REST_PER_WORK = 9;
+  /** It does not rest at first, so that a small state is read before the validator is ready. */
+  private static final long EAGER_MICROS = 3_000_000;
 
-  private static final long REST_MICROS_MIN = 10_000;
+  /** After that it takes a tenth of the bulk worker's time, and so of a cold disk's. */
+  private static final int REST_PER_WORK = 9;
 
   private final Loop loop;
   private final SavedSnapshots saved;
   private final Consumer<DamagedStateException> onDamage;
+  private final long eagerUntilMicros;
   private boolean isStopped;
 
   // Only the bulk worker uses these.
@@ -29,6 +31,7 @@ final class Scrubber {
     this.loop = loop;
     this.saved = saved;
     this.onDamage = onDamage;
+    this.eagerUntilMicros = loop.nowMicros() + EAGER_MICROS;
   }
 
   /** Each step takes the newest snapshot, which shares all that is unchanged with the first. */
@@ -66,8 +69,8 @@ final class Scrubber {
   }
 
   private void restAndStep(long begunMicros) {
-    long restMicros = REST_PER_WORK * (loop.nowMicros() - begunMicros);
-    loop.after(Math.max(REST_MICROS_MIN, restMicros), this::step);
+    long now = loop.nowMicros();
+    loop.after(now < eagerUntilMicros ? 0 : REST_PER_WORK * (now - begunMicros), this::step);
   }
 
   private void report(Snapshot snapshot, DamagedStateException damage) {

@@ -60,7 +60,7 @@ class StateOnDiskTest {
   }
 
   @Test
-  void damageThatNoCutReadsIsFoundAfterAStart() {
+  void damageThatNoCutReadsIsFoundBeforeAValidatorIsReady() {
     Rig rig = new Rig(10, 4, Rig.SETTINGS, LARGE);
     rig.payFor(1);
     rig.world.runFor(10 * SECOND);
@@ -70,7 +70,7 @@ class StateOnDiskTest {
       disk.corrupt(name, (int) disk.open(name).size() / 2);
     }
     rig.start(1);
-    rig.world.runFor(10 * SECOND);
+    rig.awaitReady(1);
 
     assertThat(rig.count(1, Count.DAMAGED_STATES)).isPositive();
     rig.assertHasAllSaved(1);
