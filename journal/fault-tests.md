@@ -346,3 +346,47 @@ No start fetched more than one snapshot, in 113 fetches. In nine, the validator 
 After bits were flipped in its history, one validator said that it was ready for 28 s before it met the damage and fetched that part again. It gave no wrong answer. A wiped validator of 0.2.0 fetching from 0.3.0 was not tried.
 
 **This commit has not run on real machines.** The last that did is `5fafd56`, where `serves-again` failed.
+
+## State on disk and rules 4: the first check
+
+A model that wrote none of the changes brought the witness up to them, and ran it once on each commit below. The machine had 32 cores and was shared, so the load average is given, and times are upper bounds.
+
+It gained six checks: `runs-are-linked`, `values-are-as-sent`, `deposits-come-back`, `gaps-are-filled`, `rules-go-forward` and `no-alarm`. A receipt must now be kept for an hour, not ten minutes. Four things had gone soft with the product:
+
+| Had become | Now |
+|---|---|
+| `tear` and `corrupt` could hit only the zeros that the vote log reserves | They aim at what is written |
+| One flipped bit in the state's log mostly lands in dead nodes | `corrupt-state` and `rot` flip one in each 64 KiB |
+| The mark beside the key shows up every `rollback` before peers are asked | `rollback-with-mark`, and the round past the limit, restore the mark too |
+| A short receipt could break a silence in which no quorum certified | Only full ones count |
+
+| Commit | Run | Load average | Deployments | Found |
+|---|---|---|---|---|
+| `190b4a8` | 7 validators, 2 million purses, 500 a second, the witness as it was | 28 to 126 | no history read | **A halt**, in the tenth round |
+| `190b4a8` | 4 of 0.3.0, upgraded in turn among wipes, an old disk and a blackout; all killed as the rules switched; 200 a second | 87 to 127 | 66,283 | Clean |
+| `190b4a8` | 7 validators, 10 million purses, 300 a second and 15% of the mix; ten rounds on disks | 46 to 123 | 299,882 | **Six runs shown in part** |
+| `7e84032` | 13 validators, 1 million purses, 150 a second and 5% of the mix; eleven rounds | 65 to 116 | 76,073 | Three more such runs, and **a silence of 5.2 s** |
+
+**A halt with four whole states alive.** Bits were flipped on a disk, and its validator came back and said that it was ready, since a start no longer reads the state. Then two others of seven were wiped, and then the first
+met its damage. That is one too many out, and should cost only time. But a stalled network pins no live snapshot, and a snapshot on disks was fetched only if more peers offered it than can lie. Earlier rounds
+had left the four with four different heights, none on more than two, so no one fetched anything until the run gave up two minutes later. Now one that cannot go on otherwise tries a random peer's newest after 6 s. A head
+is certified, so the rule of many offers had only ever saved time. Going through the heights from the top was considered, and dropped since liars could choose that order.
+
+**Ready, with damage yet to be met.** That was the halt's first cause. A start now reads the state once in the background. My first version rested nine-tenths of the time, and under this load took 17 s to reach a flipped bit, one second
+before four others were killed. The network stalled for 5.2 s, and recovered by itself. It now does not rest for the first 3 s. Holding `ready` back until the end would close the hole, and was not built: by arithmetic a cold 3 GB takes many minutes, at each step of a rolling restart.
+So a large state keeps this limit, and [the promises](../docs/promises.md#the-fault-limit) say so.
+
+**A run shown in part.** A validator that was still fetching old receipts left `wholeRun` out of its JSON, although it held every receipt of the run, so a reader saw only the last cut's events and no debit. The page that it needed reached the bottom of its
+history, and such pages were withheld as perhaps incomplete. One that reaches its deployment's first receipt is now given.
+
+### Read against what it relies on
+
+| Relied on | Found |
+|---|---|
+| Room reserved in the vote log | It writes zeros and syncs them. It does not call `fallocate`, whose unwritten extents would leave each later `fdatasync` metadata to write. A segment ends only when records fill it, so zeros never lie between two. Zeros pass for an empty record at one position in 2³², where the header's seal is 0; a start exactly there would refuse the log. That was left |
+| `posix_fadvise` | The constants are Linux's on both processors, errors come back as values and are ignored, and a failed `open` gives only `EBADF`. Each segment holds a second descriptor, which the manual's sizing now counts |
+| Bech32m | The generator, the constant, the limit of 90, mixed case and padding are BIP-350's and BIP-173's |
+| The API's thread | Routes reach the validator only through its loop, and answers return in order. The status is a copy that turns `stale` after 2 s without renewal. Metrics are read unsynchronized, as documented |
+| The mark beside the key | It is written only for votes that are synced, and is not synced itself, so a power cut can only make it prove less |
+
+These were read against the manuals as the reader knew them, with no copy at hand.
