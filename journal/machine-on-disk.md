@@ -35,7 +35,7 @@ The heap is what is live after a collection, and includes the store's cache of 1
 | 500,000 | 249 | 304 | 192 | 7.5, 25.8 |
 | 1,000,000 | 269 | 392 | 216 | 8.4, 28.6 |
 
-A second run was within a tenth of these. The process peaked at 878 MiB resident, with a heap allowed 768, and the log took 3.1 GiB. Opening the ledger again took 28 and 63 ms.
+At a million, two more runs gave 434 and 315 µs for an opening, and one gave 211 µs for a bid. The process peaked at 878 MiB resident, with a heap allowed 768, and the log took 3.1 GiB. Opening the ledger again took 28 to 211 ms in three runs.
 
 | One channel of keyed messages | A call that takes one and puts it back, µs | Ticks |
 |---|---|---|
@@ -45,7 +45,8 @@ A second run was within a tenth of these. The process peaked at 878 MiB resident
 | All close at once, beside 840 transfers a second, for 60 s | Share of a core | A cut: p50, p99, ms | Closed | A later timer |
 |---|---|---|---|---|
 | 1,000,000, at first | 97% | 34, 208 | 137,000 | Had not fired |
-| 250,000, with pages paced as cold and half the work given to the latest timers | 15% | 6.8, 17.9 | 34,600 | On time |
+| 1,000,000, with pages paced as cold and half the work given to the latest timers | 22% | 9.7, 24.4 | 33,200 | On time |
+| 250,000, the same | 15% | 6.8, 17.9 | 34,600 | On time |
 
 So a million that close together take about half an hour to clear, and a call to any of them closes it at once.
 
