@@ -19,7 +19,7 @@ enum Denial {
   FAILING(
       Count.DENIED_FAILING,
       Reason.THROTTLED,
-      "most of what this connection has lately sent was invalid or unfunded; try another validator"),
+      "room is short, and goes first to connections whose deployments have been valid; try another validator"),
   NO_SPARE_ROOM(
       Count.DENIED_SHARE,
       Reason.THROTTLED,

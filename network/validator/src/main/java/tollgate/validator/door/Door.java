@@ -8,7 +8,6 @@ import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.codec.Recent;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
@@ -24,7 +23,6 @@ import tollgate.validator.history.Lookups;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
-import tollgate.validator.pace.DecayingSum;
 
 /** Checks what clients submit, in a fair order and within a share of the core. */
 public final class Door {
@@ -33,8 +31,6 @@ public final class Door {
 
   /** For a connection that is failing, or whose first deployment is a large one. */
   static final CheckQueue.Limits DOUBTFUL = new CheckQueue.Limits(40_000, 100_000, 4_000, 1);
-
-  private static final int CONNECTIONS_MAX = 16_384;
 
   private static final Unavailable TOO_EARLY =
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
@@ -53,7 +49,7 @@ public final class Door {
   private final Metrics metrics;
   private final CheckQueue prompt;
   private final CheckQueue doubtful;
-  private final Recent<Long, DecayingSum> passesLessFailures = new Recent<>(CONNECTIONS_MAX);
+  private final Connections connections;
   private final Lag lag = new Lag();
 
   public Door(
@@ -69,6 +65,7 @@ public final class Door {
     this.history = history;
     this.lane = lane;
     this.metrics = metrics;
+    this.connections = new Connections(loop);
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
     this.prompt = new CheckQueue(loop, PROMPT, this::check, evict);
     this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict);
@@ -143,28 +140,17 @@ public final class Door {
     if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
       return Optional.of(Denial.LAGGING);
     }
-    return isFailing(submission.source()) && !lane.gate().isQuiet()
-        ? Optional.of(Denial.FAILING)
-        : lane.denialOf(submission, 0);
+    return mustGiveWay(submission, 0) ? Optional.of(Denial.FAILING) : lane.denialOf(submission, 0);
   }
 
   private void queue(Submission submission) {
-    boolean isKnown = passesLessFailures.get(submission.source()) != null;
-    boolean isPromising =
-        isKnown ? !isFailing(submission.source()) : submission.checkCost() <= Cost.ORDINARY;
+    boolean isPromising = connections.isPromising(submission.source(), submission.checkCost());
     (isPromising ? prompt : doubtful).add(submission);
   }
 
-  /** Whether most of what a connection has lately sent failed its check. */
-  private boolean isFailing(long source) {
-    DecayingSum record = passesLessFailures.get(source);
-    return record != null && record.get(loop.nowMicros()) < -0.5;
-  }
-
-  private void onChecked(long source, boolean hasPassed) {
-    passesLessFailures
-        .getOrAdd(source, () -> new DecayingSum(Shares.MEMORY_MICROS))
-        .add(hasPassed ? 1 : -1, loop.nowMicros());
+  private boolean mustGiveWay(Submission submission, long bound) {
+    long cost = submission.claim(bound, !submission.isProgramKnown()).cost();
+    return connections.comesLast(submission.source(), cost) && !lane.gate().isQuiet();
   }
 
   private void deny(Submission submission, Denial denial) {
@@ -227,7 +213,10 @@ public final class Door {
       return new Admission.Admitted(pending.id(), false);
     }
     lane.gate().shares.onBalance(submission.payer(), balance);
-    Optional<Denial> denial = lane.admit(submission, pending);
+    Optional<Denial> denial =
+        mustGiveWay(submission, pending.fuel)
+            ? Optional.of(Denial.FAILING)
+            : lane.admit(submission, pending);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       return new Admission.NotAdmitted(denial.get().answer);
@@ -269,19 +258,19 @@ public final class Door {
       case Admission.Admitted(_, boolean isNew) -> {
         if (isNew) {
           metrics.count(Count.ADMITTED);
-          onChecked(source, true);
+          connections.onChecked(source, true);
         }
       }
       case Admission.Rejected _ -> {
         metrics.count(Count.INVALID);
-        onChecked(source, false);
+        connections.onChecked(source, false);
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
         metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
         if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
           metrics.count(Count.DENIED_UNFUNDED);
-          onChecked(source, false);
+          connections.onChecked(source, false);
         }
       }
       case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);

@@ -7,8 +7,8 @@ import tollgate.host.Loop;
  *
  * <p>Each rank has a leaky bucket, which fills with what is ranked as well or better in any lane.
  * The rate follows how long final cuts take to be checked and run: it falls while they are slow,
- * and passes the usual rate only while they take no time and it is used up. It is never saved up,
- * so a flood always starts from what honest traffic was using.
+ * and passes the usual rate only while they are quick and it is used up. It is never saved up, so a
+ * flood always starts from what honest traffic was using.
  */
 final class SpareRoom {
   static final long COST_PER_SECOND_USUAL = 165_000;
@@ -18,7 +18,8 @@ final class SpareRoom {
   /** Doors overshoot before they hear of each other. They repay that, up to this much. */
   private static final long DEBT_MAX = 1_000_000;
 
-  static final long PROMPT_MICROS = 5_000;
+  static final long PROMPT_MICROS = 15_000;
+
   static final long SLOW_MICROS = 100_000;
 
   private static final long SECOND_MICROS = 1_000_000;

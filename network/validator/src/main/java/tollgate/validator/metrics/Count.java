@@ -11,7 +11,8 @@ public enum Count {
   DENIED_CROWDED("calls turned away because too many wait for a name to be published"),
   DENIED_QUEUE_FULL("submissions turned away because a queue here was full"),
   DENIED_SHARE("submissions, dear or past their payer's share, turned away for want of spare room"),
-  DENIED_FAILING("submissions turned away because most on their connection have failed a check"),
+  DENIED_FAILING(
+      "submissions turned away because their connection is failing, or is new in a flood"),
   DENIED_UNFUNDED("submissions turned away because their payer lacks the fuel"),
   PROPOSED_AGAIN("admitted deployments proposed once more"),
   CUTS("cuts executed"),

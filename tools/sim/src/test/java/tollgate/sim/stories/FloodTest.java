@@ -164,6 +164,25 @@ class FloodTest {
   }
 
   @Test
+  void besideJunkANewConnectionGetsASmallProgramInAndNoLongRun() {
+    Bytes program = Deployments.idleProgram(100_000);
+    Leak leak =
+        flood(
+            200,
+            door -> {
+              rig.at(door).submit(HOSTILE_SOURCE, new byte[] {1}, _ -> {});
+              Deployment run = rig.deployments.run(program, hostileUser(), rig.window(30_000));
+              rig.at(door).submit(1_000L + sent, run.toBytes(), _ -> {});
+            });
+
+    assertThat(leak.entries()).isLessThan(3);
+    Bytes fresh = Deployments.payProgram("x".repeat(6_000));
+    Deployment first = rig.deployments.pay(fresh, 1, Hash.ZERO, 1, rig.window(30_000));
+    Admission admission = rig.result(answer -> rig.at(0).submit(2, first.toBytes(), answer));
+    assertThat(admission).isInstanceOf(Admission.Admitted.class);
+  }
+
+  @Test
   void aBusyHonestSourceIsNotOneAmongThousandsAtTheDoor() {
     rig.deploy(0, rig.payment());
     Bytes unsound = Bytes.wrap(Family.UNDERFUNDED.program(8_000, 0));
