@@ -49,7 +49,7 @@ So a run makes up for an ordinary cost, and what it leaves over covers refusals.
 - **Recent income can fade with the same memory as load.** Half a second frees 2.5% of 1,000 balances. It now weighs nothing for 20 s.
 - **The pause can go by how many pause already.** At 16 doors none did, so each took the whole burst. It goes by the door's recent dear cost.
 - **Spare room can grow while waits are as usual.** The usual wait was learnt during the flood, whose p99 then rose from 572 to 670 ms in 15 s. With a fixed 5 ms for
-  checking and running a cut it fell from 638 to about 510. Validators that need longer than that stay at the least rate.
+  checking and running a cut it fell from 638 to about 510, but in the mix the room never grew, and long payouts waited 16 s. It is 15 ms.
 - **Closing a door while its oldest entry is late bounds the wait.** It opens and shuts, and the model's slow network waited 16 s. Slow waits shrink the least room instead.
 
 ## On real validators
@@ -67,8 +67,26 @@ Four validators in four regions with 2 million purses (`tools/measure shapes 4`,
 | The same from one key at one validator | 474 | 519 |
 | Small ones from one key, 3,400 to 8,100 a second sent: refused, passed balance, copies, paid | | 678, 677, 494, 485 |
 
-**The usual flood now costs more than it did,** since it gets the spare room that honest programs and payouts need. The refused floods take the network to about 2,000 a second, where
+The usual flood cost more than it had, since it got the spare room that honest programs and payouts need: see the next section. The refused floods take the network to about 2,000 a second, where
 a small committee starts and stops sharing out signatures. In the simulator that holds a cut up for 200 ms, and it may be the cause here.
+
+## On 300 real validators
+
+We had hoped to keep nothing for a connection. Under 10,000 hostile a second, on slow machines whose quiet p50 and p99 were 470 and 740 ms:
+
+| | Honest p50, p99 in ms | Long-run kind and large ones admitted each second |
+|---|---|---|
+| 0.3.0 | 602, 1,149 | |
+| Payers alone (`f1a39f0`) | 2,200, 10,000 | 460 and 180 |
+| With the next three changes (`698f81e`) | 815, 1,984. From the eighth second 750, 1,150 | 43 and 22 |
+
+- **The calls that wake long runs are ordinary, paid, and spread over 1,000 keys.** No rank tells them from honest ones, and they nearly doubled the traffic. Only their connections, which also
+  carry junk, do. So a connection whose checks mostly fail comes last. One number is kept for it, and it can only cost a sender its place.
+- **The spare room had a floor** that stayed while cuts took 200 ms. It now falls with them.
+- **Steps were priced at an eighth,** and are now a quarter, with woken ones charged afterwards. A half was tried in the model: payouts among 300 doors then paused past twice the quiet wait.
+
+What still got in was, we think, each reconnection's first request. So during a flood a large first deployment comes last too (`1ba4c8e`). The tables above are from before these changes. On four validators at `698f81e`
+the usual flood's p99 was 1,146 ms in its first second, and 470 to 512 from its fourth.
 
 ## Overload
 
@@ -84,7 +102,7 @@ Doomed calls then took all of it, and the network idled: 119,181 of 141,650 went
 
 **Recovery is still slow.** At `a9c0b6e`, after 10 s of 4,000 a second against a limit near 1,200, receipts kept coming at about the limit, and 18,019 of 81,650 were shed. The median was 4 s
 after 16 s and still 1.3 to 2.6 s after 40 s. The peak itself is 70% of that limit, so retries have little room to drain in. The run at 10,000 a second did not end in its time limit, and has no figures.
-Serving the backlog and giving newcomers their usual wait pull against each other. The next thing to try is to admit retries only to spare room.
+With more to spare it does end: at `698f81e`, from 400 a second to 2,400 for 10 s against a limit near 1,800, all were served, and the usual median was back 12 s after the burst. Serving the backlog and giving newcomers their usual wait pull against each other. The next thing to try is to admit retries only to spare room.
 
 ## What remains
 
