@@ -1,3 +1,4 @@
+import { Batcher } from "./batch.js";
 import { Decoder, demand, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
@@ -19,8 +20,8 @@ import { follows, hasEarlier, type Run, runOf } from "./run.js";
 import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
 import { Sweep } from "./sweep.js";
 import { toAddress } from "./text.js";
+import { Waits } from "./waits.js";
 
-const RECEIPT_WAIT_MS = 10_000;
 const BALANCE_AGE_MS_MAX = 30_000;
 /** "Not here" proves nothing however many say it, so a few are as good as all. */
 const DENIALS_MAX = 3;
@@ -47,6 +48,8 @@ const DEFAULTS: Options = {
   form: "full",
 };
 
+type Read<T> = (peer: Peer, signal: AbortSignal) => Promise<T>;
+
 /** What is known of a deployment when the client stops trying. */
 export type Fate =
   /** It was executed or refused, and the proof has been verified. */
@@ -66,6 +69,8 @@ export class Client {
   readonly #options: Options;
   readonly #committee: Committee;
   readonly #peers: readonly Peer[];
+  readonly #batchers = new Map<Peer, Batcher>();
+  readonly #waits = new Waits();
   /** So many validators include an honest one. */
   readonly #witnessesMin: number;
 
@@ -88,17 +93,15 @@ export class Client {
 
   /** Sends the same bytes to validators until their fate is known. It never throws. */
   submit(deployment: Deployment): Promise<Fate> {
-    const { form } = this.#options;
-    const window = form === "short" ? deployment.intent : undefined;
-    const request = {
-      path: `/v1/deployments?waitMs=${RECEIPT_WAIT_MS}&form=${form}`,
-      body: deployment.toBytes(),
-    };
+    const window = this.#options.form === "short" ? deployment.intent : undefined;
+    const bytes = deployment.toBytes();
     const witnesses = { invalid: new Set<Peer>(), expired: new Set<Peer>() };
     const sweep = new Sweep(this.#peers.length);
     const job: Job<Fate> = {
-      ask: async (peer, signal) => {
-        const receipt = this.#receiptOf(deployment.id, await peer.fetch(request, signal), window);
+      waits: this.#waits,
+      ask: async (peer, signal, onAdmitted) => {
+        const proof = await this.#batcherOf(peer).submit(bytes, signal, onAdmitted);
+        const receipt = this.#receiptOf(deployment.id, proof, window);
         demand(isFinal(receipt), "the receipt is not the final one");
         return { kind: "final", receipt };
       },
@@ -241,7 +244,14 @@ export class Client {
     return follower.follow(this.#peers, signal);
   }
 
-  #page(subject: Subject, cursor: string, limit: number): Job<History>["ask"] {
+  #batcherOf(peer: Peer): Batcher {
+    const batcher =
+      this.#batchers.get(peer) ?? new Batcher(peer, this.#committee, this.#options.form);
+    this.#batchers.set(peer, batcher);
+    return batcher;
+  }
+
+  #page(subject: Subject, cursor: string, limit: number): Read<History> {
     const from = cursor === "" ? "" : `&cursor=${encodeURIComponent(cursor)}`;
     const path = `${pathOf(subject)}/history?limit=${limit}${from}`;
     return async (peer, signal) =>
@@ -254,7 +264,7 @@ export class Client {
     return receipt;
   }
 
-  async #read<T>(ask: Job<T>["ask"]): Promise<T> {
+  async #read<T>(ask: Read<T>): Promise<T> {
     const deniers = new Set<Peer>();
     const sweep = new Sweep(this.#peers.length);
     let denial: ApiError | undefined;

@@ -1,5 +1,6 @@
-import { sha256 } from "@noble/hashes/sha2.js";
-import { hex, utf8 } from "@scure/base";
+import { Buffer } from "node:buffer";
+import { createHash } from "node:crypto";
+import { utf8 } from "@scure/base";
 
 /** 32 bytes as 64 lower-case hexadecimal digits: an id, an address, a digest or a public key. */
 export type Hash = string;
@@ -21,7 +22,11 @@ export function checkHash(value: string): Hash {
 }
 
 export function hashOf(bytes: Uint8Array): Hash {
-  return hex.encode(sha256(bytes));
+  return createHash("sha256").update(bytes).digest("hex");
+}
+
+export function toHex(bytes: Uint8Array): string {
+  return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex");
 }
 
 function int64(value: bigint): bigint {
@@ -67,7 +72,7 @@ export class Encoder {
   }
 
   hash(value: Hash): this {
-    return this.raw(hex.decode(checkHash(value)));
+    return this.raw(Buffer.from(checkHash(value), "hex"));
   }
 
   bytes(value: Uint8Array): this {
@@ -122,8 +127,12 @@ export class Decoder {
   static whole<T>(bytes: Uint8Array, read: (from: Decoder) => T): T {
     const from = new Decoder(bytes);
     const value = read(from);
-    demand(from.#position === bytes.length, "bytes follow the end");
+    demand(from.isAtEnd, "bytes follow the end");
     return value;
+  }
+
+  get isAtEnd(): boolean {
+    return this.#position === this.#buffer.length;
   }
 
   /** A value, and the bytes that it was read from. */
@@ -176,11 +185,11 @@ export class Decoder {
   }
 
   fixed64(): bigint {
-    return BigInt.asIntN(64, BigInt(`0x${hex.encode(this.raw(8))}`));
+    return BigInt.asIntN(64, BigInt(`0x${toHex(this.raw(8))}`));
   }
 
   hash(): Hash {
-    return hex.encode(this.raw(HASH_BYTES));
+    return toHex(this.raw(HASH_BYTES));
   }
 
   bytes(): Uint8Array {

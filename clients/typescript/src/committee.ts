@@ -1,9 +1,11 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
+import { equalBytes } from "@noble/curves/utils.js";
+import { Decoder, demand, Encoder, type Hash, hashOf, toHex } from "./codec.js";
 import { type Network, statement } from "./network.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const VOTE_BYTES = 96;
+const VOTER_BYTES_MAX = 512;
 const FINALIZE_BALLOT = 1;
 const CHECKPOINT_BALLOT = 3;
 const REMEMBERED_MAX = 1024;
@@ -59,6 +61,18 @@ function readChain(from: Decoder): { first: Checkpoint; last: Checkpoint } {
   return { first, last };
 }
 
+export function decodeVotes(from: Decoder) {
+  const [fields, ballot] = from.withBytes((): Ballot => [from.u8(), from.nat(), from.hash()]);
+  return { fields, ballot, voterBits: from.bytes(), signature: from.bytes() };
+}
+
+function votersIn(bits: Uint8Array): number[] {
+  demand(bits.length <= VOTER_BYTES_MAX, "a voter is not in the committee");
+  return [...bits].flatMap((byte, at) =>
+    [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * at + bit),
+  );
+}
+
 function decodeCutHead(from: Decoder) {
   from.version(1, "the cut");
   const view = from.nat();
@@ -69,7 +83,8 @@ function decodeCutHead(from: Decoder) {
 /** Checks certificates against a network's validators, and each certificate only once. */
 export class Committee {
   readonly #voteKeys: InstanceType<typeof G2.Point>[] = [];
-  readonly #verified = new Set<Hash>();
+  /** The votes last verified for each ballot. */
+  readonly #verified = new Map<string, { bytes: Uint8Array; count: number }>();
 
   constructor(private readonly network: Network) {}
 
@@ -104,25 +119,34 @@ export class Committee {
     return Math.floor((2 * this.network.validators.length) / 3) + 1;
   }
 
-  #readVotes(from: Decoder, [kind, number, digest]: Ballot, votersMin: number): void {
-    const [isForIt, ballot] = from.withBytes(
-      () => from.u8() === kind && from.nat() === number && from.hash() === digest,
+  /**
+   * These votes, or those already verified for the same ballot if they are as
+   * good. Each validator shows its own sum, and this way only the first costs a pairing.
+   */
+  bestVotes(claimed: Uint8Array): Uint8Array {
+    const { ballot, voterBits } = Decoder.whole(claimed, decodeVotes);
+    const known = this.#verified.get(toHex(ballot));
+    const wanted = Math.min(this.#quorum, votersIn(voterBits).length);
+    return known !== undefined && known.count >= wanted ? known.bytes : claimed;
+  }
+
+  #readVotes(from: Decoder, expected: Ballot, votersMin: number): void {
+    const [{ fields, ballot, voterBits, signature }, bytes] = from.withBytes(decodeVotes);
+    demand(
+      fields.every((field, i) => field === expected[i]),
+      "the votes are for something else",
     );
-    demand(isForIt, "the votes are for something else");
-    const [voterBits, signature] = [from.bytes(), from.bytes()];
+    const known = this.#verified.get(toHex(ballot));
+    if (known !== undefined && known.count >= votersMin && equalBytes(known.bytes, bytes)) return;
     const size = this.network.validators.length;
     demand(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
-    const voters = [...voterBits].flatMap((byte, at) =>
-      [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => (byte >> bit) & 1).map((bit) => 8 * at + bit),
-    );
+    const voters = votersIn(voterBits);
     demand(voters.length >= votersMin, "the voters are not a quorum");
-    const memo = new Encoder().bytes(ballot).bytes(voterBits).bytes(signature).digest();
-    if (this.#verified.has(memo)) return;
     const key = voters.reduce((sum, voter) => sum.add(this.#voteKey(voter)), G2.Point.ZERO);
     const message = statement(this.network, "vote", hashOf(ballot));
     demand(isSignedBy(key, message, signature), "the committee did not sign the checkpoint");
     if (this.#verified.size === REMEMBERED_MAX) this.#verified.clear();
-    this.#verified.add(memo);
+    this.#verified.set(toHex(ballot), { bytes: Uint8Array.from(bytes), count: voters.length });
   }
 
   /** Decompressing a key takes milliseconds, so it is done once, and only for those who vote. */

@@ -115,16 +115,17 @@ export class Deployment {
   }
 
   signedBy(key: SigningKey): Deployment {
-    return this.withSignature(key.publicKey, key.sign(this.statement));
+    return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
   }
 
   /** Adds a signature that was made elsewhere, such as in a hardware key. */
   withSignature(key: PublicKey, signature: Uint8Array): Deployment {
-    const signer = toPublicKey(key);
-    const index = this.intent.signers.indexOf(signer);
-    demand(index >= 0, `key ${key} is not a signer of this deployment`);
-    demand(verifies(signer, this.statement, signature), `that is no signature by key ${key}`);
-    return new Deployment(this.intent, this.signatures.with(index, signature), this.program);
+    const index = this.#placeOf(key);
+    demand(
+      verifies(toPublicKey(key), this.statement, signature),
+      `that is no signature by key ${key}`,
+    );
+    return this.#with(index, signature);
   }
 
   /** The validators' checks of the network, the purses and the signatures, but not of the proof. */
@@ -138,6 +139,16 @@ export class Deployment {
         verifies(key, this.statement, this.signatures[i] ?? new Uint8Array()),
       )
     );
+  }
+
+  #placeOf(key: PublicKey): number {
+    const index = this.intent.signers.indexOf(toPublicKey(key));
+    demand(index >= 0, `key ${key} is not a signer of this deployment`);
+    return index;
+  }
+
+  #with(index: number, signature: Uint8Array): Deployment {
+    return new Deployment(this.intent, this.signatures.with(index, signature), this.program);
   }
 }
 

@@ -1,5 +1,6 @@
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
+import type { RegionWaits, Waits } from "./waits.js";
 
 const QUICK_RETRIES = 3;
 const PAUSE_MS_MIN = 50;
@@ -16,7 +17,9 @@ export interface Timing {
 export type Verdict<T> = { readonly result: T } | "retry" | "widen";
 
 export interface Job<T> {
-  ask(peer: Peer, signal: AbortSignal): Promise<T>;
+  /** A submission has these, and sends an early copy when an answer is overdue by them. */
+  readonly waits?: Waits;
+  ask(peer: Peer, signal: AbortSignal, onAdmitted: () => void): Promise<T>;
   onProblem(problem: ApiError, peer: Peer): Verdict<T>;
   onTimeout(lastProblem: ApiError): T;
 }
@@ -60,68 +63,167 @@ export class Itinerary {
   }
 }
 
-/**
- * Carries a job to its result, over as many validators as it takes. One timer holds the next thing
- * to do if nothing is heard. Attempts that it has moved on from stay open, and may still answer.
- */
+/** Carries a job to its result, over as many validators as it takes. */
 export function carry<T>(job: Job<T>, peers: readonly Peer[], timing: Timing): Promise<T> {
-  return new Promise((resolve) => {
-    const itinerary = new Itinerary(peers);
-    const attempts = new Set<AbortController>();
-    const deadline = setTimeout(() => finish(job.onTimeout(lastProblem)), timing.patienceMs);
-    let lastProblem = new ApiError("unreachable", "no validator answered in time");
-    let timer: NodeJS.Timeout | undefined;
-    let hedgeMs = timing.hedgeMs;
-    let setbacks = 0;
+  return new Promise((resolve) => new Carrier(job, peers, timing, resolve).tryNext());
+}
 
-    function finish(result: T): void {
-      clearTimeout(deadline);
-      clearTimeout(timer);
-      for (const attempt of attempts) attempt.abort();
-      resolve(result);
+class Attempt {
+  readonly request = new AbortController();
+  readonly #sentMs = performance.now();
+
+  constructor(
+    readonly peer: Peer,
+    readonly usual: RegionWaits | undefined,
+  ) {}
+
+  get ageMs(): number {
+    return performance.now() - this.#sentMs;
+  }
+}
+
+/**
+ * One timer holds the next thing to do if nothing is heard. Attempts that it has moved on from stay
+ * open, and may still answer.
+ */
+class Carrier<T> {
+  readonly #itinerary: Itinerary;
+  readonly #open = new Set<Attempt>();
+  readonly #deadline: NodeJS.Timeout;
+  #current: Attempt | undefined;
+  #timer: NodeJS.Timeout | undefined;
+  #lastProblem: ApiError | undefined;
+  #hedgeMs: number;
+  #setbacks = 0;
+  #hasCopiedEarly = false;
+  #isLate = false;
+  #isOver = false;
+
+  constructor(
+    private readonly job: Job<T>,
+    peers: readonly Peer[],
+    timing: Timing,
+    private readonly resolve: (result: T) => void,
+  ) {
+    this.#itinerary = new Itinerary(peers);
+    this.#hedgeMs = timing.hedgeMs;
+    this.#deadline = setTimeout(() => this.#giveUp(), timing.patienceMs);
+  }
+
+  tryNext(): void {
+    const peer = this.#itinerary.next();
+    if (peer === undefined) return;
+    const attempt = new Attempt(peer, this.job.waits?.in(peer.validator.region));
+    this.#open.add(attempt);
+    this.#current = attempt;
+    this.#awaitAdmission(attempt);
+    this.job
+      .ask(peer, attempt.request.signal, () => this.#onAdmitted(attempt))
+      .then(
+        (result) => this.#onResult(attempt, result),
+        (thrown: unknown) => this.#onFailure(attempt, thrown),
+      );
+  }
+
+  #onAdmitted(attempt: Attempt): void {
+    attempt.usual?.admission.add(attempt.ageMs);
+    if (attempt === this.#current) this.#awaitReceipt(attempt);
+  }
+
+  #onResult(attempt: Attempt, result: T): void {
+    this.#open.delete(attempt);
+    attempt.usual?.receipt.add(attempt.ageMs);
+    if (!this.#isLate) this.job.waits?.onPromptReceipt();
+    this.#finish(result);
+  }
+
+  #onFailure(attempt: Attempt, thrown: unknown): void {
+    this.#open.delete(attempt);
+    if (this.#isOver) return;
+    const problem = attempt.peer.judge(thrown);
+    this.#itinerary.release(attempt.peer);
+    // A validator that is down says less of the question than one that turned it away.
+    if (problem.code !== "unreachable" || (this.#lastProblem ?? problem).code === "unreachable") {
+      this.#lastProblem = problem;
     }
-
-    function after(delayMs: number, step: () => void): void {
-      clearTimeout(timer);
-      timer = setTimeout(step, delayMs);
+    if (problem.reason === "busy") this.job.waits?.trySpendCopy();
+    const verdict = this.job.onProblem(problem, attempt.peer);
+    if (verdict === "retry") {
+      this.#after(pauseMs(this.#setbacks++), () => this.tryNext());
+    } else if (verdict === "widen") {
+      // Each brings two more, so a third of a large committee is asked in a few round trips.
+      this.tryNext();
+      this.tryNext();
+    } else {
+      this.#finish(verdict.result);
     }
+  }
 
-    function tryNext(): void {
-      const peer = itinerary.next();
-      if (peer === undefined) return;
-      const attempt = new AbortController();
-      attempts.add(attempt);
-      after(hedgeMs, () => hedge(peer));
-      job.ask(peer, attempt.signal).then(finish, (thrown: unknown) => {
-        attempts.delete(attempt);
-        if (!attempt.signal.aborted) onProblem(peer.judge(thrown), peer);
-      });
-    }
-
-    function hedge(slow: Peer): void {
-      hedgeMs *= 2;
-      slow.avoid();
-      itinerary.doubtRegionOf(slow);
-      tryNext();
-    }
-
-    function onProblem(problem: ApiError, peer: Peer): void {
-      itinerary.release(peer);
-      // A validator that is down says less of the question than one that turned it away.
-      if (problem.code !== "unreachable" || lastProblem.code === "unreachable")
-        lastProblem = problem;
-      const verdict = job.onProblem(problem, peer);
-      if (verdict === "retry") {
-        after(pauseMs(setbacks++), tryNext);
-      } else if (verdict === "widen") {
-        // Each brings two more, so a third of a large committee is asked in a few round trips.
-        tryNext();
-        tryNext();
-      } else {
-        finish(verdict.result);
+  #awaitAdmission(attempt: Attempt): void {
+    const overdueMs = attempt.usual?.admission.overdueMs ?? Infinity;
+    this.#whenOverdue(attempt, overdueMs, () => {
+      // A validator that is answering other requests is slow, and not dead.
+      if (attempt.peer.wasHeardWithin(overdueMs)) {
+        this.#awaitReceipt(attempt);
+      } else if (this.#tryEarlyCopy(attempt)) {
+        attempt.peer.avoidUntilHeard();
       }
-    }
+    });
+  }
 
-    tryNext();
-  });
+  #awaitReceipt(attempt: Attempt): void {
+    const overdueMs = this.#isLate ? undefined : attempt.usual?.receipt.overdueMs;
+    this.#whenOverdue(attempt, overdueMs ?? Infinity, () => {
+      this.#isLate = true;
+      this.#tryEarlyCopy(attempt);
+    });
+  }
+
+  #whenOverdue(attempt: Attempt, overdueMs: number, step: () => void): void {
+    if (overdueMs < this.#hedgeMs) this.#after(overdueMs - attempt.ageMs, step);
+    else this.#awaitHedge(attempt);
+  }
+
+  /** The first may go to a neighbour, which is nearest, and often has the receipt already. */
+  #tryEarlyCopy(overdue: Attempt): boolean {
+    if (this.job.waits?.trySpendCopy() !== true) {
+      this.#awaitHedge(overdue);
+      return false;
+    }
+    if (this.#hasCopiedEarly) this.#itinerary.doubtRegionOf(overdue.peer);
+    this.#hasCopiedEarly = true;
+    this.tryNext();
+    return true;
+  }
+
+  #awaitHedge({ peer, ageMs }: Attempt): void {
+    this.#after(this.#hedgeMs - ageMs, () => {
+      this.#isLate = true;
+      this.#hedgeMs *= 2;
+      peer.avoid();
+      this.#itinerary.doubtRegionOf(peer);
+      this.tryNext();
+    });
+  }
+
+  /** Replaces the timer. What has arrived while this process was busy is read before its step. */
+  #after(delayMs: number, step: () => void): void {
+    clearTimeout(this.#timer);
+    const stepIfWanted = () => !this.#isOver && this.#timer === timer && step();
+    const timer = setTimeout(() => setImmediate(stepIfWanted), Math.max(0, delayMs));
+    this.#timer = timer;
+  }
+
+  #giveUp(): void {
+    const silence = new ApiError("unreachable", "no validator answered in time");
+    this.#finish(this.job.onTimeout(this.#lastProblem ?? silence));
+  }
+
+  #finish(result: T): void {
+    this.#isOver = true;
+    clearTimeout(this.#deadline);
+    clearTimeout(this.#timer);
+    for (const { request } of this.#open) request.abort();
+    this.resolve(result);
+  }
 }

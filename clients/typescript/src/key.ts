@@ -1,3 +1,5 @@
+import { Buffer } from "node:buffer";
+import { createPrivateKey, type KeyObject, sign } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, equalBytes } from "@noble/curves/utils.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
@@ -12,15 +14,18 @@ export type PublicKey = Hash;
 
 export const SIGNATURE_BYTES = 64;
 const SEED_BYTES = 32;
+const PKCS8_PREFIX = hex.decode("302e020100300506032b657004220420");
 
 /** An Ed25519 private key. Logging it or turning it into JSON shows only the public half. */
 export class SigningKey {
   readonly publicKey: PublicKey;
-  readonly #seed: Uint8Array;
+  /** Node's own signing is many times faster than the library's, and gives the same bytes. */
+  readonly #key: KeyObject;
 
   constructor(seed: Uint8Array) {
     demand(seed.length === SEED_BYTES, `a private key has 32 bytes, not ${seed.length}`);
-    this.#seed = Uint8Array.from(seed);
+    const key = Buffer.concat([PKCS8_PREFIX, seed]);
+    this.#key = createPrivateKey({ key, format: "der", type: "pkcs8" });
     this.publicKey = hex.encode(ed25519.getPublicKey(seed));
   }
 
@@ -38,7 +43,7 @@ export class SigningKey {
   }
 
   sign(message: Uint8Array): Uint8Array {
-    return ed25519.sign(message, this.#seed);
+    return new Uint8Array(sign(null, message, this.#key));
   }
 }
 

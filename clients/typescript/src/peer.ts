@@ -18,11 +18,26 @@ export interface Request {
 /** One validator: its HTTP API, and whether it has lately let the client down. */
 export class Peer {
   #avoidedUntilMs = 0;
+  #silentUntilMs = 0;
+  #heardMs = -Infinity;
 
   constructor(readonly validator: Validator) {}
 
   get isAvoided(): boolean {
-    return performance.now() < this.#avoidedUntilMs;
+    return performance.now() < Math.max(this.#avoidedUntilMs, this.#silentUntilMs);
+  }
+
+  onHeard(): void {
+    this.#heardMs = performance.now();
+    this.#silentUntilMs = 0;
+  }
+
+  wasHeardWithin(ms: number): boolean {
+    return performance.now() - this.#heardMs < ms;
+  }
+
+  avoidUntilHeard(): void {
+    this.#silentUntilMs = performance.now() + SUSPECT_MS;
   }
 
   avoid(forMs = SUSPECT_MS): void {
@@ -75,8 +90,7 @@ async function collect(body: AsyncIterable<Uint8Array>): Promise<Uint8Array> {
 }
 
 function problemIn(status: number, body: Uint8Array): ApiError {
-  if (status === 202)
-    return new ApiError("unknown", "it was admitted, but has no receipt yet", "pending");
+  if (status === 202) return ApiError.pending();
   try {
     const error = parseJson(body).get("error");
     const code = ERROR_CODES.find((known) => known === error.get("code").text()) ?? "internal";

@@ -42,6 +42,10 @@ export class ApiError extends Error {
     return new ApiError(code, `${api}: ${thrown instanceof Error ? thrown.message : "failed"}`);
   }
 
+  static pending(): ApiError {
+    return new ApiError("unknown", "it was admitted, but has no receipt yet", "pending");
+  }
+
   /** Whether a validator that keeps more history could answer. */
   get needsArchive(): boolean {
     return this.code === "pruned" || this.reason === "maybe-pruned";

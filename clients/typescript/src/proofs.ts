@@ -4,8 +4,8 @@ import type { Window } from "./deployment.js";
 import { decodeReceipt, isFinal, type Receipt } from "./receipt.js";
 import { hasEarlier } from "./run.js";
 
-const VERSION = 1;
-const SHORT_VERSION = 2;
+export const VERSION = 1;
+export const SHORT_VERSION = 2;
 const LEAF_TAG = 0;
 const BRANCH_TAG = 0x10;
 const FAN_OUT = 4;
@@ -50,12 +50,10 @@ export function readReceipt(from: Decoder, committee: Committee, window?: Window
     `a certified receipt of version ${version} is not taken here`,
   );
   const [receipt, bytes] = from.withBytes(decodeReceipt);
-  const root = from
-    .list(() => ({ isLeft: from.bool(), sibling: from.hash() }))
-    .reduce(
-      (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
-      Encoder.tagged("R").raw(bytes).digest(),
-    );
+  const root = decodePath(from).reduce(
+    (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
+    Encoder.tagged("R").raw(bytes).digest(),
+  );
   demand(!isShort || mayBeShort(receipt), "this receipt needs the full certificate");
   const { receiptsRoot } = isShort
     ? committee.readShortCertified(from, window.fromMs)
@@ -87,6 +85,10 @@ export function verifyBalance(proof: Uint8Array, committee: Committee): Certifie
     const tokens = leaf.find((entry) => entry.key === key)?.tokens ?? 0n;
     return { address, tokens, height, timeMs, proof };
   });
+}
+
+export function decodePath(from: Decoder) {
+  return from.list(() => ({ isLeft: from.bool(), sibling: from.hash() }));
 }
 
 function mayBeShort(receipt: Receipt): boolean {

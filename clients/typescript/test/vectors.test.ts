@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { bech32m, hex, utf8 } from "@scure/base";
+import { base64, bech32m, hex, utf8 } from "@scure/base";
 import { Decoder, demand, Encoder, hashOf } from "../src/codec.js";
 import { decodeCheckpoint } from "../src/committee.js";
 import { type Data, decodeArguments, encodeArguments } from "../src/data.js";
@@ -21,6 +21,9 @@ import {
 import { verifies } from "../src/key.js";
 import { ERROR_CODES } from "../src/problem.js";
 import { decodeReceipt, eventsFrom } from "../src/receipt.js";
+import { type Certificate, decodeCertificate, ProofAssembler } from "../src/assembler.js";
+import { answersIn } from "../src/batch.js";
+import { ApiError } from "../src/problem.js";
 import { at, ledger, network } from "./vectors.js";
 
 const committee = new Committee(network);
@@ -144,6 +147,66 @@ test("a short receipt gets Java's verdict, and only inside its window", () => {
     assert.throws(verify(timeMs + 1), MalformedError, what);
     assert.throws(() => verifyReceipt(hex.decode(bytes), committee), /not taken here/);
   }
+});
+
+test("a batch's frame gives each receipt a proof of its own, in its form", async () => {
+  type Api = Record<"batchFrame" | "shortBatchFrame", string> &
+    Record<"receipt" | "shortReceipt", { proof: string }>;
+  const api = JSON.parse(readFileSync("vectors/api.json", "utf8")) as Api;
+  const assembler = new ProofAssembler(committee);
+  const answers = (frame: string) =>
+    Promise.all(
+      [...answersIn(hex.decode(frame).subarray(4))].map(async ({ answer }) =>
+        answer === "admitted" || answer instanceof ApiError ? answer : assembler.proofOf(answer),
+      ),
+    );
+  const [admitted, rejected, full] = await answers(api.batchFrame);
+  assert.equal(admitted, "admitted");
+  assert.deepEqual(rejected, new ApiError("not-admitted", "try another", "busy"));
+  assert.deepEqual(full, base64.decode(api.receipt.proof));
+  const mixed = (await answers(api.shortBatchFrame)) as Uint8Array[];
+  assert.deepEqual(at(mixed, 0), base64.decode(api.shortReceipt.proof));
+  assert.deepEqual(
+    mixed.map((proof) => proof[0]),
+    [2, 2, 1],
+  );
+});
+
+test("certificates that arrive together are chained to the newest, but a full one stays full", async () => {
+  // A balance's proof ends with two checkpoints, and the votes for the second.
+  const balance = hex.decode(at(ledger.certifiedBalances, 0).bytes);
+  const genesis = hex.decode(ledger.genesis.checkpoint);
+  const both = balance.subarray(Buffer.from(balance).indexOf(genesis) - 1);
+  const { chain, votes } = decodeCertificate(new Decoder(both), "full");
+  const [older, newer] = [0, 1].map((i) => ({ chain: [at(chain, i)], votes }));
+  const proofOfFirst = async (...certificates: (Certificate | undefined)[]) => {
+    const assembler = new ProofAssembler(new Committee(network));
+    const proofs = certificates.map((certificate) => {
+      assert.ok(certificate !== undefined);
+      return assembler.proofOf({ receiptAndPath: new Uint8Array(), certificate });
+    });
+    return at(await Promise.all(proofs), 0).subarray(1);
+  };
+  assert.deepEqual(await proofOfFirst(older, newer), both);
+  const short = newer && { ...newer, finality: { cut: genesis, votes } };
+  assert.deepEqual(await proofOfFirst(older, short), await proofOfFirst(older));
+});
+
+test("votes once verified stand in for others on their ballot, but few never for a quorum", () => {
+  const proofOf = ({ bytes }: { bytes: string }) => hex.decode(bytes);
+  const fresh = new Committee(network);
+  const full = proofOf(at(ledger.certifiedReceipts, 0));
+  const votesIn = (proof: Uint8Array) => proof.subarray(-(34 + 2 + 97));
+  const junk = votesIn(full).with(-1, 0);
+  assert.deepEqual(fresh.bestVotes(junk), junk);
+  verifyReceipt(full, fresh);
+  assert.deepEqual(fresh.bestVotes(junk), votesIn(full));
+
+  const short = proofOf(at(ledger.shortReceipts, 0));
+  verifyReceipt(short, fresh, { fromMs: 0, untilMs: 0 });
+  const cutBytes = 76;
+  const stripped = short.subarray(0, -(votesIn(short).length + 1 + cutBytes)).with(0, 1);
+  assert.throws(() => verifyReceipt(stripped, fresh), /not a quorum/);
 });
 
 test("a proof with any byte changed or missing is refused", () => {

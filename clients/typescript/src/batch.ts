@@ -1,0 +1,131 @@
+import { Buffer } from "node:buffer";
+import { type Certificate, type Claim, decodeCertificate, ProofAssembler } from "./assembler.js";
+import { Decoder, demand, Encoder } from "./codec.js";
+import type { Committee } from "./committee.js";
+import type { Peer } from "./peer.js";
+import { ApiError, ERROR_CODES } from "./problem.js";
+import { decodePath, type ReceiptForm } from "./proofs.js";
+import { decodeReceipt } from "./receipt.js";
+
+const BATCH_VERSION = 1;
+const DEPLOYMENTS_MAX = 256;
+const BYTES_MAX = 128 * 1024;
+const FRAME_BYTES_MAX = 32 * 1024 * 1024;
+const LENGTH_BYTES = 4;
+const WAIT_MS = 10_000;
+/** Requests to one validator are this far apart, and what comes between shares the next one. */
+const GAP_MS = 10;
+const KINDS = ["admitted", "rejected", "full", "asBefore", "short"] as const;
+
+/** One copy of a deployment, on its way to one validator. */
+interface Parcel {
+  readonly bytes: Uint8Array;
+  readonly signal: AbortSignal;
+  onAdmitted(): void;
+  resolve(proof: Promise<Uint8Array>): void;
+  reject(thrown: unknown): void;
+}
+
+/** Gathers the deployments for one validator into batches, and hands out what streams back. */
+export class Batcher {
+  readonly #assembler: ProofAssembler;
+  #waiting: Parcel[] = [];
+  #waitingBytes = 0;
+  #timer: NodeJS.Timeout | undefined;
+  #nextSendMs = 0;
+
+  constructor(
+    private readonly peer: Peer,
+    committee: Committee,
+    private readonly form: ReceiptForm,
+  ) {
+    this.#assembler = new ProofAssembler(committee);
+  }
+
+  /** What the validator gives as the final receipt's proof. The caller verifies it. */
+  submit(bytes: Uint8Array, signal: AbortSignal, onAdmitted: () => void): Promise<Uint8Array> {
+    return new Promise((resolve, reject) => {
+      this.#waiting.push({ bytes, signal, onAdmitted, resolve, reject });
+      this.#waitingBytes += bytes.length;
+      if (this.#waiting.length === DEPLOYMENTS_MAX || this.#waitingBytes >= BYTES_MAX) {
+        this.#sendWaiting();
+      } else {
+        const delayMs = Math.max(0, this.#nextSendMs - performance.now());
+        this.#timer ??= setTimeout(() => this.#sendWaiting(), delayMs);
+      }
+    });
+  }
+
+  #sendWaiting(): void {
+    clearTimeout(this.#timer);
+    const parcels = this.#waiting;
+    [this.#waiting, this.#waitingBytes, this.#timer] = [[], 0, undefined];
+    this.#nextSendMs = performance.now() + GAP_MS;
+    const rejectTheRest = (thrown: unknown) => parcels.forEach((each) => each.reject(thrown));
+    this.#ship(parcels).then(() => rejectTheRest(ApiError.pending()), rejectTheRest);
+  }
+
+  async #ship(parcels: readonly Parcel[]): Promise<void> {
+    const open = new Set(parcels.filter(({ signal }) => !signal.aborted));
+    if (open.size === 0) return;
+    const request = new AbortController();
+    for (const parcel of open) {
+      const drop = () => open.delete(parcel) && open.size === 0 && request.abort();
+      parcel.signal.addEventListener("abort", drop);
+    }
+    const out = new Encoder().u8(BATCH_VERSION);
+    const body = out.list(parcels, ({ bytes }) => out.bytes(bytes)).toBytes();
+    const path = `/v1/batches?waitMs=${WAIT_MS}&form=${this.form}`;
+    let framesLeft = 2 * parcels.length + 1;
+    for await (const frame of framesOf(await this.peer.open({ path, body }, request.signal))) {
+      demand(framesLeft-- > 0, "there are more answers than deployments");
+      this.peer.onHeard();
+      for (const { index, answer } of answersIn(frame)) {
+        const parcel = parcels[index];
+        demand(parcel !== undefined, "there is an answer for no deployment");
+        if (answer === "admitted") {
+          if (open.has(parcel)) parcel.onAdmitted();
+        } else if (open.delete(parcel)) {
+          if (answer instanceof ApiError) parcel.reject(answer);
+          else parcel.resolve(this.#assembler.proofOf(answer));
+        }
+      }
+    }
+  }
+}
+
+async function* framesOf(body: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8Array> {
+  let rest = Buffer.alloc(0);
+  for await (const chunk of body) {
+    rest = Buffer.concat([rest, chunk]);
+    while (rest.length >= LENGTH_BYTES) {
+      const end = LENGTH_BYTES + rest.readUInt32BE();
+      demand(end <= FRAME_BYTES_MAX, "the answer is too long");
+      if (rest.length < end) break;
+      yield rest.subarray(LENGTH_BYTES, end);
+      rest = rest.subarray(end);
+    }
+  }
+}
+
+export function* answersIn(
+  frame: Uint8Array,
+): Generator<{ index: number; answer: "admitted" | ApiError | Claim }> {
+  const from = new Decoder(frame);
+  from.version(BATCH_VERSION, "the answer");
+  let certificate: Certificate | undefined;
+  while (!from.isAtEnd) {
+    const [index, kind] = [from.nat(), from.tag(KINDS)];
+    if (kind === "admitted") {
+      yield { index, answer: kind };
+    } else if (kind === "rejected") {
+      const [code, reason, message] = [from.tag(ERROR_CODES), from.text(), from.text()];
+      yield { index, answer: new ApiError(code, message, reason) };
+    } else {
+      if (kind !== "asBefore") certificate = decodeCertificate(from, kind);
+      demand(certificate !== undefined, "a receipt has no checkpoint");
+      const [, receiptAndPath] = from.withBytes(() => [decodeReceipt(from), decodePath(from)]);
+      yield { index, answer: { receiptAndPath, certificate } };
+    }
+  }
+}

@@ -1,0 +1,73 @@
+// Failing over, with a clock that the test moves and validators that it plays.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { carry, type Job } from "../src/failover.js";
+import { Peer } from "../src/peer.js";
+import { Waits } from "../src/waits.js";
+import { at } from "./vectors.js";
+
+const TIMING = { hedgeMs: 1_200, patienceMs: 30_000 };
+
+/** Two neighbours and a far validator, who usually admit in 8 ms and answer in 400. */
+function rig(t: TestContext) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setImmediate"] });
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const peers = ["near", "near", "far"].map(
+    (region) => new Peer({ api: "", region, voteKey: new Uint8Array() }),
+  );
+  const waits = new Waits();
+  for (let i = 0; i < 8; i++) {
+    waits.in("near").admission.add(8);
+    waits.in("near").receipt.add(400);
+  }
+  const asked: { peer: number; atMs: number }[] = [];
+  const submit = (admits: boolean) => {
+    const job: Job<void> = {
+      waits,
+      ask: (peer, _, onAdmitted) => {
+        asked.push({ peer: peers.indexOf(peer), atMs: nowMs });
+        if (admits) setTimeout(onAdmitted, 8);
+        return new Promise(() => undefined);
+      },
+      onProblem: () => "retry",
+      onTimeout: () => undefined,
+    };
+    void carry(job, peers, TIMING);
+  };
+  const runUntil = (endMs: number) => {
+    while (nowMs < endMs) {
+      nowMs++;
+      t.mock.timers.tick(1);
+    }
+  };
+  return { peers, asked, submit, runUntil };
+}
+
+test("a silent validator costs one short wait, and is avoided until it is heard", (t) => {
+  const { peers, asked, submit, runUntil } = rig(t);
+  submit(false);
+  runUntil(48);
+  assert.equal(asked.length, 1);
+  runUntil(55);
+  assert.equal(at(asked, 1).peer, 1);
+  assert.ok(at(peers, 0).isAvoided);
+  at(peers, 0).onHeard();
+  assert.ok(!at(peers, 0).isAvoided);
+});
+
+test("an overdue receipt is sought from a neighbour", (t) => {
+  const { asked, submit, runUntil } = rig(t);
+  submit(true);
+  runUntil(489);
+  assert.equal(asked.length, 1);
+  runUntil(495);
+  assert.equal(at(asked, 1).peer, 1);
+});
+
+test("when everything is overdue, early copies stop with their budget", (t) => {
+  const { asked, submit, runUntil } = rig(t);
+  for (let i = 0; i < 1_000; i++) submit(true);
+  runUntil(1_190);
+  assert.equal(asked.length, 1_200);
+});
