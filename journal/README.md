@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [A third that goes silent](pauses.md)
 - [Strain: keeping trouble from making more work](strain.md)
 - [Three hundred validators](scale.md)
+- [Short receipts](short-receipts.md)
 - [Who verifies a signature](signatures.md)
 
 ## A validator

@@ -31,10 +31,9 @@ public record Options(
     long idleMs,
     ReceiptForm form) {
   /**
-   * The short form is off. It saves the wait for the farthest votes, some 65 ms of wire time for
-   * the farthest region if the leader is well placed. But it guards less against a bug that splits
-   * validators, and has yet to show that gain on 300 real ones. Turn it on where the wait matters
-   * more than that guard: see journal/short-receipts.md.
+   * The short form is off. It saved about 30 ms at the median and 55 at the p99 on 300 validators.
+   * But it guards less against a bug that splits validators, and has had no independent review.
+   * Turn it on where the wait matters more than that guard: see journal/short-receipts.md.
    */
   public static final Options DEFAULT =
       new Options(
