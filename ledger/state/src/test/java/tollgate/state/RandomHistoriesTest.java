@@ -104,6 +104,7 @@ class RandomHistoriesTest {
       }
       exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
       assertThat(exchange.ledger.storageUse()).isEqualTo(exchange.restored().storageUse());
+      assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
     }
     exchange.runOut();
   }

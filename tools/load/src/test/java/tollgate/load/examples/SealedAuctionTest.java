@@ -82,6 +82,7 @@ class SealedAuctionTest {
     }
     assertThat(IntStream.of(SELLER, ANN, BOB).mapToObj(exchange::gain))
         .containsExactly(300L, -300L, 0L);
+    exchange.assertNothingLeftOf(auction);
   }
 
   private static Hash digest(int user, long amount) {
