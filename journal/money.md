@@ -81,10 +81,8 @@ shared machine, showed no difference that we could tell from the noise.
 
 ## What is left
 
-- State that a program passes to a private contract is lost if that faults, and its tokens go home. Later callers are refunded only where
-  the name is plainly a lock (`flow/Lock`). In general, showing that no one can send it again needs a search with conjunctions.
 - A body that faults on every call keeps what it guards. The machine cannot tell that from a body that has only faulted so far.
-- A cycle through a quote or a large collection is not collected.
+- [Attacking these mends](attacks.md) found more, and says what remains of lost state and of pools.
 - In a program proved by 0.3.0, a join inside a contract whose published name is not its first bind gives that contract's caller. The choice is in its bytes.
 
 ## The examples

@@ -3,9 +3,13 @@ package tollgate.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -27,6 +31,28 @@ import tollgate.machine.value.Fault;
 class LimitsTest {
   private static final int SMALL_STACK_BYTES = 512 * 1024;
   private static final int PADDING_BYTES = 50_000;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"i | 2", "x.slice(0, 248) | 2", "x.slice(i, 32000) | 2", "[i] ++ items | 6"})
+  void aCutStoresLittleHoweverWideTheMessages(String field, int mebibytesMax) {
+    String source =
+        """
+        param x: ByteArray, items: List
+        new loop in { contract loop(@i) = { if (i > 0) { @"d"!(%s) | loop!(i - 1) } } | loop!(40) }
+        """
+            .formatted(String.join(", ", Collections.nCopies(Limits.ARITY_MAX, field)));
+    World world = new World();
+    Data items = new Data.ListOf(Collections.nCopies(3_000, new Data.Int(Long.MIN_VALUE)));
+    Hash id = world.deploy("a", source, new Data.Blob(Bytes.wrap(new byte[32_760])), items);
+    do {
+      long before = world.storedBytes();
+      world.cut();
+      assertThat(world.storedBytes() - before).isLessThanOrEqualTo((long) mebibytesMax << 20);
+    } while (world.machine.carried() > 0);
+    assertThat(world.noticesOf(id)).isEmpty();
+  }
 
   @Test
   void aTermHoldsNamesOfOnlySoMuchCodeAndItsContractGoesOn() {
