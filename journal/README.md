@@ -14,6 +14,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [The machine's state: terms, ropes and shared records](machine-state.md)
 - [Scheduling: tokens pay for steps, and a second meter shares out time](machine-scheduling.md)
 - [Keeping money from going astray](money.md)
+- [Attacking rules 4](attacks.md)
 - [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
 - [Is execution the limit?](execution-speed.md)
 
