@@ -113,7 +113,7 @@ class DeadlineTest {
   @ValueSource(strings = {UNTIL, TIMER})
   void aLateCallComesSecondThoughTheTimersAreFarBehind(String deadline) {
     open(deadline);
-    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS + i % 2 * 2 - 1));
+    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS + i % 2 * 2L - 1));
     world.settle();
     world.deploy("consignee", "import confirm\nconfirm!(1)");
     world.cutAt(DEADLINE_MS + 1);
@@ -127,7 +127,7 @@ class DeadlineTest {
     world.deploy(
         "shipper",
         "new out(`rho:io:stdout`) in { " + UNTIL.replace("delivered", "@\"done\"") + " }");
-    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS + i % 2 * 2 - 1));
+    IntStream.range(0, 200).forEach(i -> timers("flooder " + i, 20, DEADLINE_MS + i % 2 * 2L - 1));
     world.settle();
     world.deploy("consignee", "@\"done\"!()");
     world.cutAt(DEADLINE_MS + 1);

@@ -109,11 +109,13 @@ public final class ForeignCode {
         visit(map.keys());
         visit(map.values());
       }
-      case Quoted process when process.closure() instanceof Quoted.Closure closure -> {
-        add(closure.author());
-        visit(closure.captures());
+      case Quoted process -> {
+        Quoted.Closure closure = process.closure();
+        if (closure != null) {
+          add(closure.author());
+        }
+        visit(closure == null ? process.parts() : closure.captures());
       }
-      case Quoted process -> visit(process.parts());
       case Quoted.Opaque code -> visit(code.captures());
       default -> {}
     }
