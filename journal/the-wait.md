@@ -102,6 +102,7 @@ found that cut nowhere. Snapshots now wait for the archive's sync.
 | A leader names a deputy | Not built. Everyone who restarts must learn of it, even if the leader has died since |
 | **A far leader declines** | Chosen. It needs no agreement, and it takes over two-fifths to say that they are nearer, so some honest leaders always stay |
 
-By mean round trip only asia declines. That gave 374 / 487 against 383 / 489 with no region named (16 validators, 215 s). We took the longest round trip, so that us-east declines too: that gains nothing for a quorum's
-receipt, and by the wire 66 ms of the p99 for a smaller certificate. The price is the skip. The longest wait in 215 s rose from 557 to 699 ms, and to 929 when asia is not named and two decline in a row. Declining
-only once the term had begun cost 884 for a single one. `--remote` stays, since it saves that and is part of existing networks' fingerprints.
+By mean round trip only asia declines. That gave 374 / 487 against 383 / 489 with no region named (16 validators, 215 s), and where asia is named as remote nobody declines. That is what we kept.
+
+By the longest round trip us-east declines too (61b3098). That gains nothing for a quorum's receipt, and by the wire 66 ms of the p99 for a short one, which is off by default. The price is the skip: the longest wait in 215 s
+rose from 557 to 699 ms, and to 929 when two decline in a row. Declining only once the term had begun cost 884 for a single one, so leaders give notice. `--remote` stays, since it saves the skip and is part of existing networks' fingerprints.
