@@ -14,9 +14,10 @@ So we read the machine for its assumptions, wrote about 40 programs against them
 | Bob pays 100,000 into a pool under an accomplice's home, and takes it out | Ann −100,012, the accomplice +100,000 | Ann −12 |
 | A stranger pays 100,000 runs of tokens into a pool | Each split read them all, at 2 ticks where about 24 are due, and would fault for good past a million | Past 16,384 a split takes the oldest |
 | State is lost while a reply is awaited, or in a factory's account | The next caller's 3,000 were held for good | They go home |
+| A published contract passes the call to a private one, which pays out if `caller() == deployer()` | It proved, and paid a stranger 5,000 | The prover refuses it |
 | With the unpaid eighth used up, a run takes 100 paid terms and stores 100 | At least 26 KB more were unpaid, and it could be repeated | Under 2 KB |
 
-**All of these came from reading, and none from the generator.** It ran 12,000 programs in 230 histories, with a restart before every cut, and found no halt and no
+**All of these came from reading, and none from the generator.** It ran 20,000 programs in 390 histories, with a restart before every cut, and found no halt and no
 difference. It missed the first row too, in the 50 histories that it ran before that was mended: the pool must be long, and its drop the cut's last.
 In 3 of 60 histories that switched from rules 3, a few tokens stayed in receives at the end. Rules 3 leaves a retired program's receive on an open name, and rules 4 lets that go on.
 

@@ -187,7 +187,7 @@ public final class Boxes {
         at, item, List.of(new Proc.Case(new Pattern.Bind(box), openings.getLast())));
   }
 
-  private static boolean asksForCaller(Proc proc) {
+  static boolean asksForCaller(Proc proc) {
     List<Expr> parts = new ArrayList<>();
     Terms.forEachInActivation(proc, inner -> parts.addAll(parts(inner)));
     return parts.stream().anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.CALLER);
