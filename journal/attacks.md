@@ -60,4 +60,4 @@ We only let burnt tokens count as put up, which is never cheaper than a deposit.
 | `RandomHistoriesTest`, `SealedAuctionTest` | Had lost their ceiling and their check for leftovers. Both are back |
 | The bytes that one cut stores | Had gone. It is back at 2 MiB, **but wide messages of lists now store 5.4 MB**, since values are no longer shared |
 | `LargeContractsTest`, from 1.5 to 2 times | At 1.5 it fails: 1.70 and 1.74 at 5,000 entries. It is 1.81 at 40,000 and 1.76 at 100,000, so the cost is a step and not growth |
-| The simulator's `FloodTest` | Looser: a flood may take the spare room, and copies come from one payer, not many. It now also bounds the honest wait |
+| The simulator's `FloodTest` | Looser by design: a flood may take the spare room. It now also bounds the honest wait. Its copies came from one payer, and again come from many |

@@ -115,8 +115,7 @@ class FloodTest {
         flood(
             400,
             _ -> {
-              Deployment one =
-                  rig.deployments.pay(FIRST_HOSTILE_USER, Hash.ZERO, 1, rig.window(30_000));
+              Deployment one = rig.deployments.pay(hostileUser(), Hash.ZERO, 1, rig.window(30_000));
               rig.members().forEach(door -> send(door, one));
             });
 
