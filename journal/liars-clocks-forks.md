@@ -49,7 +49,7 @@ Three old disks and two validators that were down make a quorum of seven that kn
 | 10 s more before voting from the log, unless all have answered or over a third are ready | the others are merely slow to start. It costs that much when a restart of all leaves some dead |
 
 The second hid a planted bug. A vote sent before its sync used to show as a double vote; now peers show the forgotten vote, the disks count as lost, and the network halts safely.
-That test now switches the defence off as well.
+So the referee now looks for the last vote sent on the disk itself, after each power cut.
 
 Noticing was harder than it looked. The other branch's finalization is *news*, so it replaces ours, and we never show ours to anyone. Its cuts may be pruned, or lie below our height, where
 peers used not to serve them; a snapshot then carries us over with nothing to compare. Hence the request for a certificate at the top of our own history, before any snapshot. A drift

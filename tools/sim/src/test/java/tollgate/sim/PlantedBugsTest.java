@@ -39,9 +39,7 @@ class PlantedBugsTest {
         CONSENSUS + "Voter.java",
         "voteLog.whenSynced(() -> ownVotes.send(vote));",
         "ownVotes.send(vote);");
-    // Peers would show it the vote that it forgot, and it would then stop short of a second.
-    plant(CONSENSUS + "Sightings.java", "Optional.ofNullable(newest[member])", "Optional.empty()");
-    assertThat(hunt(Fault.POWER_CUT_EVERYWHERE, "two cuts|both skipped|forked")).isPresent();
+    assertThat(hunt(Fault.POWER_CUT_EVERYWHERE, "took from its disk")).isPresent();
   }
 
   @Test

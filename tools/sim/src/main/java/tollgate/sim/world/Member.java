@@ -105,6 +105,9 @@ public final class Member {
   public void losePower() {
     kill();
     disk.losePower(cluster.world().random());
+    if (!isLiar()) {
+      cluster.referee().onPowerCut(index, disk);
+    }
   }
 
   /** Starts it again, first killing it if it is up. */

@@ -1,13 +1,17 @@
 package tollgate.sim.world;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Votes;
+import tollgate.host.Disk;
 import tollgate.protocol.Checkpoint;
 
 /**
@@ -22,6 +26,7 @@ final class Referee {
 
   private static final class Voter {
     private final Map<Slot, Hash> votes = new HashMap<>();
+    private @Nullable Ballot lastVote;
     private long highestView = -1;
     private long highestForgottenView = -1;
   }
@@ -41,9 +46,32 @@ final class Referee {
     isForkExpected = true;
   }
 
+  /**
+   * The last vote that a member sent must be in its log, unless the log's start has been pruned.
+   */
+  void onPowerCut(int member, Disk disk) {
+    Ballot last = voters.get(member).lastVote;
+    if (last == null || !disk.names().contains("votes-v1-" + "0".repeat(19))) {
+      return;
+    }
+    // A vote's record is a version, the tag 1, and the ballot.
+    String record = asText(last.encode(new Encoder().u8(1).u8(1)).toArray());
+    BrokenPromise.unless(
+        disk.names().stream()
+            .filter(name -> name.startsWith("votes-v"))
+            .map(disk::open)
+            .anyMatch(file -> asText(file.read(0, (int) file.size())).contains(record)),
+        "validator " + member + " sent a vote that a power cut then took from its disk");
+  }
+
+  private static String asText(byte[] bytes) {
+    return new String(bytes, StandardCharsets.ISO_8859_1);
+  }
+
   void onWiped(int member) {
     Voter voter = voters.get(member);
     voter.highestForgottenView = voter.highestView;
+    voter.lastVote = null;
   }
 
   /** A disk that is silently old may vote twice while the network is stalled: a stated limit. */
@@ -97,6 +125,7 @@ final class Referee {
       throw new BrokenPromise(
           "validator " + member + " voted in view " + view + ", which its lost disk had reached");
     }
+    voter.lastVote = ballot;
     voter.highestView = Math.max(voter.highestView, view);
   }
 
