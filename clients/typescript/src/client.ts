@@ -80,12 +80,12 @@ export class Client {
   ) {
     this.#options = { ...DEFAULTS, ...options };
     this.#committee = new Committee(network);
-    this.#witnessesMin = Math.ceil(network.validators.length / 3);
+    this.#witnessesMin = Math.ceil(this.#committee.validators.length / 3);
     const { prefer } = this.#options;
     // The others come in a random order, so that clients spread over them.
     const rank = (index: number) =>
       prefer.includes(index) ? prefer.indexOf(index) : prefer.length + Math.random();
-    this.#peers = network.validators
+    this.#peers = this.#committee.validators
       .map((validator, index) => ({ peer: new Peer(validator), rank: rank(index) }))
       .sort((a, b) => a.rank - b.rank)
       .map(({ peer }) => peer);
@@ -118,7 +118,7 @@ export class Client {
       },
       onTimeout: (problem) => ({ kind: "unknown", problem: sweep.pruned ?? problem }),
     };
-    return carry(job, this.#peers, this.#options);
+    return this.#carry(job);
   }
 
   /** What would happen now, by one validator's word. It changes nothing, and needs no signatures. */
@@ -264,6 +264,12 @@ export class Client {
     return receipt;
   }
 
+  #carry<T>(job: Job<T>): Promise<T> {
+    const ask: Job<T>["ask"] = (peer, signal, onAdmitted) =>
+      this.#committee.following(peer, signal, () => job.ask(peer, signal, onAdmitted));
+    return carry({ ...job, ask }, this.#peers, this.#options);
+  }
+
   async #read<T>(ask: Read<T>): Promise<T> {
     const deniers = new Set<Peer>();
     const sweep = new Sweep(this.#peers.length);
@@ -283,7 +289,7 @@ export class Client {
       },
       onTimeout: (problem) => denial ?? sweep.pruned ?? problem,
     };
-    const result = await carry(job, this.#peers, this.#options);
+    const result = await this.#carry(job);
     if (result instanceof ApiError) throw result;
     return result;
   }

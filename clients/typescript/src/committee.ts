@@ -1,7 +1,8 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { equalBytes } from "@noble/curves/utils.js";
-import { Decoder, demand, Encoder, type Hash, hashOf, toHex } from "./codec.js";
-import { type Network, statement } from "./network.js";
+import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError, toHex } from "./codec.js";
+import { type Network, statement, type Validator } from "./network.js";
+import type { Peer } from "./peer.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const VOTE_BYTES = 96;
@@ -80,18 +81,60 @@ function decodeCutHead(from: Decoder) {
   return { view, parent, height: from.nat(), timeMs: from.nat() };
 }
 
-/** Checks certificates against a network's validators, and each certificate only once. */
-export class Committee {
-  readonly #voteKeys: InstanceType<typeof G2.Point>[] = [];
-  /** The votes last verified for each ballot. */
-  readonly #verified = new Map<string, { bytes: Uint8Array; count: number }>();
+function decodeSeat(from: Decoder): Validator {
+  const [, voteKey] = [from.hash(), from.bytes(), from.bytes()];
+  const [region, , api] = [from.text(), from.text(), from.text()];
+  return { api, region, voteKey };
+}
 
-  constructor(private readonly network: Network) {}
+/** Votes that do not hold, perhaps because they are a later committee's. */
+class UncertifiedError extends MalformedError {}
+
+function demandOfVotes(holds: boolean, rule: string): asserts holds {
+  if (!holds) throw new UncertifiedError(rule);
+}
+
+/** Checks each certificate against the committee of its height, and follows the handovers. */
+export class Committee {
+  readonly #earlier: Epoch[] = [];
+  #latest: Epoch;
+
+  constructor(network: Network) {
+    this.#latest = new Epoch(network, 0);
+    for (const proof of network.handovers ?? []) {
+      Decoder.whole(proof, (from) => this.#readHandover(from));
+    }
+  }
+
+  /** The latest that are known. */
+  get validators(): readonly Validator[] {
+    return this.#latest.network.validators;
+  }
+
+  /** Runs a check, and again if votes fail it and their sender shows a later committee. */
+  async following<T>(peer: Peer, signal: AbortSignal, check: () => T | Promise<T>): Promise<T> {
+    for (;;) {
+      const known = this.#latest;
+      try {
+        return await check();
+      } catch (thrown) {
+        if (!(thrown instanceof UncertifiedError)) throw thrown;
+        const path = `/v1/handovers?afterEpoch=${known.network.epoch}`;
+        // A validator of an older release has no such route, and its votes are simply false.
+        const page = await peer.fetch({ path }, signal).catch(() => Uint8Array.of(0));
+        if (this.#latest === known) {
+          Decoder.whole(page, (from) => from.list(() => this.#readHandover(from)));
+        }
+        if (this.#latest === known) throw thrown;
+      }
+    }
+  }
 
   /** Reads a checkpoint, its descendants and the votes for the last. Throws unless they hold. */
   readCertified(from: Decoder): Checkpoint {
     const { first, last } = readChain(from);
-    this.#readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], this.#quorum);
+    const epoch = this.#at(last.height);
+    epoch.readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], epoch.quorum);
     return first;
   }
 
@@ -102,8 +145,9 @@ export class Committee {
    */
   readShortCertified(from: Decoder, sinceMs: number): Checkpoint {
     const { first, last } = readChain(from);
-    const overlap = 2 * this.#quorum - this.network.validators.length;
-    this.#readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], overlap);
+    const epoch = this.#at(last.height);
+    const overlap = 2 * epoch.quorum - epoch.network.validators.length;
+    epoch.readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], overlap);
     const cut = from.bytes();
     const { view, height, timeMs } = decodeCutHead(new Decoder(cut));
     demand(
@@ -111,11 +155,62 @@ export class Committee {
       "the cut is not the checkpoint's",
     );
     demand(timeMs >= sinceMs, "the cut is from before the deployment's window");
-    this.#readVotes(from, [FINALIZE_BALLOT, view, last.cutHash], this.#quorum);
+    epoch.readVotes(from, [FINALIZE_BALLOT, view, last.cutHash], epoch.quorum);
     return first;
   }
 
-  get #quorum(): number {
+  /** See {@link Epoch.bestVotes}. Only the latest epoch's are asked for often. */
+  bestVotes(claimed: Uint8Array): Uint8Array {
+    return this.#latest.bestVotes(claimed);
+  }
+
+  #at(height: number): Epoch {
+    if (height > this.#latest.afterHeight) return this.#latest;
+    return (
+      this.#earlier.findLast((each) => height > each.afterHeight) ??
+      this.#earlier[0] ??
+      this.#latest
+    );
+  }
+
+  #readHandover(from: Decoder): Checkpoint {
+    from.version(1, "the handover");
+    const [{ epoch, validators }, lineup] = from.withBytes(() => ({
+      epoch: from.nat(),
+      validators: from.list(decodeSeat),
+      survivors: from.list(() => from.hash()),
+    }));
+    const seal = Encoder.tagged("E").hash(from.hash()).hash(hashOf(lineup)).digest();
+    const last = decodeCheckpoint(from);
+    const outgoing = this.#latest;
+    demand(
+      epoch === outgoing.network.epoch + 1 &&
+        last.height > outgoing.afterHeight &&
+        last.cutHash === seal,
+      "the checkpoint does not hand over to these validators",
+    );
+    outgoing.readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], outgoing.quorum);
+    this.#earlier.push(outgoing);
+    this.#latest = new Epoch(
+      { networkId: outgoing.network.networkId, epoch, validators },
+      last.height,
+    );
+    return last;
+  }
+}
+
+/** The validators who certify the heights above one. Each certificate is checked only once. */
+class Epoch {
+  readonly #voteKeys: InstanceType<typeof G2.Point>[] = [];
+  /** The votes last verified for each ballot. */
+  readonly #verified = new Map<string, { bytes: Uint8Array; count: number }>();
+
+  constructor(
+    readonly network: Network,
+    readonly afterHeight: number,
+  ) {}
+
+  get quorum(): number {
     return Math.floor((2 * this.network.validators.length) / 3) + 1;
   }
 
@@ -126,11 +221,11 @@ export class Committee {
   bestVotes(claimed: Uint8Array): Uint8Array {
     const { ballot, voterBits } = Decoder.whole(claimed, decodeVotes);
     const known = this.#verified.get(toHex(ballot));
-    const wanted = Math.min(this.#quorum, votersIn(voterBits).length);
+    const wanted = Math.min(this.quorum, votersIn(voterBits).length);
     return known !== undefined && known.count >= wanted ? known.bytes : claimed;
   }
 
-  #readVotes(from: Decoder, expected: Ballot, votersMin: number): void {
+  readVotes(from: Decoder, expected: Ballot, votersMin: number): void {
     const [{ fields, ballot, voterBits, signature }, bytes] = from.withBytes(decodeVotes);
     demand(
       fields.every((field, i) => field === expected[i]),
@@ -139,12 +234,12 @@ export class Committee {
     const known = this.#verified.get(toHex(ballot));
     if (known !== undefined && known.count >= votersMin && equalBytes(known.bytes, bytes)) return;
     const size = this.network.validators.length;
-    demand(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
+    demandOfVotes(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
     const voters = votersIn(voterBits);
-    demand(voters.length >= votersMin, "the voters are not a quorum");
+    demandOfVotes(voters.length >= votersMin, "the voters are not a quorum");
     const key = voters.reduce((sum, voter) => sum.add(this.#voteKey(voter)), G2.Point.ZERO);
     const message = statement(this.network, "vote", hashOf(ballot));
-    demand(isSignedBy(key, message, signature), "the committee did not sign the checkpoint");
+    demandOfVotes(isSignedBy(key, message, signature), "the committee did not sign the checkpoint");
     if (this.#verified.size === REMEMBERED_MAX) this.#verified.clear();
     this.#verified.set(toHex(ballot), { bytes: Uint8Array.from(bytes), count: voters.length });
   }
@@ -152,7 +247,7 @@ export class Committee {
   /** Decompressing a key takes milliseconds, so it is done once, and only for those who vote. */
   #voteKey(voter: number) {
     const validator = this.network.validators[voter];
-    demand(validator !== undefined, "a voter is not in the committee");
+    demandOfVotes(validator !== undefined, "a voter is not in the committee");
     return (this.#voteKeys[voter] ??= G2.Point.fromBytes(validator.voteKey));
   }
 }

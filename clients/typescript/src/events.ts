@@ -112,7 +112,10 @@ export class Follower {
         if (isPast(cursor, this.#cursor)) this.#cursor = cursor;
         continue;
       }
-      const receipt = verifyReceipt(Json.parse(data).get("proof").base64(), this.committee);
+      const proof = Json.parse(data).get("proof").base64();
+      const receipt = await this.committee.following(peer, signal, () =>
+        verifyReceipt(proof, this.committee),
+      );
       demand(isAbout(this.subject, receipt), "the receipt is about something else");
       demand(
         parseCursor(cursor)[0] === receipt.height && isPast(cursor, this.#cursor),

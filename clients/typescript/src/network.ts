@@ -17,7 +17,10 @@ export interface Validator {
 
 /** All that a client trusts, so get its file from someone whom you trust. */
 export interface Network extends Domain {
+  /** The first committee. */
   readonly validators: readonly Validator[];
+  /** The proofs of the changes of committee that the file knows. */
+  readonly handovers?: readonly Uint8Array[];
 }
 
 /** Reads the text of a `network.json`. */
@@ -32,7 +35,16 @@ export function parseNetwork(text: string): Network {
       voteKey: seat.get("voteKey").hex(),
     }));
   demand(validators.length > 0, "a network has at least one validator");
-  return { networkId: json.get("networkId").hash(), epoch: json.get("epoch").nat(), validators };
+  const handovers = json
+    .find("handovers")
+    ?.list()
+    .map((each) => each.get("proof").base64());
+  return {
+    networkId: json.get("networkId").hash(),
+    epoch: json.get("epoch").nat(),
+    validators,
+    ...(handovers && { handovers }),
+  };
 }
 
 /** The 32 bytes to sign in order to say `content` for one purpose, here and nowhere else. */

@@ -29,6 +29,7 @@ public final class Client implements AutoCloseable {
   private final ThreadPoolExecutor checker;
   private final List<ValidatorApi> validators = new ArrayList<>();
   private final Dispatch dispatch;
+  private final Epochs epochs;
   private final OldReceipts old = new OldReceipts(this);
 
   private Client(NetworkFile network, Options options) {
@@ -43,7 +44,9 @@ public final class Client implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("tollgate-verifier", true),
             (task, _) -> task.run());
-    Threads threads = new Threads(transport.loop(), checker, new Verifier(network::newCommittee));
+    this.epochs = new Epochs(network, transport);
+    Threads threads =
+        new Threads(transport.loop(), checker, new Verifier(epochs::committee, epochs::catchUp));
     List<Peer> peers = new ArrayList<>();
     for (NetworkFile.Seat seat : network.validators()) {
       Endpoint endpoint = transport.endpoint(seat.api(), CONNECTIONS_PER_VALIDATOR_MAX);
@@ -65,6 +68,14 @@ public final class Client implements AutoCloseable {
 
   public NetworkFile network() {
     return network;
+  }
+
+  /**
+   * The network with its latest handovers, verified. This client takes later committees' word by
+   * itself, but sends only to the validators that it was opened with: open the next with this.
+   */
+  public CompletableFuture<NetworkFile> followCommittee() {
+    return CompletableFuture.supplyAsync(epochs::follow, checker);
   }
 
   public Options options() {

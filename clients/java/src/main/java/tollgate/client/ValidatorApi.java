@@ -20,6 +20,7 @@ import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
@@ -59,6 +60,11 @@ public final class ValidatorApi {
     return endpoint
         .fetch(Call.get("/v1/status").forJson(), TIMEOUT_MS)
         .thenApply(response -> Status.fromJson(JsonValue.parse(response.body().array())));
+  }
+
+  /** Hands in an approved change of committee. Only a handover shows that it took effect. */
+  public CompletableFuture<CommitteeChange> propose(CommitteeChange change) {
+    return body(Call.post("/v1/committee-changes", change.toPayload()), 0).thenApply(_ -> change);
   }
 
   public CompletableFuture<CertifiedCheckpoint> checkpoint(long height) {

@@ -1,7 +1,9 @@
 package tollgate.client;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
@@ -15,13 +17,14 @@ import tollgate.protocol.Finality;
 final class Verifier {
   private static final int REMEMBERED_MAX = 4096;
 
-  private final Supplier<Committee> newCommittee;
+  private final Supplier<Committee> latest;
+  private final BooleanSupplier catchUp;
   private final Recent<Hash, Votes> verified = new Recent<>(REMEMBERED_MAX);
-  private @Nullable Committee committee;
 
-  /** The committee is made on first use, since that loads native code and decompresses keys. */
-  Verifier(Supplier<Committee> newCommittee) {
-    this.newCommittee = newCommittee;
+  /** See {@link Epochs} for both. */
+  Verifier(Supplier<Committee> latest, BooleanSupplier catchUp) {
+    this.latest = latest;
+    this.catchUp = catchUp;
   }
 
   /**
@@ -29,7 +32,7 @@ final class Verifier {
    * earlier answer's, so that it also holds for someone who has seen no other.
    */
   Optional<CertifiedCheckpoint> verified(CertifiedCheckpoint claim) {
-    return verified(claim, committee().quorum());
+    return verified(claim, Committee::quorum);
   }
 
   /** The receipt, if it is true and in the full form. */
@@ -45,19 +48,16 @@ final class Verifier {
     if (finality == null) {
       return verified(claim.certified()).map(certified -> with(claim, certified, null));
     }
-    return trusted(finality.votes(), committee().quorum())
+    return trusted(finality.votes(), claim.certified(), Committee::quorum)
         .map(votes -> new Finality(finality.cut(), votes))
         .flatMap(
             finalized ->
-                verified(claim.certified(), committee().overlap())
+                verified(claim.certified(), Committee::overlap)
                     .map(certified -> with(claim, certified, finalized)));
   }
 
-  synchronized Committee committee() {
-    if (committee == null) {
-      committee = newCommittee.get();
-    }
-    return committee;
+  Committee committee() {
+    return latest.get();
   }
 
   private static CertifiedReceipt with(
@@ -65,19 +65,31 @@ final class Verifier {
     return new CertifiedReceipt(claim.receipt(), claim.path(), certified, finality);
   }
 
-  private Optional<CertifiedCheckpoint> verified(CertifiedCheckpoint claim, int votersMin) {
+  private Optional<CertifiedCheckpoint> verified(
+      CertifiedCheckpoint claim, ToIntFunction<Committee> votersMin) {
     return Optional.of(claim)
         .filter(linked -> linked.isValid(_ -> true))
-        .flatMap(linked -> trusted(linked.votes(), votersMin))
+        .flatMap(linked -> trusted(linked.votes(), linked, votersMin))
         .map(votes -> new CertifiedCheckpoint(claim.chain(), votes));
   }
 
-  private synchronized Optional<Votes> trusted(Votes claim, int votersMin) {
+  /** Votes that do not hold may be those of a committee that we have yet to hear of. */
+  private Optional<Votes> trusted(
+      Votes claim, CertifiedCheckpoint about, ToIntFunction<Committee> votersMin) {
+    Optional<Votes> votes;
+    do {
+      Committee voters = committee().at(about.chain().getLast().height());
+      votes = trusted(claim, voters, votersMin.applyAsInt(voters));
+    } while (votes.isEmpty() && catchUp.getAsBoolean());
+    return votes;
+  }
+
+  private synchronized Optional<Votes> trusted(Votes claim, Committee voters, int votersMin) {
     Votes known = verified.get(claim.ballot().digest());
     if (known != null && known.ballot().equals(claim.ballot()) && known.count() >= votersMin) {
       return Optional.of(known);
     }
-    if (claim.count() < votersMin || !committee().verifies(claim)) {
+    if (claim.count() < votersMin || !voters.verifies(claim)) {
       return Optional.empty();
     }
     verified.put(claim.ballot().digest(), claim);

@@ -183,7 +183,7 @@ class SubmitTest {
 
   @Test
   void votesThatSufficedForAShortReceiptNeverPassForAQuorum() {
-    Verifier verifier = new Verifier(network.file::newCommittee);
+    Verifier verifier = new Verifier(network.file::newCommittee, () -> false);
     CertifiedReceipt proof = network.shortReceipt(Hash.ofText("id"), 5, 2, 3);
     assertThat(verifier.verifiedInEitherForm(proof)).contains(proof);
     assertThat(verifier.verified(proof)).isEmpty();

@@ -5,20 +5,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 
 /** The validators of one epoch, named everywhere by their index. */
 public final class Committee {
   public static final int SIZE_MAX = 4096;
 
+  /** The checkpoint that an epoch starts from. Its committee certifies the heights above. */
+  public record Start(long height, long timeMs, Hash checkpoint) {
+    private static final Start GENESIS = new Start(0, 0, Hash.ZERO);
+  }
+
   private final Domain domain;
+  private final Start start;
+  private final @Nullable Committee previous;
   private final List<Member> members;
   private final Scheme scheme;
   private final Map<PublicKey, Integer> indexes = new HashMap<>();
 
   Committee(Domain domain, List<Member> members, Scheme scheme) {
+    this(domain, members, scheme, Start.GENESIS, null);
+  }
+
+  private Committee(
+      Domain domain,
+      List<Member> members,
+      Scheme scheme,
+      Start start,
+      @Nullable Committee previous) {
     this.domain = domain;
+    this.start = start;
+    this.previous = previous;
     this.members = members;
     this.scheme = scheme;
     for (Member member : members) {
@@ -49,6 +69,34 @@ public final class Committee {
             "validator " + member.identity() + " has no valid proof of its vote key");
       }
     }
+  }
+
+  /** The next epoch's committee, which leaves the checkpoints up to its start to this one. */
+  public Committee followedBy(List<Member> next, Start from) {
+    Domain later = new Domain(domain.networkId(), domain.epoch() + 1);
+    return new Committee(later, next, scheme.forMembers(next), from, this);
+  }
+
+  /** The committee that certifies a height, as far as this one knows. */
+  public Committee at(long height) {
+    Committee found = this;
+    while (found.previous != null && height <= found.start.height) {
+      found = found.previous;
+    }
+    return found;
+  }
+
+  /** This committee, taking no earlier one's votes. */
+  public Committee alone() {
+    return previous == null ? this : new Committee(domain, members, scheme, start, null);
+  }
+
+  public Start start() {
+    return start;
+  }
+
+  public boolean isFounding() {
+    return start.height == 0;
   }
 
   public Domain domain() {
@@ -92,19 +140,25 @@ public final class Committee {
 
   /** Whether the votes were cast by exactly the members that they name, however few. */
   public boolean verifies(Votes votes) {
-    return votes.voters().length() <= size()
-        && scheme.isVotedBy(votes.voters(), votes.ballot().statement(domain), votes.signature());
+    Committee voters = votersOf(votes);
+    return votes.voters().length() <= voters.size()
+        && voters.scheme.isVotedBy(
+            votes.voters(), votes.ballot().statement(voters.domain), votes.signature());
   }
 
   /** Whether the votes verify, and are at least the {@link #overlap} that a short receipt needs. */
   public boolean certifiesShort(Votes votes) {
-    return votes.count() >= overlap() && verifies(votes);
+    return votes.count() >= votersOf(votes).overlap() && verifies(votes);
   }
 
   /** The votes as a certificate, if they verify and make a quorum. */
   public Optional<Certificate> certify(Votes votes) {
-    return votes.count() >= quorum() && verifies(votes)
+    return votes.count() >= votersOf(votes).quorum() && verifies(votes)
         ? Optional.of(new Certificate(votes))
         : Optional.empty();
+  }
+
+  private Committee votersOf(Votes votes) {
+    return votes.ballot().kind() == Ballot.Kind.CHECKPOINT ? at(votes.ballot().number()) : this;
   }
 }

@@ -15,7 +15,12 @@ import tollgate.codec.Hash;
  * could forge them.
  */
 public final class FakeSignatures implements Scheme {
-  private FakeSignatures() {}
+  /** The number of the signer in each seat. */
+  private final int[] signers;
+
+  private FakeSignatures(List<Member> members) {
+    signers = members.stream().mapToInt(member -> signerOf(member.identity())).toArray();
+  }
 
   /** A committee whose member {@code i} is in region {@code i % regions.size()}. */
   public static Committee committee(Domain domain, int size, List<String> regions) {
@@ -32,7 +37,7 @@ public final class FakeSignatures implements Scheme {
                     new Member(
                         identity(i), Bytes.EMPTY, Bytes.EMPTY, regions.get(i % regions.size())))
             .toList();
-    return new Committee(domain, members, wrap.apply(new FakeSignatures()));
+    return new Committee(domain, members, wrap.apply(new FakeSignatures(members)));
   }
 
   public static Signer signer(int member) {
@@ -40,15 +45,23 @@ public final class FakeSignatures implements Scheme {
   }
 
   @Override
+  public Scheme forMembers(List<Member> members) {
+    return new FakeSignatures(members);
+  }
+
+  @Override
+  public void checkKeys(List<Member> members) {}
+
+  @Override
   public boolean isSignedBy(int member, Hash statement, Bytes signature) {
-    return signature.equals(signer(member).sign(statement));
+    return signature.equals(signer(signers[member]).sign(statement));
   }
 
   @Override
   public boolean isVotedBy(BitSet members, Hash statement, Bytes sum) {
     long expected = 0;
     for (int i = members.nextSetBit(0); i >= 0; i = members.nextSetBit(i + 1)) {
-      expected += mix(statement.w0(), i);
+      expected += mix(statement.w0(), signers[i]);
     }
     return !members.isEmpty() && sum.equals(toBytes(expected));
   }
@@ -67,6 +80,13 @@ public final class FakeSignatures implements Scheme {
 
   private static PublicKey identity(int member) {
     return new PublicKey(Bytes.wrap(Hash.ofText("fake member " + member).toBytes()));
+  }
+
+  private static int signerOf(PublicKey identity) {
+    return IntStream.range(0, Committee.SIZE_MAX)
+        .filter(i -> identity(i).equals(identity))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static long mix(long statement, int member) {

@@ -29,4 +29,14 @@ public interface Scheme {
 
   /** Adds up votes, or sums of votes. Empty if one of them is not a signature at all. */
   Optional<Bytes> add(List<Bytes> votes);
+
+  /** The same kind of scheme for another committee. */
+  default Scheme forMembers(List<Member> members) {
+    return new BlsScheme(members);
+  }
+
+  /** See {@link Committee#checkKeys}. */
+  default void checkKeys(List<Member> members) {
+    Committee.checkKeys(members);
+  }
 }

@@ -61,7 +61,8 @@ public record CertifiedReceipt(
    * its own, and asks {@link #suits}.
    */
   public boolean isValid(Committee committee) {
-    return isValid(votes -> committee.certify(votes).isPresent(), committee::certifiesShort);
+    Committee voters = committee.at(certified.chain().getLast().height());
+    return isValid(votes -> voters.certify(votes).isPresent(), voters::certifiesShort);
   }
 
   /** For callers who remember what they have verified, since that takes over a millisecond. */

@@ -114,6 +114,7 @@ public final class ApiServer implements AutoCloseable {
     new HistoryRoutes(validator, watchers).addTo(router);
     new StatusRoutes(validator, network, watchers).addTo(router);
     new MetricsRoute(validator, router, http.crowd()).add();
+    new CommitteeRoutes(validator, network).addTo(router);
     new FileRoutes().addTo(router);
     return http;
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.validator.CertifiedCut;
@@ -58,6 +59,10 @@ final class ValidatorProxy {
     this.refresher =
         validatorLoop.scheduleWithFixedDelay(
             this::refresh, REFRESH_MS, REFRESH_MS, TimeUnit.MILLISECONDS);
+  }
+
+  Committee committee() {
+    return validator.committee();
   }
 
   ValidatorStatus status() {

@@ -32,15 +32,19 @@ import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Handover;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Lineup;
 import tollgate.protocol.Window;
 import tollgate.prover.Prover;
 import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
 import tollgate.schema.Shapes;
 import tollgate.validator.Phase;
 
@@ -364,6 +368,30 @@ class ApiTest {
       crowded.resumeStopwatchAfter(2_000_000);
       assertThat(door.get("/v1/deployments/" + alone.id()).error()).isEqualTo("404 unknown");
       assertThat(door.post(SUBMIT, body(alone)).json().get("status").text()).isEqualTo("executed");
+    }
+  }
+
+  @Test
+  void anApprovedChangeEndsTheEpochWithAHandoverThatVerifies() throws Exception {
+    try (LoneValidator ending = new LoneValidator(Optional.empty());
+        Contract door = new Contract(ending.port())) {
+      ending.start();
+      var seat = new Lineup.Seat(committee.members().getFirst(), "moved:1", "http://moved");
+      var change = new CommitteeChange(new Lineup(1, List.of(seat), List.of()), List.of());
+      assertThat(door.postBinary("/v1/committee-changes", change.toPayload()).status())
+          .isEqualTo(400);
+      assertThat(door.get("/v1/handovers").json().get("handovers").list(it -> it)).isEmpty();
+      byte[] approved = change.approvedBy(ending.key, committee).toPayload();
+      assertThat(door.postBinary("/v1/committee-changes", approved).status()).isEqualTo(200);
+      ending.awaitPhase(Phase.STALE);
+
+      var shown = NetworkFile.handoversIn(door.get("/v1/handovers").json().get("handovers"));
+      NetworkFile next = ending.network.following(shown);
+      assertThat(next.validators().getFirst().peer()).isEqualTo("moved:1");
+      assertThat(next.fingerprint()).isEqualTo(ending.network.fingerprint());
+      assertThat(NetworkFile.fromJson(JsonValue.parse(next.toText()))).isEqualTo(next);
+      assertThat(Handover.listFrom(door.getBinary("/v1/handovers?afterEpoch=1").body())).isEmpty();
+      api.exercised.addAll(door.exercised);
     }
   }
 

@@ -36,6 +36,7 @@ import tollgate.validator.metrics.Metrics;
  * A real validator that is its own committee, with its API on loopback and the rest on one thread.
  */
 final class LoneValidator implements AutoCloseable {
+  final ValidatorKey key = new ValidatorKey(new SigningKey(Hash.ofText("lone").toBytes()));
   final NetworkFile network;
 
   private final EventLoopGroup group =
@@ -47,7 +48,6 @@ final class LoneValidator implements AutoCloseable {
 
   /** It listens, but is not ready until it is started. */
   LoneValidator(Optional<ApiServer.Tls> tls) throws IOException {
-    ValidatorKey key = new ValidatorKey(new SigningKey(Hash.ofText("lone").toBytes()));
     NetworkFile.Seat seat = new NetworkFile.Seat(key.toMember("here"), "", URI.create("http://x"));
     network =
         new NetworkFile(

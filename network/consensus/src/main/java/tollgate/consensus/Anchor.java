@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.List;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
-import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 
@@ -13,12 +12,22 @@ import tollgate.crypto.Committee;
  * as trustworthy as {@code cut().hash()}, which a certified checkpoint vouches for.
  */
 public record Anchor(Cut cut, Sequences sequences) {
-  /** Height 0, at time 0. */
+  /** Where a committee's epoch starts: for the first, at height 0 and time 0. */
   public static Anchor genesis(Committee committee) {
     Sequences none = Sequences.none(committee.size());
-    Cut.Link network = new Cut.Link(0, committee.domain().statement("genesis", Hash.ZERO));
+    Committee.Start start = committee.start();
+    Cut.Link network = new Cut.Link(0, committee.domain().statement("genesis", start.checkpoint()));
     return new Anchor(
-        new Cut(new Cut.Content(0, network, 0, 0, List.of(), none.digest(), new BitSet())), none);
+        new Cut(
+            new Cut.Content(
+                0,
+                network,
+                start.height(),
+                start.timeMs(),
+                List.of(),
+                none.digest(),
+                new BitSet())),
+        none);
   }
 
   public static Anchor decode(Decoder in) {

@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class Consensus {
   private final Application application;
   private @Nullable Run run;
   private long votedView;
+  private final BitSet survivors = new BitSet();
 
   public Consensus(
       Host host, Committee committee, Signer signer, Tuning tuning, Application application) {
@@ -49,7 +51,7 @@ public final class Consensus {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor);
-    run.begin(votedView);
+    run.begin(votedView, survivors);
   }
 
   /**
@@ -58,6 +60,14 @@ public final class Consensus {
    */
   public void expectVoteIn(long view) {
     votedView = view;
+  }
+
+  /**
+   * Before the start, after a disaster: lets a lost disk vote again, above all that these members
+   * show. Every quorum must hold one of them, and no peer may remember the lost disks' votes.
+   */
+  public void relyOn(BitSet members) {
+    survivors.or(members);
   }
 
   /**

@@ -59,9 +59,13 @@ final class Gaps {
     return wantedBlocks.contains(block);
   }
 
-  /** A false claim costs only a snapshot, so a few peers' word is enough. */
-  boolean isHistoryGone() {
-    int witnessesNeeded = Math.min(GONE_WITNESSES, context.committee().faultsMax() + 1);
+  /**
+   * A false claim costs only a snapshot, so a few peers' word is enough. After a disaster, a single
+   * survivor may have come far enough to say so.
+   */
+  boolean isHistoryGone(boolean isAfterDisaster) {
+    int witnessesNeeded =
+        isAfterDisaster ? 1 : Math.min(GONE_WITNESSES, context.committee().faultsMax() + 1);
     return chain.isTooFarBehind() || sayHistoryIsGone.cardinality() >= witnessesNeeded;
   }
 

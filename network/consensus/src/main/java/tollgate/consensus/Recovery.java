@@ -49,6 +49,8 @@ final class Recovery {
   private long fence = NO_FENCE;
   private @Nullable Long passingView;
   private boolean isTrustingDisk;
+  private final BitSet unheardSurvivors = new BitSet();
+  private boolean reliesOnSurvivors;
   private long firstVotableView;
   private long askedMicros = Peers.LONG_AGO;
   private long finalizedMicros;
@@ -87,6 +89,16 @@ final class Recovery {
     return standing != Standing.READY && passingView != null;
   }
 
+  /** See {@link Consensus#relyOn}. A survivor relies on no one, or its word would be worthless. */
+  void relyOn(BitSet survivors) {
+    reliesOnSurvivors = !survivors.isEmpty() && !survivors.get(context.self());
+    unheardSurvivors.or(survivors);
+    if (reliesOnSurvivors) {
+      // Whatever the disk says: the operators did not vouch for it.
+      standing = Standing.LOST;
+    }
+  }
+
   /** Counts an answer whose certificates we have already taken in. */
   void onAnswer(int peer, Answer answer) {
     if (answer.nonce() != nonce) {
@@ -95,6 +107,7 @@ final class Recovery {
     answered.set(peer);
     if (answer.standing() != Standing.LOST) {
       answeredUnlost.set(peer);
+      unheardSurvivors.clear(peer);
       if (answer.standing() == Standing.READY) {
         answeredReady.set(peer);
       }
@@ -116,7 +129,7 @@ final class Recovery {
 
   /** Takes proof that the disk lacks a vote which our key has cast. */
   void onOldDisk(String evidence) {
-    if (standing == Standing.INTACT) {
+    if (standing == Standing.INTACT && !isCoveredBySurvivors()) {
       // Peers whose answers did for an intact disk do not for a lost one.
       fence = NO_FENCE;
       passingView = null;
@@ -130,6 +143,10 @@ final class Recovery {
   void onTick(Progress progress) {
     if (standing == Standing.READY) {
       return;
+    }
+    if (standing == Standing.LOST && isCoveredBySurvivors()) {
+      LOG.log(Level.WARNING, "every survivor has answered, so their disks stand in for ours");
+      standing = Standing.INTACT;
     }
     if (!hasUnlostQuorum()) {
       quorumMicros = context.nowMicros();
@@ -158,16 +175,29 @@ final class Recovery {
     return context.microsSince(startMicros) > STALL_MICROS && hasUnlostQuorum();
   }
 
+  private boolean isCoveredBySurvivors() {
+    return reliesOnSurvivors && unheardSurvivors.isEmpty();
+  }
+
   boolean hasUnlostQuorum() {
     return answeredUnlost.cardinality() >= context.committee().quorum() - 1;
   }
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
+    if (hasEpochJustBegun()) {
+      return hasUnlostQuorum() && progress.hasCaughtUp();
+    }
     return context.microsSince(finalizedMicros) > STALL_MICROS
         && hasUnlostQuorum()
         && progress.hasCaughtUp()
         && (hasHeardEveryQuorum() || context.microsSince(quorumMicros) > DOUBT_MICROS);
+  }
+
+  /** The waits are for disks that were restored from a backup, which takes longer than this. */
+  private boolean hasEpochJustBegun() {
+    long ageMicros = context.loop().wallMicros() - 1000 * context.committee().start().timeMs();
+    return !context.committee().isFounding() && Math.abs(ageMicros) < DOUBT_MICROS;
   }
 
   /** Whether any quorum that ever voted has a member here who would have told us so. */

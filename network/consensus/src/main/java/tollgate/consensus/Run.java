@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
@@ -37,6 +38,7 @@ final class Run implements Recovery.Progress {
   private final Agreement agreement;
   private long historyGoneMicros = Peers.LONG_AGO;
   private boolean isDelivering;
+  private boolean isAfterDisaster;
 
   Run(Host host, Context context, Application application, Anchor anchor) {
     this.context = context;
@@ -75,7 +77,9 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
-  void begin(long votedView) {
+  void begin(long votedView, BitSet survivors) {
+    recovery.relyOn(survivors);
+    isAfterDisaster = !survivors.isEmpty();
     vigil.expectVoteIn(votedView);
     context.loop().after(0, this::onTick);
   }
@@ -234,7 +238,7 @@ final class Run implements Recovery.Progress {
     agreement.onTick();
     lanes.onTick();
     clockWatch.onTick(recovery.mayVote());
-    if (lanes.gaps().isHistoryGone()
+    if (lanes.gaps().isHistoryGone(isAfterDisaster)
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();
       application.onHistoryGone();

@@ -9,11 +9,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
+import tollgate.codec.Hash;
 import tollgate.consensus.Status;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
@@ -22,8 +25,10 @@ import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.kernel.Tariff;
 import tollgate.node.config.Addresses;
+import tollgate.node.config.EnteredEpoch;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
+import tollgate.node.config.RecoveryOrder;
 import tollgate.node.config.ReferenceRegions;
 import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
@@ -35,6 +40,7 @@ import tollgate.node.link.DelayedNetwork;
 import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
 import tollgate.node.link.Roster;
+import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
@@ -52,9 +58,11 @@ final class Node {
   private final ThreadLoop loop;
   private final Validator validator;
   private final ApiServer api;
+  private final NodeConfig config;
+  private final CompletableFuture<NetworkFile> nextEpoch = new CompletableFuture<>();
 
   private Node(NodeFiles files, Consumer<Throwable> halt) throws IOException {
-    NodeConfig config = files.config();
+    config = files.config();
     NetworkFile network = files.network();
     Genesis genesis = FirstBalances.read(config.network(), network.funding());
     Tariff tariff =
@@ -68,14 +76,20 @@ final class Node {
 
     List<InetSocketAddress> peers =
         network.validators().stream().map(seat -> Addresses.parse(seat.peer())).toList();
-    Mesh mesh = new Mesh(loop, new Roster(committee, network.fingerprint(), peers), files.key());
+    Optional<CommitteeChange> recovery = RecoveryOrder.of(files, committee);
+    // So a recovery involves only processes that were started for it, and hold no old votes.
+    Hash fingerprint =
+        recovery.map(it -> it.next().seal(network.fingerprint())).orElse(network.fingerprint());
+    Mesh mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key());
     InetSocketAddress peerAddress = config.listen().peers().orElse(peers.get(files.index()));
     mesh.bind(Addresses.resolve(peerAddress));
 
     Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
     Settings settings =
         Settings.STANDARD
-            .withTuning(Tuning.STANDARD.withRemoteRegions(network.remoteRegions()))
+            .withTuning(
+                Tuning.STANDARD.withRemoteRegions(
+                    committee.isFounding() ? network.remoteRegions() : Set.of()))
             .withRetention(config.retention())
             .withRulebook(rulebook)
             .withSwitchWaitMs(
@@ -86,22 +100,25 @@ final class Node {
     validator = new Validator(host, committee, files.key(), genesis, settings);
     LOG.log(
         Level.INFO,
-        "validator %d of %d in %s, network %s, data in %s"
+        "validator %d of %d in %s, network %s, epoch %d, data in %s"
             .formatted(
                 files.index(),
                 committee.size(),
                 files.seat().member().region(),
                 network.networkId(),
+                network.currentEpoch(),
                 config.data()));
     VoteMark mark = files.voteMark();
     loop.after(
         0,
         () -> {
           validator.expectVoteIn(mark.read());
+          recovery.ifPresent(validator.succession()::recover);
           validator.start();
           keepMarking(mark);
           mesh.start(validator);
           new Pulse(loop, validator).start();
+          new EpochWatch(loop, validator, files, nextEpoch::complete).tick();
         });
     api = listenForClients(files);
     LOG.log(
@@ -123,15 +140,40 @@ final class Node {
     }
   }
 
-  /** Returns once the validator has first been open to clients. */
-  void awaitServing() throws InterruptedException {
-    CountDownLatch serving = new CountDownLatch(1);
-    countDownWhenServing(serving);
-    serving.await();
+  /** Runs a task on the loop, once the validator has first been open to clients. */
+  void whenServing(Runnable task) {
+    loop.after(
+        SERVING_POLL_MICROS,
+        () -> {
+          if (api.phase().whyClosed().isEmpty()) {
+            task.run();
+          } else {
+            whenServing(task);
+          }
+        });
+  }
+
+  /** Returns once the validator should move to a later epoch. */
+  void awaitEndOfEpoch() {
+    nextEpoch.join();
+  }
+
+  /** Stops, and starts again in that epoch. */
+  Node moveOn(Consumer<Throwable> halt) throws IOException, InterruptedException {
+    silence();
+    loop.awaitClosed();
+    EnteredEpoch.write(config.data(), nextEpoch.join());
+    data.close();
+    return new Node(NodeFiles.read(config), halt);
   }
 
   /** Stops serving, lets the validator put its files in order, and releases everything. */
   void stop() throws IOException, InterruptedException {
+    silence();
+    data.close();
+  }
+
+  private void silence() throws InterruptedException {
     api.close();
     CountDownLatch stopped = new CountDownLatch(1);
     loop.after(0, () -> validator.stop(stopped::countDown));
@@ -139,7 +181,6 @@ final class Node {
       Logs.lastWords("WARNING", "the validator is still busy. Its next start will take longer");
     }
     loop.close();
-    data.close();
   }
 
   private void keepMarking(VoteMark mark) {
@@ -149,18 +190,6 @@ final class Node {
         Loop.Worker.BULK,
         () -> mark.write(view),
         () -> loop.after(MARK_MICROS, () -> keepMarking(mark)));
-  }
-
-  private void countDownWhenServing(CountDownLatch serving) {
-    loop.after(
-        SERVING_POLL_MICROS,
-        () -> {
-          if (api.phase().whyClosed().isEmpty()) {
-            serving.countDown();
-          } else {
-            countDownWhenServing(serving);
-          }
-        });
   }
 
   private ApiServer listenForClients(NodeFiles files) throws IOException {

@@ -3,7 +3,10 @@ package tollgate.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import tollgate.codec.MalformedException;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
@@ -33,14 +36,41 @@ public final class NodeMain {
     Logs.install();
     NodeConfig config = NodeConfig.read(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
-    Node node = Node.start(config, NodeMain::halt);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+    AtomicReference<Node> running = new AtomicReference<>(Node.start(config, NodeMain::halt));
+    // A signal waits for a move to the next epoch, and no move begins after one.
+    Semaphore turn = new Semaphore(1);
+    Runnable onSignal =
+        () -> {
+          turn.acquireUninterruptibly();
+          stop(Objects.requireNonNull(running.get()));
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "shutdown"));
     HeapTrim.start();
     // Loading and catching up are over sooner with optimised code, and no client waits on them.
-    node.awaitServing();
-    CompilerPriority.lower();
-    VectorWarmUp.run();
-    new CountDownLatch(1).await();
+    CountDownLatch hasServed = new CountDownLatch(1);
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(hasServed));
+    while (true) {
+      Node node = Objects.requireNonNull(running.get());
+      node.whenServing(hasServed::countDown);
+      node.awaitEndOfEpoch();
+      turn.acquire();
+      try {
+        running.set(node.moveOn(NodeMain::halt));
+      } catch (IOException | RuntimeException e) {
+        halt(e);
+      }
+      turn.release();
+    }
+  }
+
+  private static void warmUp(CountDownLatch hasServed) {
+    try {
+      hasServed.await();
+      CompilerPriority.lower();
+      VectorWarmUp.run();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static void stop(Node node) {

@@ -4,13 +4,18 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -19,13 +24,17 @@ import tollgate.crypto.Domain;
 import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Tariff;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 
 /**
  * The public description of a network. It holds no secret, and is all that a client trusts.
  *
  * @param tariff absent in the file of a network that was founded before rules 4
- * @param validators in committee order
+ * @param epoch the first, which is the one that users sign
+ * @param founders the first committee, in order
  * @param remoteRegions regions far from the rest, whose validators never lead
+ * @param handovers the changes of committee so far. A file may lack the latest
  */
 public record NetworkFile(
     Hash networkId,
@@ -33,8 +42,9 @@ public record NetworkFile(
     Funding funding,
     Optional<Tariff> tariff,
     FirstRules firstRules,
-    List<Seat> validators,
-    Set<String> remoteRegions) {
+    List<Seat> founders,
+    Set<String> remoteRegions,
+    List<Handover> handovers) {
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
 
@@ -85,12 +95,13 @@ public record NetworkFile(
   }
 
   public NetworkFile {
-    validators = List.copyOf(validators);
-    if (validators.isEmpty() || validators.size() > Committee.SIZE_MAX) {
+    founders = List.copyOf(founders);
+    handovers = List.copyOf(handovers);
+    if (founders.isEmpty() || founders.size() > Committee.SIZE_MAX) {
       throw new MalformedException("a network has from 1 to " + Committee.SIZE_MAX + " validators");
     }
     remoteRegions = Collections.unmodifiableSortedSet(new TreeSet<>(remoteRegions));
-    checkRemote(remoteRegions, validators.stream().map(seat -> seat.member().region()).toList());
+    checkRemote(remoteRegions, founders.stream().map(seat -> seat.member().region()).toList());
   }
 
   /** A network that is founded with this release, at the development price. */
@@ -102,7 +113,8 @@ public record NetworkFile(
         Optional.of(Tariff.DEVELOPMENT),
         FirstRules.CURRENT,
         validators,
-        Set.of());
+        Set.of(),
+        List.of());
   }
 
   /** Reads a network file, or the one in a folder. */
@@ -121,7 +133,8 @@ public record NetworkFile(
         FirstRules.fromJson(json),
         json.get("validators").list(Seat::fromJson),
         Set.copyOf(
-            json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())));
+            json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())),
+        json.find("handovers").map(NetworkFile::handoversIn).orElse(List.of()));
   }
 
   public Object toJson() {
@@ -145,7 +158,9 @@ public record NetworkFile(
             "remoteRegions",
             remoteRegions.isEmpty() ? null : List.copyOf(remoteRegions),
             "validators",
-            validators.stream().map(Seat::toJson).toList()));
+            founders.stream().map(Seat::toJson).toList(),
+            "handovers",
+            handovers.isEmpty() ? null : toJson(handovers)));
     return json;
   }
 
@@ -155,31 +170,113 @@ public record NetworkFile(
   }
 
   public NetworkFile withValidators(List<Seat> seats) {
-    return new NetworkFile(networkId, epoch, funding, tariff, firstRules, seats, remoteRegions);
+    return new NetworkFile(
+        networkId, epoch, funding, tariff, firstRules, seats, remoteRegions, handovers);
   }
 
   public NetworkFile withRemoteRegions(Set<String> regions) {
-    return new NetworkFile(networkId, epoch, funding, tariff, firstRules, validators, regions);
+    return new NetworkFile(
+        networkId, epoch, funding, tariff, firstRules, founders, regions, handovers);
   }
 
   public NetworkFile withTariff(Tariff other) {
     return new NetworkFile(
-        networkId, epoch, funding, Optional.of(other), firstRules, validators, remoteRegions);
+        networkId,
+        epoch,
+        funding,
+        Optional.of(other),
+        firstRules,
+        founders,
+        remoteRegions,
+        handovers);
   }
 
+  /** Takes the handovers on trust. */
+  public NetworkFile withHandovers(List<Handover> all) {
+    return new NetworkFile(
+        networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, all);
+  }
+
+  public NetworkFile atFounding() {
+    return withHandovers(List.of());
+  }
+
+  /**
+   * With those of the handovers that are news. Throws {@link MalformedException} at a false one.
+   */
+  public NetworkFile following(List<Handover> claimed) {
+    List<Handover> news =
+        claimed.stream().filter(it -> it.next().epoch() > currentEpoch()).toList();
+    if (news.isEmpty()) {
+      return this;
+    }
+    NetworkFile later = withHandovers(Stream.concat(handovers.stream(), news.stream()).toList());
+    later.newCommittee();
+    return later;
+  }
+
+  public long currentEpoch() {
+    return epoch + handovers.size();
+  }
+
+  /** The last committee that this file knows, in order. */
+  public List<Seat> validators() {
+    return handovers.isEmpty() ? founders : seatsOf(handovers.getLast().next());
+  }
+
+  public OptionalInt indexOf(PublicKey identity) {
+    List<Member> members = members();
+    return IntStream.range(0, members.size())
+        .filter(i -> members.get(i).identity().equals(identity))
+        .findFirst();
+  }
+
+  /** Throws {@link MalformedException} at an address that no client could use. */
+  public static List<Seat> seatsOf(Lineup lineup) {
+    try {
+      return lineup.seats().stream()
+          .map(it -> new Seat(it.member(), it.peer(), URI.create(it.api())))
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("a validator's API is not a URL: " + e.getMessage());
+    }
+  }
+
+  public static List<Handover> handoversIn(JsonValue list) {
+    return list.list(each -> Decoder.whole(each.get("proof").base64(), Handover::decode));
+  }
+
+  /** Only the proofs are ever read back. */
+  public static Object toJson(List<Handover> handovers) {
+    return handovers.stream()
+        .map(
+            it ->
+                Json.object(
+                    "epoch",
+                    it.next().epoch(),
+                    "afterHeight",
+                    it.last().height(),
+                    "isRecovery",
+                    it.next().isRecovery(),
+                    "proof",
+                    Base64.getEncoder().encodeToString(it.encode(new Encoder()).toArray())))
+        .toList();
+  }
+
+  /** What users sign, in every epoch. */
   public Domain domain() {
     return new Domain(networkId, epoch);
   }
 
   public List<Member> members() {
-    return validators.stream().map(Seat::member).toList();
+    return validators().stream().map(Seat::member).toList();
   }
 
-  /** A hash of all that validators must agree on to link. It leaves out the addresses. */
+  /** A hash of all that validators must agree on to link. It leaves out addresses and handovers. */
   public Hash fingerprint() {
     Encoder out = new Encoder().u8(VERSION).hash(networkId).nat(epoch);
     out.nat(funding.developmentPurses()).hash(funding.balancesHash().orElse(Hash.ZERO));
-    for (Member member : members()) {
+    for (Member member : atFounding().members()) {
       member.identity().encode(out);
       out.bytes(member.voteKey().array()).text(member.region());
     }
@@ -188,9 +285,13 @@ public record NetworkFile(
     return firstRules.encode(out).digest();
   }
 
-  /** Decompresses every vote key, so keep the result. */
+  /** The last committee, which knows the earlier. It verifies every handover, so keep it. */
   public Committee newCommittee() {
-    return Committee.of(domain(), members());
+    Committee committee = Committee.of(domain(), atFounding().members());
+    for (Handover handover : handovers) {
+      committee = handover.follow(committee);
+    }
+    return committee;
   }
 
   /**

@@ -3,6 +3,7 @@ package tollgate.validator;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.lang.System.Logger.Level.INFO;
 
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -12,8 +13,10 @@ import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Block;
 import tollgate.consensus.Consensus;
+import tollgate.consensus.EpochDisk;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
+import tollgate.consensus.Standing;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signer;
@@ -23,6 +26,7 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
@@ -33,6 +37,7 @@ import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.door.Door;
 import tollgate.validator.door.Lane;
+import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.BlockChecks;
 import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Certifier;
@@ -65,6 +70,8 @@ public final class Validator implements Network.Receiver {
   private final Executor executor;
   private final Certifier certifier = new Certifier(this::onCertified, this::onDrift);
   private final Switcher switcher;
+  private final Succession succession;
+  private final Committee committee;
   private final Peers peers;
   private final Keeper keeper;
   private final Recovery recovery;
@@ -88,14 +95,18 @@ public final class Validator implements Network.Receiver {
     Loop loop = host.loop();
     this.host = host;
     this.settings = settings;
-    consensus = new Consensus(host, committee, signer, settings.tuning(), new Ordered());
+    this.committee = committee;
+    Host voting =
+        new Host(loop, host.network(), EpochDisk.of(host.disk(), committee), host.random());
+    consensus = new Consensus(voting, committee.alone(), signer, settings.tuning(), new Ordered());
     self = committee.indexOf(signer.identity()).orElseThrow();
-    Verdicts verdicts = new Verdicts(committee.domain());
+    Verdicts verdicts = new Verdicts(committee.at(0).domain());
     checks =
         new BlockChecks(loop, committee, verdicts, metrics, this::executedTimeMs, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
+    succession = new Succession(host, committee, new Incumbent());
     peers = new Peers(host, committee, self);
     keeper =
         new Keeper(host, peers, settings, metrics, certifier::onCertificate, consensus::syncCuts);
@@ -131,6 +142,7 @@ public final class Validator implements Network.Receiver {
     if (evidence.isHeld()) {
       return;
     }
+    EpochDisk.clearBefore(host.disk(), committee);
     forkWatch.crossCheck();
     recovery.start();
     keeper.history.open();
@@ -174,6 +186,19 @@ public final class Validator implements Network.Receiver {
     door.submit(source, deployment, phase().whyClosed(), receipts.unlessFilling(answer), withdrawn);
   }
 
+  /** Any thread may ask. */
+  public Committee committee() {
+    return committee;
+  }
+
+  public long executedHeight() {
+    return executor.executedHeight();
+  }
+
+  public Succession succession() {
+    return succession;
+  }
+
   public Receipts receipts() {
     return receipts;
   }
@@ -199,6 +224,9 @@ public final class Validator implements Network.Receiver {
   public Phase phase() {
     if (evidence.isHeld()) {
       return Phase.FORKED;
+    }
+    if (succession.handover().isPresent()) {
+      return Phase.STALE;
     }
     if (executor.ledger().isEmpty()) {
       return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
@@ -240,6 +268,7 @@ public final class Validator implements Network.Receiver {
     }
     recovery.tick();
     reads.tick();
+    succession.tick();
     if (executor.ledger().isPresent()
         && switcher.tick(executor.executedRules(), executor.executedTimeMs())) {
       consensus.offer();
@@ -274,6 +303,7 @@ public final class Validator implements Network.Receiver {
       consensus.hurry();
     }
     lane.onExecuted(cut);
+    succession.onExecuted(cut);
     if (height % Backfill.HEIGHTS_PER_CERTIFICATE == 0
         && (keeper.history.span().holds(height)
             || certifier.distanceToCertificate(height) > Backfill.HEIGHTS_PER_CERTIFICATE)) {
@@ -304,6 +334,7 @@ public final class Validator implements Network.Receiver {
     // This only queues a write. It comes first so that whoever hears of a receipt can find it.
     keeper.keep(certified);
     publisher.publish(certified);
+    succession.onCertified(certified);
     lane.onCertified(certified.votes().ballot().number());
   }
 
@@ -329,7 +360,10 @@ public final class Validator implements Network.Receiver {
   private final class Ordered implements Application {
     @Override
     public Optional<byte[]> nextPayload(int bytesMax) {
-      return switcher.nextPayload().or(() -> lane.nextPayload(bytesMax, checks::vouchFor));
+      return switcher
+          .nextPayload()
+          .or(succession::nextPayload)
+          .or(() -> lane.nextPayload(bytesMax, checks::vouchFor));
     }
 
     @Override
@@ -386,7 +420,8 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public long executedHeight() {
-      return executor.executedHeight();
+      // Consensus must go on, so that a validator which restarts can vote for the last checkpoint.
+      return executor.hasEnded() ? executor.finalHeight() : executor.executedHeight();
     }
 
     @Override
@@ -444,6 +479,52 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean isWritingSnapshot() {
       return keeper.writer.isWriting();
+    }
+  }
+
+  /** What the succession sees. */
+  private final class Incumbent implements Succession.Incumbent {
+    @Override
+    public int rules() {
+      return executor.executedRules();
+    }
+
+    @Override
+    public boolean isBusy() {
+      return recovery.isLoading()
+          || (executor.ledger().isPresent()
+              && executor.finalHeight() > executor.executedHeight()
+              && !executor.hasEnded());
+    }
+
+    @Override
+    public boolean remembersVotes() {
+      return isConsensusStarted && consensus.status().standing() != Standing.LOST;
+    }
+
+    @Override
+    public void relyOn(BitSet survivors) {
+      consensus.relyOn(survivors);
+    }
+
+    @Override
+    public long savedHeight() {
+      return keeper.snapshots.newestHeight();
+    }
+
+    @Override
+    public void onPayloadWaiting() {
+      consensus.offer();
+    }
+
+    @Override
+    public void sign(Checkpoint checkpoint) {
+      consensus.signCheckpoint(checkpoint.height(), checkpoint.hash());
+    }
+
+    @Override
+    public void onCertificate(Certificate certificate) {
+      certifier.onCertificate(certificate);
     }
   }
 

@@ -1,6 +1,8 @@
 package tollgate.node.config;
 
 import java.io.IOException;
+import java.util.OptionalInt;
+import tollgate.consensus.EpochDisk;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.kernel.Tariff;
@@ -18,17 +20,17 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
   }
 
   /** For several validators, which need not each parse the one network file. */
-  public static NodeFiles read(NodeConfig config, NetworkFile network) throws IOException {
+  public static NodeFiles read(NodeConfig config, NetworkFile file) throws IOException {
     ValidatorKey key = ValidatorKeyFile.read(config.key());
     PublicKey identity = key.identity();
-    for (int index = 0; index < network.validators().size(); index++) {
-      if (network.validators().get(index).member().identity().equals(identity)) {
-        return new NodeFiles(config, network, key, index);
-      }
+    NetworkFile network = EnteredEpoch.of(config.data(), file);
+    OptionalInt index = network.indexOf(identity);
+    if (index.isPresent()) {
+      return new NodeFiles(config, network, key, index.getAsInt());
     }
     throw new SetupException(
         "not-a-member",
-        "the key in %s (%s) is not a validator's in %s"
+        "the key in %s (%s) is not a validator's in %s. If it joined later, run: committee follow"
             .formatted(config.key(), identity, config.network()));
   }
 
@@ -42,26 +44,30 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
   }
 
   public VoteMark voteMark() {
-    return new VoteMark(config.key(), network.fingerprint());
+    return new VoteMark(config.key(), network.fingerprint(), network.handovers().size());
   }
 
   public DataFolder openData() throws IOException {
-    return DataFolder.open(config.data(), network.fingerprint(), key.identity());
+    DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
+    if (!network.handovers().isEmpty() && DataFolder.isUnused(config.data())) {
+      EnteredEpoch.write(config.data(), network);
+    }
+    return data;
   }
 
   /**
-   * Prepares the disk of a network that has never run. On any other, the validator would take
-   * itself for one that has never voted, and could vote twice.
+   * Prepares the disk of a key that has never run. With any other, the validator would take itself
+   * for one that has never voted, and could vote twice.
    */
   public void format() throws IOException {
     try (DataFolder data = openData()) {
       if (!data.disk().names().isEmpty()) {
         throw new SetupException(
             "already-formatted",
-            config.data() + " is in use. Format only once, before a new network's first start.");
+            config.data() + " is in use. Format only once, before a new validator's first start.");
       }
       voteMark().delete();
-      Validator.format(data.disk());
+      Validator.format(EpochDisk.of(data.disk(), network.newCommittee()));
     }
   }
 }

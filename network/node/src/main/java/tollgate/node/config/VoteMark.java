@@ -22,8 +22,11 @@ public final class VoteMark {
   private boolean hasFailed;
 
   /** {@code network} is the fingerprint of the network file. */
-  public VoteMark(Path keyFile, Hash network) {
-    path = keyFile.resolveSibling(keyFile.getFileName() + ".voted");
+  public VoteMark(Path keyFile, Hash network, int handovers) {
+    // Views start again in each epoch, and an old data folder must not erase a later one's mark.
+    path =
+        keyFile.resolveSibling(
+            keyFile.getFileName() + ".voted" + (handovers == 0 ? "" : "-" + handovers));
     prefix = "network " + network + " view ";
   }
 

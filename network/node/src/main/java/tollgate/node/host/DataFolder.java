@@ -53,6 +53,12 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Whether a folder is absent, or no validator has stored anything in it. */
+  public static boolean isUnused(Path path) {
+    Path store = path.resolve("store");
+    return !Files.isDirectory(store) || new FileDisk(store).names().isEmpty();
+  }
+
   public Disk disk() {
     return new FileDisk(path.resolve("store"));
   }

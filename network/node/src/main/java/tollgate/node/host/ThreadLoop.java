@@ -123,6 +123,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
   }
 
+  /** After {@link #close}: waits for as long as any thread may still touch the disk. */
+  public void awaitClosed() {
+    group.terminationFuture().awaitUninterruptibly();
+    workers.values().forEach(ExecutorService::close);
+  }
+
   private void fail(Throwable cause) {
     if (!stopped) {
       stopped = true;

@@ -91,7 +91,7 @@ public final class Devnet {
 
   public Shape shape() {
     return new Shape(
-        network.validators().size(),
+        network.founders().size(),
         network.funding().developmentPurses(),
         ReferenceRegions.NAMES.contains(validator(0).region()));
   }
@@ -106,7 +106,7 @@ public final class Devnet {
 
   /** How long {@link #up} waits by default: far more than a healthy network needs. */
   public Duration patience() {
-    return Duration.ofSeconds(120 + 2L * network.validators().size());
+    return Duration.ofSeconds(120 + 2L * network.founders().size());
   }
 
   /** Starts the validators that are not running, and returns once all serve. */
@@ -230,9 +230,9 @@ public final class Devnet {
   private void moveOffTakenPorts() throws IOException {
     NetworkFile found = NetworkFile.read(folder);
     LoopbackPorts ports = new LoopbackPorts();
-    found.validators().forEach(seat -> portsOf(seat).forEach(ports::reserve));
+    found.founders().forEach(seat -> portsOf(seat).forEach(ports::reserve));
     List<Seat> seats = new ArrayList<>();
-    for (Seat seat : found.validators()) {
+    for (Seat seat : found.founders()) {
       boolean stays =
           validator(seats.size()).isRunning()
               || portsOf(seat).stream().allMatch(LoopbackPorts::becomesFree);
@@ -256,7 +256,7 @@ public final class Devnet {
 
   private static Fleet fleetOf(Path folder, NetworkFile network) {
     List<ValidatorProcess> validators = new ArrayList<>();
-    for (Seat seat : network.validators()) {
+    for (Seat seat : network.founders()) {
       int index = validators.size();
       Path own = folder.resolve(ValidatorProcess.nameOf(index));
       validators.add(new ValidatorProcess(index, seat.member().region(), seat.api(), own));

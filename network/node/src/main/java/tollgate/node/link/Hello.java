@@ -44,14 +44,16 @@ record Hello(Hash networkId, Hash fingerprint, PublicKey identity, Bytes signatu
       throw new MalformedException("it belongs to network " + networkId);
     }
     if (!fingerprint.equals(roster.fingerprint())) {
-      throw new MalformedException("its network file lists other validators or balances");
+      throw new MalformedException(
+          "its network file lists other validators or balances, or only one of us is in a recovery");
     }
     int member =
         committee
             .indexOf(identity)
             .orElseThrow(() -> new MalformedException(identity + " is not in the committee"));
     if (!committee.scheme().isSignedBy(member, statement(committee, certificate), signature)) {
-      throw new MalformedException("its certificate is not signed by validator " + member);
+      throw new MalformedException(
+          "its certificate is not signed by validator " + member + " in our epoch");
     }
     return member;
   }

@@ -15,12 +15,12 @@ class VoteMarkTest {
   @Test
   void aMarkCountsOnlyWholeAndOnItsOwnNetwork() throws IOException {
     Path key = folder.resolve("key");
-    VoteMark mark = new VoteMark(key, Hash.ZERO);
+    VoteMark mark = new VoteMark(key, Hash.ZERO, 0);
     assertThat(mark.read()).isZero();
     mark.write(70);
     mark.write(0);
-    assertThat(new VoteMark(key, Hash.ZERO).read()).isEqualTo(70);
-    assertThat(new VoteMark(key, Hash.ofText("another")).read()).isZero();
+    assertThat(new VoteMark(key, Hash.ZERO, 0).read()).isEqualTo(70);
+    assertThat(new VoteMark(key, Hash.ofText("another"), 0).read()).isZero();
     Files.write(folder.resolve("key.voted"), new byte[] {0, -1});
     assertThat(mark.read()).isZero();
   }

@@ -11,11 +11,14 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.consensus.Block;
 import tollgate.crypto.Committee;
 import tollgate.host.Loop;
+import tollgate.protocol.CommitteeChange;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.rules.SwitchCertificate;
@@ -135,7 +138,10 @@ public final class BlockChecks {
   }
 
   private List<CheckedBlock> perform(List<Block> blocks, long pastMs) {
-    Predicate<Block> isCertificate = block -> SwitchCertificate.isPayload(block.payload());
+    Predicate<Block> isCertificate =
+        block ->
+            SwitchCertificate.isPayload(block.payload())
+                || CommitteeChange.isPayload(block.payload());
     Iterator<CheckedBlock> others =
         verdicts.checkBlocks(blocks.stream().filter(isCertificate.negate()).toList()).iterator();
     return blocks.stream()
@@ -144,12 +150,25 @@ public final class BlockChecks {
   }
 
   private CheckedBlock checkCertificate(Block block, long pastMs) {
+    if (CommitteeChange.isPayload(block.payload())) {
+      return checkChange(block);
+    }
     // A liar could otherwise have us verify an old one again and again, and never be held back.
     if (SwitchCertificate.hasExpired(block.payload(), pastMs)) {
       return new CheckedBlock(block.lane(), List.of(), 0);
     }
     SwitchCertificate valid = SwitchCertificate.check(block.payload(), committee).orElse(null);
-    return new CheckedBlock(block.lane(), List.of(), valid == null ? 1 : 0, valid);
+    return new CheckedBlock(block.lane(), List.of(), valid == null ? 1 : 0, valid, null);
+  }
+
+  private CheckedBlock checkChange(Block block) {
+    try {
+      CommitteeChange change = Decoder.whole(block.payload(), CommitteeChange::decode);
+      change.check(committee);
+      return new CheckedBlock(block.lane(), List.of(), 0, null, change);
+    } catch (MalformedException _) {
+      return new CheckedBlock(block.lane(), List.of(), 1);
+    }
   }
 
   private void finish(List<Check> batch, List<CheckedBlock> results) {

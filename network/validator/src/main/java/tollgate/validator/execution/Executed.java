@@ -5,12 +5,14 @@ import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Anchor;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
+import tollgate.validator.epoch.Ending;
 import tollgate.validator.snapshot.Pin;
 
 /**
  * A cut that has run here, and is not yet certified.
  *
  * @param pinned the ledger just after it, if a snapshot is due.
+ * @param ending what its checkpoint seals, if it is the last of its epoch
  */
 public record Executed(
     Anchor anchor,
@@ -18,6 +20,7 @@ public record Executed(
     Checkpoint previous,
     Applied applied,
     @Nullable Pin pinned,
+    @Nullable Ending ending,
     Times times) {
 
   /** When the cut was handed over, when it began to run, and when it had run. */

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.FinalCut;
@@ -22,6 +23,8 @@ import tollgate.state.Cut;
 import tollgate.state.Helper;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
+import tollgate.validator.epoch.Ending;
+import tollgate.validator.epoch.Succession;
 import tollgate.validator.snapshot.Pin;
 
 /** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
@@ -50,6 +53,11 @@ public final class Executor {
   private long executedTimeMs;
   private int executedRules;
 
+  /** The height of a cut with the worker that may end the epoch, or 0. None may follow it yet. */
+  private long closingHeight;
+
+  private boolean hasEnded;
+
   public Executor(
       Loop loop,
       BlockChecks checks,
@@ -64,8 +72,9 @@ public final class Executor {
   /** Lets go of the ledger and of all waiting cuts. The next final cut follows the anchor. */
   public void restartAt(Anchor anchor) {
     uninstall();
-    waiting.forEach(cut -> checks.abandon(cut.checks()));
-    waiting.clear();
+    abandonWaiting();
+    closingHeight = 0;
+    hasEnded = false;
     startHeight = anchor.height();
     finalHeight = anchor.height();
     executedHeight = anchor.height();
@@ -114,10 +123,18 @@ public final class Executor {
     return executedRules;
   }
 
+  /** Whether the epoch's last cut has run. Later ones are thrown away. */
+  public boolean hasEnded() {
+    return hasEnded;
+  }
+
   public void onFinal(FinalCut cut) {
     Invariant.check(cut.cut().height() == finalHeight + 1, "final cuts come in order");
     finalHeight++;
     waiting.add(new Waiting(cut.anchor(), checks.onFinal(cut.blocks()), loop.nowMicros()));
+    if (hasEnded) {
+      abandonWaiting();
+    }
     runChecked();
   }
 
@@ -125,6 +142,7 @@ public final class Executor {
   public void runChecked() {
     Run current = run;
     while (current != null
+        && closingHeight == 0
         && finalHeight - waiting.size() - executedHeight < WITH_WORKER_MAX
         && !waiting.isEmpty()) {
       Waiting cut = waiting.element();
@@ -134,9 +152,11 @@ public final class Executor {
       waiting.remove();
       List<CheckedBlock> blocks =
           cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
+      Optional<Ending> ending = endingIn(cut, blocks);
+      closingHeight = ending.isPresent() ? cut.anchor().height() : 0;
       use(
           current,
-          _ -> execute(current, cut, blocks),
+          _ -> execute(current, cut, blocks, ending),
           result -> result.ifPresent(executed -> finish(current, executed)));
     }
   }
@@ -173,11 +193,28 @@ public final class Executor {
     }
   }
 
-  private Executed execute(Run on, Waiting cut, List<CheckedBlock> blocks) {
+  private void abandonWaiting() {
+    waiting.forEach(cut -> checks.abandon(cut.checks()));
+    waiting.clear();
+  }
+
+  private static Optional<Ending> endingIn(Waiting cut, List<CheckedBlock> blocks) {
+    for (CheckedBlock block : blocks) {
+      if (block.change() != null) {
+        return Optional.of(new Ending(block.change().next(), cut.anchor().cut().hash()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Executed execute(
+      Run on, Waiting cut, List<CheckedBlock> blocks, Optional<Ending> proposed) {
     long begunMicros = loop.nowMicros();
     Checkpoint previous = on.ledger().checkpoint();
     tollgate.consensus.Cut agreed = cut.anchor().cut();
-    Cut next = new Cut(agreed.height(), agreed.hash(), agreed.timeMs(), lanes(blocks));
+    Ending ending = proposed.filter(_ -> previous.rules() >= Succession.RULES_MIN).orElse(null);
+    Hash cutHash = ending == null ? agreed.hash() : ending.seal();
+    Cut next = new Cut(agreed.height(), cutHash, agreed.timeMs(), lanes(blocks));
     Helper helper = isLarge(blocks) ? loop::offer : Helper.NONE;
     Applied applied =
         blocks.stream().anyMatch(block -> block.switchesTo(previous.rules() + 1, next.timeMs()))
@@ -188,7 +225,10 @@ public final class Executor {
         blocks,
         previous,
         applied,
-        on.pinner().apply(on.ledger()).orElse(null),
+        ending == null
+            ? on.pinner().apply(on.ledger()).orElse(null)
+            : new Pin(on.ledger().view(), Pin.Purpose.OFFER),
+        ending,
         new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
   }
 
@@ -204,6 +244,12 @@ public final class Executor {
     executedHeight = executed.height();
     executedTimeMs = executed.checkpoint().timeMs();
     executedRules = executed.checkpoint().rules();
+    if (executed.ending() != null) {
+      hasEnded = true;
+      abandonWaiting();
+    } else if (executedHeight == closingHeight) {
+      closingHeight = 0;
+    }
     runChecked();
     onExecuted.accept(executed);
   }

@@ -52,7 +52,10 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
   }
 
   static void requireCertified(Anchor anchor, CertifiedCheckpoint certified, Committee committee) {
-    if (!anchor.cut().hash().equals(certified.checkpoint().cutHash())
+    // The anchor where an epoch starts comes from its committee. The one before cannot go on there.
+    long height = certified.checkpoint().height();
+    boolean startsEpoch = height > 0 && committee.at(height + 1).start().height() == height;
+    if (!(startsEpoch || anchor.cut().hash().equals(certified.checkpoint().cutHash()))
         || !certified.isValid(committee)) {
       throw new MalformedException("the snapshot is not certified by this network");
     }

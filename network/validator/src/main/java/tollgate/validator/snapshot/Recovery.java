@@ -96,11 +96,16 @@ public final class Recovery {
     this.metrics = metrics;
     this.genesis = genesis;
     this.patient = patient;
+    this.wantedHeightMin = epochHeight();
   }
 
   public void start() {
     boolean isEmpty = host.disk().names().isEmpty();
     snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty));
+  }
+
+  public boolean isLoading() {
+    return state == State.LOADING;
   }
 
   public boolean isFetching() {
@@ -153,13 +158,16 @@ public final class Recovery {
   }
 
   private void openNewest(boolean mayWaitForPeers) {
-    Optional<Snapshot> newest = snapshots.saved().newest();
+    Optional<Snapshot> newest =
+        snapshots.saved().newest().filter(own -> own.height() >= epochHeight());
     if (newest.isPresent()) {
       open(newest.get(), this::scrub);
       return;
     }
     patient.restartAt(Anchor.genesis(peers.committee()));
-    if (mayWaitForPeers) {
+    if (!peers.committee().isFounding()) {
+      want();
+    } else if (mayWaitForPeers) {
       state = State.UNDECIDED;
     } else {
       buildGenesis();
@@ -173,6 +181,11 @@ public final class Recovery {
 
   private boolean isHistoryGone() {
     return goneAboveHeight == patient.finalHeight();
+  }
+
+  /** Where our epoch starts. An older state is of no use but to make a fetch shorter. */
+  private long epochHeight() {
+    return peers.committee().start().height();
   }
 
   private boolean isFarBehind() {
@@ -288,7 +301,10 @@ public final class Recovery {
         () -> snapshots.saved().ledgerOf(snapshot),
         () -> {
           LOG.log(INFO, "going on from the snapshot at height " + snapshot.height());
-          patient.restartAt(snapshot.anchor());
+          patient.restartAt(
+              snapshot.height() == epochHeight()
+                  ? Anchor.genesis(peers.committee())
+                  : snapshot.anchor());
           onOpened.run();
         });
   }

@@ -42,13 +42,18 @@ public final class SnapshotWriter {
     return isWriting;
   }
 
-  /** Closes the view when done. While one is being written, only one that is offered may wait. */
+  /**
+   * Closes the view when done. While one is being written, only the newest that is offered waits.
+   */
   public void write(Source source, boolean isOffered) {
     if (!isWriting) {
       isWriting = true;
       slicedMicros = loop.nowMicros() - PAUSE_MICROS;
       save(new Job(source, isOffered));
-    } else if (isOffered && next == null) {
+    } else if (isOffered) {
+      if (next != null) {
+        next.source.view().close();
+      }
       next = new Job(source, true);
     } else {
       source.view().close();

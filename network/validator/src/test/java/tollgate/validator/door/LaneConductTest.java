@@ -53,7 +53,7 @@ class LaneConductTest {
     Applied applied = new Applied(after, List.of(), null, dropped, false);
 
     lane.onExecuted(
-        new Executed(null, List.of(block), null, applied, null, new Executed.Times(0, 0, 0)));
+        new Executed(null, List.of(block), null, applied, null, null, new Executed.Times(0, 0, 0)));
     assertThat(lane.conduct().heldBack()).isEmpty();
   }
 

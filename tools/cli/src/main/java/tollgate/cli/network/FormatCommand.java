@@ -15,7 +15,7 @@ import tollgate.node.config.NodeFiles;
 @Command(name = "format", description = FormatCommand.DESCRIPTION)
 final class FormatCommand implements Action {
   static final String DESCRIPTION =
-      "Prepares data for a NEW network's first start. Never use it after losing a disk.";
+      "Prepares data for a NEW validator's first start. Never use it after losing a disk.";
 
   @Option(names = "--config", required = true, paramLabel = "F", description = "A config file.")
   Path config;

@@ -21,6 +21,7 @@ public final class Commands {
           new Entry("name", NameCommand.class),
           new Entry("state", StateCommand.class),
           new Entry("status", StatusCommand.class),
+          new Entry("committee", CommitteeCommand.class),
           new Entry("address", AddressCommand.class),
           new Entry("key", KeyCommand.class),
           new Entry("purse", PurseCommand.class));

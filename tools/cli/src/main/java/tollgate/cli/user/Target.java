@@ -48,6 +48,11 @@ final class Target implements AutoCloseable {
     return network;
   }
 
+  Path file() {
+    Path chosen = locate();
+    return Files.isDirectory(chosen) ? chosen.resolve(NetworkFile.NAME) : chosen;
+  }
+
   /** Opened on first use, so that work that needs no validator starts no thread. */
   Session session() throws IOException {
     if (session == null) {

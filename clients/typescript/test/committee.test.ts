@@ -1,0 +1,48 @@
+// A client that knows only the genesis follows a real change of committee.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import {
+  address,
+  Committee,
+  parseNetwork,
+  Purse,
+  SigningKey,
+  verifyReceipt,
+} from "../src/index.js";
+import { Devnet } from "./devnet.js";
+import { at } from "./vectors.js";
+
+const net = await Devnet.start();
+after(() => net.stop());
+
+test("receipts verify on both sides of a handover, and a changed handover does not", async () => {
+  const transfer = await net.build("transfer");
+  const to = Purse.of(SigningKey.development(1).publicKey).address;
+  const signers = [SigningKey.development(0)] as const;
+  const pay = () => net.deploy(transfer, { signers, arguments: { to: address(to), amount: 5n } });
+  const before = await pay();
+
+  await net.run("committee", "propose", "--remove", "0", "--out", "change.json");
+  for (const index of [0, 1, 2]) {
+    await net.run(
+      "committee",
+      "approve",
+      "change.json",
+      "--key",
+      `net/validator-${index}/validator.key`,
+    );
+  }
+  await net.run("committee", "submit", "change.json");
+  const later = await pay();
+
+  const network = parseNetwork(net.read("net/network.json"));
+  const committee = new Committee(network);
+  assert.deepEqual(committee.validators, net.network.validators.slice(1));
+  for (const { id, proof } of [before, later]) assert.equal(verifyReceipt(proof, committee).id, id);
+  assert.throws(() => verifyReceipt(later.proof, new Committee(net.network)));
+
+  const changed = Uint8Array.from(at(network.handovers ?? [], 0), (byte, index) =>
+    index === 10 ? byte ^ 1 : byte,
+  );
+  assert.throws(() => new Committee({ ...network, handovers: [changed] }), /does not hand over/);
+});

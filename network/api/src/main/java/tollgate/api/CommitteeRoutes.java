@@ -1,0 +1,82 @@
+package tollgate.api;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tollgate.api.http.Exchange;
+import tollgate.api.http.Request;
+import tollgate.api.http.Router;
+import tollgate.codec.Decoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.Handover;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+import tollgate.validator.Validator;
+
+/** Takes changes of committee, and shows the handovers. Those are served in every phase. */
+final class CommitteeRoutes {
+  private static final int PAGE_HANDOVERS_MAX = 16;
+
+  private final ValidatorProxy validator;
+  private final NetworkFile network;
+  private final Committee committee;
+
+  CommitteeRoutes(ValidatorProxy validator, NetworkFile network) {
+    this.validator = validator;
+    this.network = network;
+    this.committee = validator.committee();
+  }
+
+  void addTo(Router router) {
+    router.get("/v1/handovers", this::handovers).post("/v1/committee-changes", this::propose);
+  }
+
+  private void handovers(Request request, Exchange exchange) {
+    long after = request.number("afterEpoch", 0, Long.MAX_VALUE);
+    validator.<Optional<Handover>>ask(
+        (it, reply) -> reply.accept(it.succession().handover()),
+        exchange.guard(
+            newest -> {
+              List<Handover> page =
+                  Stream.concat(network.handovers().stream(), newest.stream())
+                      .filter(handover -> handover.next().epoch() > after)
+                      .limit(PAGE_HANDOVERS_MAX)
+                      .toList();
+              Replies.replyLarge(
+                  request,
+                  exchange,
+                  out -> out.list(page, Handover::encode),
+                  () -> Json.object("handovers", NetworkFile.toJson(page)));
+            }));
+  }
+
+  private void propose(Request request, Exchange exchange) {
+    CommitteeChange change =
+        Decoder.whole(Replies.bytesIn(request, exchange, "change"), CommitteeChange::decode);
+    change.check(committee);
+    NetworkFile.seatsOf(change.next());
+    validator.<Optional<Problem>>ask(
+        (it, reply) -> reply.accept(offer(change, it)),
+        exchange.guard(
+            problem ->
+                problem.ifPresentOrElse(
+                    exchange::fail,
+                    () -> exchange.replyJson(Json.object("epoch", change.next().epoch())))));
+  }
+
+  private static Optional<Problem> offer(CommitteeChange change, Validator validator) {
+    if (validator.phase().whyClosed().isPresent()) {
+      return Optional.of(new Problem(ErrorCode.NOT_READY, validator.phase().meaning()));
+    }
+    try {
+      validator.succession().propose(change);
+      return Optional.empty();
+    } catch (MalformedException refused) {
+      return Optional.of(new Problem(ErrorCode.BAD_REQUEST, String.valueOf(refused.getMessage())));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package tollgate.node;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.System.Logger.Level;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import tollgate.codec.MalformedException;
+import tollgate.host.Loop;
+import tollgate.node.config.NodeFiles;
+import tollgate.protocol.Handover;
+import tollgate.schema.MediaType;
+import tollgate.schema.NetworkFile;
+import tollgate.validator.Validator;
+import tollgate.validator.epoch.Succession;
+
+/**
+ * Notices that a validator's epoch has ended, and says when to move on. Links join only validators
+ * of one epoch, so one that stands still asks the others' APIs whether they have left without it.
+ */
+final class EpochWatch {
+  private static final System.Logger LOG = System.getLogger(EpochWatch.class.getName());
+  private static final long TICK_MICROS = 100_000;
+  private static final long STILL_MICROS = 2_000_000;
+  private static final long ASK_MICROS = 500_000;
+  private static final int TIMEOUT_MS = 2_000;
+  private static final int ASKING_MAX = 4;
+  private static final int ANSWER_BYTES_MAX = 8 << 20;
+
+  private final Loop loop;
+  private final Validator validator;
+  private final Succession succession;
+  private final NodeFiles files;
+  private final Consumer<NetworkFile> moveOn;
+  private NetworkFile newest;
+  private long height = -1;
+  private long askMicros;
+  private int asking;
+  private boolean hasSaidFarewell;
+
+  /** {@code moveOn} is called at most once, on the loop, with the later epoch prepared. */
+  EpochWatch(Loop loop, Validator validator, NodeFiles files, Consumer<NetworkFile> moveOn) {
+    this.loop = loop;
+    this.validator = validator;
+    this.succession = validator.succession();
+    this.files = files;
+    this.moveOn = moveOn;
+    this.newest = files.network();
+  }
+
+  void tick() {
+    if (succession.handover().isPresent() && epochsAhead() == 0) {
+      newest = newest.following(List.of(succession.handover().get()));
+    }
+    if (succession.mayMoveOn()) {
+      if (newest.indexOf(files.key().identity()).isPresent()) {
+        succession.prepareFor(newest.newCommittee());
+        moveOn.accept(newest);
+        return;
+      }
+      sayFarewell();
+    }
+    askIfStill();
+    loop.after(TICK_MICROS, this::tick);
+  }
+
+  private int epochsAhead() {
+    return newest.handovers().size() - files.network().handovers().size();
+  }
+
+  private void sayFarewell() {
+    if (!hasSaidFarewell) {
+      hasSaidFarewell = true;
+      LOG.log(
+          Level.WARNING,
+          "this validator has left the committee. Stop it once the others are ready, and destroy its key");
+    }
+  }
+
+  private void askIfStill() {
+    long now = loop.nowMicros();
+    if (validator.executedHeight() != height) {
+      height = validator.executedHeight();
+      askMicros = now + STILL_MICROS;
+    } else if (now >= askMicros && asking < ASKING_MAX) {
+      askMicros = now + ASK_MICROS;
+      asking++;
+      NetworkFile known = newest;
+      Thread.ofVirtual()
+          .start(
+              () -> {
+                NetworkFile heard = askAnyone(known);
+                loop.after(0, () -> onHeard(heard));
+              });
+    }
+  }
+
+  private void onHeard(NetworkFile heard) {
+    asking--;
+    if (heard.handovers().size() > newest.handovers().size()) {
+      newest = heard;
+      succession.onHandover(heard.handovers().get(files.network().handovers().size()));
+    }
+  }
+
+  /** The network with whatever true handovers our network file, or else one validator, adds. */
+  private NetworkFile askAnyone(NetworkFile known) {
+    try {
+      NetworkFile told = known.following(NetworkFile.read(files.config().network()).handovers());
+      List<NetworkFile.Seat> seats = told.validators();
+      URI api = seats.get(ThreadLocalRandom.current().nextInt(seats.size())).api();
+      return told.equals(known) ? known.following(fetch(api, known.currentEpoch())) : told;
+    } catch (IOException | MalformedException noNews) {
+      LOG.log(Level.DEBUG, () -> "no word of a later epoch: " + noNews);
+      return known;
+    }
+  }
+
+  private static List<Handover> fetch(URI api, long afterEpoch) throws IOException {
+    URLConnection connection =
+        URI.create(api + "/v1/handovers?afterEpoch=" + afterEpoch).toURL().openConnection();
+    if (connection instanceof HttpURLConnection http) {
+      http.setInstanceFollowRedirects(false);
+    }
+    connection.setConnectTimeout(TIMEOUT_MS);
+    connection.setReadTimeout(TIMEOUT_MS);
+    connection.setRequestProperty("Accept", MediaType.BINARY);
+    try (InputStream body = connection.getInputStream()) {
+      return Handover.listFrom(body.readNBytes(ANSWER_BYTES_MAX));
+    }
+  }
+}

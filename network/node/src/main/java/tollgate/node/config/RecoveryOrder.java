@@ -1,0 +1,59 @@
+package tollgate.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.crypto.Committee;
+import tollgate.node.host.DataFolder;
+import tollgate.node.host.SetupException;
+import tollgate.protocol.CommitteeChange;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.TextFile;
+
+/** An approved recovery from disaster, kept in a data folder. It holds for one epoch alone. */
+public final class RecoveryOrder {
+  private RecoveryOrder() {}
+
+  /** Refuses unless the validator is stopped, and a quorum has approved this as a recovery. */
+  public static void give(NodeFiles files, CommitteeChange change) throws IOException {
+    if (!change.next().isRecovery()) {
+      throw new SetupException("not-a-recovery", "this change names no survivors. Submit it");
+    }
+    change.check(files.network().newCommittee());
+    try (DataFolder _ = files.openData()) {
+      if (change.next().survivors().contains(files.key().identity())
+          && DataFolder.isUnused(files.config().data())) {
+        throw new SetupException(
+            "not-a-survivor",
+            "this validator is named as a survivor, but its data folder is empty");
+      }
+      TextFile.replace(
+          pathOf(files), Json.toText(Json.object("change", Bytes.wrap(change.toPayload()))));
+    }
+  }
+
+  /** The order for the folder's present epoch, checked again. */
+  public static Optional<CommitteeChange> of(NodeFiles files, Committee committee)
+      throws IOException {
+    if (!Files.exists(pathOf(files))) {
+      return Optional.empty();
+    }
+    CommitteeChange change =
+        JsonValue.read(
+            pathOf(files),
+            json -> Decoder.whole(json.get("change").hex().array(), CommitteeChange::decode));
+    change.check(committee);
+    return Optional.of(change);
+  }
+
+  private static Path pathOf(NodeFiles files) {
+    return files
+        .config()
+        .data()
+        .resolve("recovery-" + (files.network().currentEpoch() + 1) + ".json");
+  }
+}

@@ -1,0 +1,52 @@
+/**
+ * Changes the committee. An <i>epoch</i> is the heights that one committee certifies.
+ *
+ * <ol>
+ *   <li>A quorum of operators sign a {@link tollgate.protocol.CommitteeChange}, and any validator
+ *       puts it in a block.
+ *   <li>The first final cut that holds a valid one is the epoch's last. It runs as usual, but its
+ *       checkpoint names the next committee. Later cuts of this epoch are never run.
+ *   <li>That checkpoint with its certificate is a {@link tollgate.protocol.Handover}. Each
+ *       validator saves the state there, and is built again with the next committee, whose
+ *       consensus starts from that checkpoint with an empty vote log.
+ * </ol>
+ *
+ * <h2>Why it is safe</h2>
+ *
+ * Each committee must be within the fault limit during its own epoch.
+ *
+ * <ul>
+ *   <li><b>One end.</b> Which cut is last, and which change counts in it, depend on final cuts
+ *       alone. So honest validators sign one last checkpoint and none above it, and by induction
+ *       each height has one committee. A checkpoint's votes are held to the committee of its
+ *       height.
+ *   <li><b>No receipt is lost.</b> Every receipt needs an honest signer, so none lies above the
+ *       last checkpoint. The next epoch starts from that state, with its judged ids: a deployment
+ *       from a cut that never ran can be sent again, and one that ran cannot run twice.
+ *   <li><b>No vote crosses.</b> All that validators sign names the epoch. Users sign the founding
+ *       epoch for ever, so what they have signed stays valid.
+ *   <li><b>No vote is forgotten.</b> An epoch's vote log is formatted only on the way from a disk
+ *       that is not lost, and is used only once the move is durable. A wiped disk is lost in the
+ *       epoch that it starts in, and so arrives lost in every later one.
+ *   <li><b>The state arrives.</b> Too few may leave for all honest signers of the last checkpoint
+ *       to be among them. One who stays has the state, or replays to it before it moves on. A
+ *       snapshot is certified, so a single server is enough.
+ * </ul>
+ *
+ * <h2>After a disaster</h2>
+ *
+ * With too many disks lost, no quorum may vote. A <i>recovery</i> is a change that also names the
+ * <i>survivors</i>: more than a quorum can leave out. Every validator is started with it, and links
+ * only to others that were. One whose disk is lost takes the certificates of <i>all</i> survivors,
+ * and then votes from the view after the highest. All propose the change, so the epoch soon ends in
+ * the usual way, and its handover shows for ever that it was a recovery.
+ *
+ * <p>A quorum voted to finalize any cut that a receipt rests on, so a survivor did, and had synced
+ * its notarization first. No new vote is cast in that view or below, so it can never be skipped,
+ * and all later cuts descend from it. In higher views a lost validator may contradict votes that it
+ * has forgotten. Those were in no survivor's certificate, and no running process remembers them.
+ *
+ * <p>So a recovery assumes more than consensus does: that a survivor in every quorum is honest and
+ * has a current disk, and that no one has kept the forgotten votes to use them before the handover.
+ */
+package tollgate.validator.epoch;

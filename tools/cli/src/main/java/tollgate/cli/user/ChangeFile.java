@@ -1,0 +1,66 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.CommitteeChange.Approval;
+import tollgate.protocol.Lineup;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.NetworkFile.Seat;
+
+/**
+ * A change of committee, as it goes from one operator to the next. What it shows is what counts.
+ */
+final class ChangeFile {
+  private static final String FORMAT = "tollgate-committee-change";
+  private static final int VERSION = 1;
+
+  private ChangeFile() {}
+
+  static Lineup lineupOf(long epoch, List<Seat> seats, List<PublicKey> survivors) {
+    return new Lineup(
+        epoch,
+        seats.stream()
+            .map(seat -> new Lineup.Seat(seat.member(), seat.peer(), seat.api().toString()))
+            .toList(),
+        survivors);
+  }
+
+  static CommitteeChange read(Path file) throws IOException {
+    return JsonValue.read(
+        file,
+        json -> {
+          json.checkFormat(FORMAT, VERSION);
+          return new CommitteeChange(
+              lineupOf(
+                  json.get("epoch").nat(),
+                  json.get("validators").list(Seat::fromJson),
+                  json.get("survivors").list(it -> it.textAs(PublicKey::fromHex))),
+              json.get("approvals").list(ChangeFile::readApproval));
+        });
+  }
+
+  static String toText(CommitteeChange change) {
+    return Json.toIndentedText(
+        Json.object(
+            "format", FORMAT,
+            "version", VERSION,
+            "epoch", change.next().epoch(),
+            "validators", NetworkFile.seatsOf(change.next()).stream().map(Seat::toJson).toList(),
+            "survivors", change.next().survivors(),
+            "approvals",
+                change.approvals().stream()
+                    .map(
+                        it -> Json.object("validator", it.validator(), "signature", it.signature()))
+                    .toList()));
+  }
+
+  private static Approval readApproval(JsonValue json) {
+    return new Approval(
+        json.get("validator").textAs(PublicKey::fromHex), json.get("signature").hex());
+  }
+}

@@ -1,0 +1,257 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.crypto.Committee;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.ValidatorKey;
+import tollgate.node.config.Addresses;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
+import tollgate.node.config.RecoveryOrder;
+import tollgate.node.config.ValidatorKeyFile;
+import tollgate.node.genesis.Card;
+import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.Lineup;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.TextFile;
+
+@Command(
+    name = "committee",
+    description = "Changes a running network's validators, and follows such changes.",
+    subcommands = {
+      CommitteeCommand.Follow.class,
+      CommitteeCommand.Propose.class,
+      CommitteeCommand.Approve.class,
+      CommitteeCommand.Submit.class,
+      CommitteeCommand.Recover.class
+    })
+final class CommitteeCommand {
+  private static final long POLL_MS = 500;
+
+  abstract static class OnNetwork implements Action {
+    @Mixin Target target;
+
+    @Override
+    public final int run(Console console) throws IOException, InterruptedException {
+      try (Target _ = target) {
+        act(console);
+        return OK;
+      }
+    }
+
+    abstract void act(Console console) throws IOException, InterruptedException;
+
+    /** Brings the network file up to date. */
+    NetworkFile follow() throws IOException {
+      NetworkFile latest =
+          Session.await(target.session().client().followCommittee(), target.session().timeoutMs());
+      if (!latest.equals(target.network())) {
+        TextFile.replace(target.file(), latest.toText());
+      }
+      return latest;
+    }
+  }
+
+  @Command(name = "follow", description = "Adds the latest changes to the network file, verified.")
+  static final class Follow extends OnNetwork {
+    @Override
+    void act(Console console) throws IOException {
+      show(follow(), console);
+    }
+  }
+
+  @Command(name = "propose", description = "Writes a change, for operators to approve.")
+  static final class Propose extends OnNetwork {
+    @Option(
+        names = "--add",
+        paramLabel = "CARD",
+        description = "A card. A member's own replaces its entry.")
+    List<Path> cards = new ArrayList<>();
+
+    @Option(names = "--remove", paramLabel = "I", description = "A validator's number.")
+    List<Integer> removed = new ArrayList<>();
+
+    @Option(
+        names = "--survivors",
+        split = ",",
+        paramLabel = "I",
+        description = "After a disaster: all the validators whose disks are whole.")
+    List<Integer> survivors = new ArrayList<>();
+
+    @Option(names = "--out", required = true, paramLabel = "F", description = "The file to make.")
+    Path out;
+
+    @Override
+    void act(Console console) throws IOException {
+      NetworkFile network = follow();
+      List<Seat> present = network.validators();
+      removed.forEach(index -> Failure.checkRange("--remove", index, 0, present.size() - 1));
+      survivors.forEach(index -> Failure.checkRange("--survivors", index, 0, present.size() - 1));
+      List<Seat> seats = new ArrayList<>(present);
+      for (Path file : cards) {
+        Seat card = Card.read(file);
+        network
+            .indexOf(card.member().identity())
+            .ifPresentOrElse(index -> seats.set(index, card), () -> seats.add(card));
+      }
+      List<Seat> next =
+          IntStream.range(0, seats.size())
+              .filter(i -> !removed.contains(i))
+              .mapToObj(seats::get)
+              .toList();
+      if (next.equals(present) && survivors.isEmpty()) {
+        throw Failure.usage("this changes nothing: give --add or --remove");
+      }
+      var whole = survivors.stream().map(index -> present.get(index).member().identity()).toList();
+      var change =
+          new CommitteeChange(
+              ChangeFile.lineupOf(network.currentEpoch() + 1, next, whole), List.of());
+      Committee committee = checked(change, network);
+      TextFile.create(out, ChangeFile.toText(change));
+      describe(change, network, committee, console);
+    }
+  }
+
+  @Command(
+      name = "approve",
+      description = "Signs a change with a validator's key. Needs no network.")
+  static final class Approve extends OnNetwork {
+    @Parameters(paramLabel = "CHANGE", description = "The file, which gains the approval.")
+    Path file;
+
+    @Option(names = "--key", required = true, paramLabel = "F", description = "A validator's key.")
+    Path keyFile;
+
+    @Override
+    void act(Console console) throws IOException {
+      NetworkFile network = target.network();
+      CommitteeChange change = ChangeFile.read(file);
+      Committee committee = checked(change, network);
+      ValidatorKey key = ValidatorKeyFile.read(keyFile);
+      if (committee.indexOf(key.identity()).isEmpty()) {
+        throw Failure.of("not-a-member", keyFile + " is not the key of a present validator");
+      }
+      CommitteeChange approved = change.approvedBy(key, committee);
+      TextFile.replace(file, ChangeFile.toText(approved));
+      describe(approved, network, committee, console);
+    }
+  }
+
+  @Command(name = "submit", description = "Sends an approved change, and waits for the handover.")
+  static final class Submit extends OnNetwork {
+    @Parameters(paramLabel = "CHANGE", description = "The file.")
+    Path file;
+
+    @Override
+    void act(Console console) throws IOException, InterruptedException {
+      CommitteeChange change = ChangeFile.read(file);
+      Lineup next = change.next();
+      Session session = target.session();
+      long deadlineMs = System.currentTimeMillis() + session.timeoutMs();
+      NetworkFile network = follow();
+      if (network.currentEpoch() < next.epoch()) {
+        change.check(network.newCommittee());
+        session.read(validator -> validator.propose(change));
+      }
+      while (network.currentEpoch() < next.epoch()) {
+        if (System.currentTimeMillis() > deadlineMs) {
+          throw Failure.of(
+              "unknown", "no handover yet. It may still come, and it is safe to submit again");
+        }
+        Thread.sleep(POLL_MS);
+        network = follow();
+      }
+      if (network.handovers().stream().noneMatch(handover -> handover.next().equals(next))) {
+        throw Failure.of("superseded", "another change began epoch " + next.epoch());
+      }
+      show(network, console);
+    }
+  }
+
+  @Command(
+      name = "recover",
+      description = "After a disaster: gives a stopped validator an approved recovery.")
+  static final class Recover implements Action {
+    @Parameters(paramLabel = "CHANGE", description = "A change that names the survivors.")
+    Path file;
+
+    @Option(names = "--config", required = true, paramLabel = "F", description = "A config file.")
+    Path config;
+
+    @Override
+    public int run(Console console) throws IOException {
+      CommitteeChange change = ChangeFile.read(file);
+      RecoveryOrder.give(NodeFiles.read(NodeConfig.read(config)), change);
+      long epoch = change.next().epoch();
+      console.result(
+          Json.object("epoch", epoch),
+          "Start the validator. Epoch %d begins once all survivors, and a quorum in all, have started so."
+              .formatted(epoch));
+      return OK;
+    }
+  }
+
+  private static Committee checked(CommitteeChange change, NetworkFile network) {
+    Committee committee = network.newCommittee();
+    change.checkLineup(committee);
+    change.next().seats().forEach(seat -> Addresses.parse(seat.peer()));
+    return committee;
+  }
+
+  private static void describe(
+      CommitteeChange change, NetworkFile network, Committee committee, Console console) {
+    List<Seat> present = network.validators();
+    List<Seat> next = NetworkFile.seatsOf(change.next());
+    List<String> lines = new ArrayList<>();
+    lines.add("Epoch %d would have %d validators.".formatted(change.next().epoch(), next.size()));
+    present.stream().filter(it -> !next.contains(it)).forEach(it -> lines.add("- " + textOf(it)));
+    next.stream().filter(it -> !present.contains(it)).forEach(it -> lines.add("+ " + textOf(it)));
+    for (PublicKey survivor : change.next().survivors()) {
+      lines.add("RECOVERY, from the disk of " + survivor);
+    }
+    int count = change.approvals().size();
+    lines.add("It has %d of the %d approvals that it needs.".formatted(count, committee.quorum()));
+    console.result(
+        Json.object(
+            "epoch", change.next().epoch(), "approvals", count, "quorum", committee.quorum()),
+        String.join("\n", lines));
+  }
+
+  private static void show(NetworkFile network, Console console) {
+    List<Seat> seats = network.validators();
+    network.handovers().stream()
+        .filter(it -> it.next().isRecovery())
+        .forEach(
+            it ->
+                console.say(
+                    "Epoch %d began with a recovery from disaster.".formatted(it.next().epoch())));
+    console.result(
+        Json.object(
+            "epoch",
+            network.currentEpoch(),
+            "validators",
+            seats.stream().map(Seat::toJson).toList()),
+        IntStream.range(0, seats.size())
+            .mapToObj(i -> i + " " + textOf(seats.get(i)))
+            .collect(Collectors.joining("\n", "Epoch " + network.currentEpoch() + "\n", "")));
+  }
+
+  private static String textOf(Seat seat) {
+    return "%s %s %s %s"
+        .formatted(seat.member().identity(), seat.member().region(), seat.peer(), seat.api());
+  }
+}

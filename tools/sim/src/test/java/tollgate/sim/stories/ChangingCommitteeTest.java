@@ -1,0 +1,173 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tollgate.sim.stories.EpochRig.SECOND;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.Committee;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Votes;
+import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.Handover;
+import tollgate.sim.stories.EpochRig.Machine;
+
+final class ChangingCommitteeTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("tollgate.epochSeeds", 4));
+  }
+
+  @Test
+  void validatorsJoinLeaveAndAreReplacedUntilNoFounderIsLeft() {
+    EpochRig rig = new EpochRig(1, 4);
+    List<List<Integer>> lineups =
+        List.of(
+            List.of(0, 1, 2, 3, 4),
+            List.of(1, 2, 3, 4),
+            List.of(5, 2, 3, 4),
+            List.of(4, 5, 6, 3),
+            List.of(4, 5, 6, 7));
+    for (List<Integer> keys : lineups) {
+      int epoch = rig.handovers.size() + 1;
+      rig.propose(3, rig.change(keys));
+      rig.await("the handover", () -> rig.handovers.size() == epoch);
+      rig.members().stream().filter(machine -> !machine.isUp()).forEach(Machine::join);
+      rig.awaitEpoch(epoch);
+      rig.world.runFor(SECOND);
+    }
+    rig.audit();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPowerCutEverywhereAtAnyMomentOfAChangeLosesNothing(long seed) {
+    EpochRig rig = new EpochRig(seed, 4);
+    CommitteeChange change = rig.change(List.of(4, 1, 2, 3));
+    rig.propose(1, change);
+    rig.world.runFor(rig.world.random().nextLong(SECOND / 2));
+    rig.machines.subList(0, 4).forEach(Machine::losePower);
+    rig.machines.subList(0, 4).forEach(Machine::start);
+    rig.await("it goes on", () -> rig.at(1).validator().isReady());
+    if (rig.at(1).epoch() == 0) {
+      rig.propose(1, change);
+    }
+    rig.awaitEpoch(1);
+    rig.at(4).join();
+    rig.audit();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twoChangesAtOnceEndTheEpochOnceWithOneDownAndOneCutOff(long seed) {
+    EpochRig rig = new EpochRig(seed, 7);
+    rig.at(0).losePower();
+    rig.propose(2, rig.change(List.of(0, 1, 2, 3, 4, 5)));
+    rig.propose(3, rig.change(List.of(6, 4, 3, 2, 1, 0)));
+    rig.world.runFor(rig.world.random().nextLong(SECOND / 2));
+    rig.cutOff.set(1);
+    rig.await("the handover", () -> rig.handovers.size() == 1);
+    rig.world.runFor(2 * SECOND);
+    rig.cutOff.clear();
+    rig.awaitEpoch(1);
+    rig.at(0).start();
+    rig.audit();
+  }
+
+  @Test
+  void anAbsentValidatorAndAWipedOneFollowTwoChanges() {
+    EpochRig rig = new EpochRig(2, 4);
+    rig.at(0).losePower();
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      rig.propose(1, rig.change(List.of(3, 2, 1, 0)));
+      rig.awaitEpoch(epoch);
+    }
+    rig.at(0).start();
+    rig.awaitEpoch(2);
+    rig.at(1).wipe(0);
+    rig.at(1).start();
+    rig.audit();
+  }
+
+  @Test
+  void aWipedDiskDoesNotWinBackItsVoteByChangingEpoch() {
+    EpochRig rig = new EpochRig(3, 4);
+    rig.propose(1, rig.change(List.of(3, 2, 1, 0)));
+    rig.awaitEpoch(1);
+    for (int key : List.of(0, 1)) {
+      rig.at(key).wipe(0);
+      rig.at(key).start();
+    }
+    rig.world.runFor(SECOND);
+    long height = rig.at(2).validator().executedHeight();
+    rig.world.runFor(30 * SECOND);
+    assertThat(rig.at(0).epoch()).isOne();
+    assertThat(rig.at(2).validator().executedHeight()).isEqualTo(height);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRecoveryLosesNoReceiptThoughOnlyOneSurvivorSawTheLast(long seed) {
+    int size = seed % 2 == 0 ? 4 : 7;
+    EpochRig rig = new EpochRig(seed, size);
+    int faults = rig.committee().faultsMax();
+    rig.world.runFor(rig.world.random().nextLong(10 * SECOND));
+    // All survivors but the first fall behind, and enough others for a quorum lose their disks.
+    rig.cutOff.set(1, faults + 1);
+    rig.world.runFor(rig.world.random().nextLong(4 * SECOND));
+    rig.members().forEach(Machine::losePower);
+    rig.machines.subList(faults + 1, size).forEach(machine -> machine.wipe(0));
+    rig.cutOff.clear();
+    int held = rig.saved.size();
+
+    Integer[] survivors = IntStream.rangeClosed(0, faults).boxed().toArray(Integer[]::new);
+    CommitteeChange recovery = rig.change(IntStream.range(0, size).boxed().toList(), survivors);
+    rig.machines.subList(1, size).forEach(machine -> machine.start(recovery));
+    rig.world.runFor(20 * SECOND);
+    assertThat(rig.handovers).as("while a survivor is unheard").isEmpty();
+    assertThat(rig.saved).hasSize(held);
+
+    rig.at(0).start(recovery);
+    rig.awaitEpoch(1);
+    assertThat(rig.handovers.getFirst().next().isRecovery()).isTrue();
+    rig.audit();
+  }
+
+  @Test
+  void onlyAQuorumOfThisEpochChangesTheCommitteeAndOnlyByALittle() {
+    EpochRig rig = new EpochRig(4, 4);
+    Committee founders = rig.committee();
+    CommitteeChange change = rig.change(List.of(0, 1, 2, 4));
+    var two = new CommitteeChange(change.next(), change.approvals().subList(0, 2));
+    var other = new CommitteeChange(rig.change(List.of(0, 1, 2, 5)).next(), change.approvals());
+    assertThatThrownBy(() -> two.check(founders)).hasMessageContaining("2 of the 3 approvals");
+    assertThatThrownBy(() -> two.approvedBy(FakeSignatures.signer(4), founders).check(founders))
+        .hasMessageContaining("not a member's");
+    assertThatThrownBy(() -> other.check(founders)).hasMessageContaining("another change");
+    assertThatThrownBy(() -> rig.change(List.of(0, 1, 4, 5)))
+        .hasMessageContaining("at most 1 of 4");
+    assertThatThrownBy(() -> rig.change(List.of(0, 1, 2, 3), 0))
+        .hasMessageContaining("2 surviving");
+
+    rig.propose(3, two);
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.handovers).isEmpty();
+    rig.propose(0, change);
+    rig.awaitEpoch(1);
+    assertThatThrownBy(() -> change.check(rig.committee())).hasMessageContaining("this is epoch 1");
+    Handover real = rig.handovers.getFirst();
+    var forged = new Handover(other.next(), real.cutHash(), real.last(), real.votes());
+    assertThatThrownBy(() -> forged.follow(founders)).hasMessageContaining("not certified");
+
+    Ballot above = Ballot.checkpoint(real.last().height() + 1, real.last().hash());
+    Votes retired =
+        Votes.single(above, 0, FakeSignatures.signer(0).vote(above.statement(founders.domain())));
+    assertThat(founders.verifies(retired)).isTrue();
+    assertThat(rig.committee().verifies(retired)).isFalse();
+  }
+}

@@ -1,0 +1,337 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.consensus.EpochDisk;
+import tollgate.crypto.Committee;
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.PublicKey;
+import tollgate.host.Host;
+import tollgate.host.Network;
+import tollgate.host.fake.FakeLinks;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.host.fake.World;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Genesis;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
+import tollgate.sim.world.Cluster;
+import tollgate.validator.Validator;
+import tollgate.validator.door.Admission;
+
+/**
+ * A network whose committee changes, with users who pay all the time. Machine {@code i} has key
+ * {@code i}, and moves between epochs as a node does. One height with two results fails the test.
+ */
+final class EpochRig {
+  static final long SECOND = Cluster.SECOND;
+  private static final int MACHINES = 10;
+  private static final int USERS = 100;
+  private static final Genesis GENESIS = Rig.genesisOf(2 * USERS);
+  private static final Committee EVERYONE = committeeOf(MACHINES);
+
+  final World world;
+  final List<Machine> machines = new ArrayList<>();
+  final List<Handover> handovers = new ArrayList<>();
+  final Map<Hash, CertifiedReceipt> saved = new LinkedHashMap<>();
+
+  /** Machines whose frames, and questions about handovers, are lost. */
+  final BitSet cutOff = new BitSet();
+
+  private final List<Committee> committees = new ArrayList<>();
+  private final FakeLinks links;
+  private final Deployments deployments = new Deployments();
+  private final Map<Long, Checkpoint> certified = new HashMap<>();
+  private int sent;
+  private boolean isPaying = true;
+
+  EpochRig(long seed, int size) {
+    world = new World(seed);
+    links = new FakeLinks(world, MACHINES);
+    links.setWeather(
+        (from, to, _) ->
+            cutOff.get(from) || cutOff.get(to)
+                ? FakeLinks.Weather.LOST
+                : world.random().nextLong(500, 20_000));
+    committees.add(committeeOf(size));
+    IntStream.range(0, MACHINES).forEach(key -> machines.add(new Machine(key)));
+    machines.subList(0, size).forEach(Machine::join);
+    awaitEpoch(0);
+    pay();
+    world.runFor(2 * SECOND);
+  }
+
+  Committee committee() {
+    return committees.getLast();
+  }
+
+  Machine at(int key) {
+    return machines.get(key);
+  }
+
+  /** A change to these keys, approved by a quorum. */
+  CommitteeChange change(List<Integer> keys, Integer... survivors) {
+    var seats =
+        keys.stream().map(key -> new Lineup.Seat(EVERYONE.members().get(key), "", "")).toList();
+    var whole = Arrays.stream(survivors).map(EpochRig::identity).toList();
+    var change = new CommitteeChange(new Lineup(committees.size(), seats, whole), List.of());
+    for (int seat = 0; seat < committee().quorum(); seat++) {
+      change = change.approvedBy(FakeSignatures.signer(keyOf(committee(), seat)), committee());
+    }
+    change.check(committee());
+    return change;
+  }
+
+  void propose(int key, CommitteeChange change) {
+    at(key).validator().succession().propose(change);
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, Cluster.PATIENCE_MICROS)).as(what).isTrue();
+  }
+
+  /** Waits until that epoch has begun, and each member that is up is ready in it. */
+  void awaitEpoch(int epoch) {
+    await("epoch " + epoch + " begins", () -> handovers.size() == epoch);
+    for (Machine machine : members()) {
+      await(
+          "machine " + machine.key + " is ready in epoch " + epoch,
+          () -> !machine.isUp() || (machine.epoch == epoch && machine.validator().isReady()));
+    }
+  }
+
+  List<Machine> members() {
+    return machines.stream().filter(it -> it.sitsIn(committee())).toList();
+  }
+
+  /** Every payment ran, once, and every member that is up still proves each receipt. */
+  void audit() {
+    world.runFor(SECOND);
+    isPaying = false;
+    await("every payment has its receipt", () -> saved.size() == sent);
+    awaitEpoch(handovers.size());
+    world.runFor(SECOND);
+    Checkpoint last = certified.get(certified.keySet().stream().max(Long::compare).orElseThrow());
+    assertThat(last.receiptCount()).isEqualTo(sent);
+    for (Machine machine : members().stream().filter(Machine::isUp).toList()) {
+      List<CertifiedReceipt> shown = new ArrayList<>();
+      for (CertifiedReceipt held : saved.values()) {
+        assertThat(held.isValid(committee())).isTrue();
+        assertThat(held.receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+        int before = shown.size();
+        machine.validator().receipts().await(held.receipt().id(), shown::add);
+        await("machine " + machine.key + " shows an old receipt", () -> shown.size() > before);
+        keep(shown.getLast());
+      }
+    }
+  }
+
+  private void pay() {
+    if (isPaying) {
+      int user = sent++ % USERS;
+      Window window = Window.starting(world.nowMicros() / 1000, 300_000);
+      send(deployments.pay(user, Deployments.address((user + 1) % USERS), 5, window));
+      world.after(50_000, this::pay);
+    }
+  }
+
+  /** As a client does: the same bytes to one validator after another, until there is a receipt. */
+  private void send(Deployment payment) {
+    if (saved.containsKey(payment.id())) {
+      return;
+    }
+    world.after(SECOND, () -> send(payment));
+    List<Machine> doors = members();
+    Machine door = doors.get(world.random().nextInt(doors.size()));
+    if (door.isUp()) {
+      Validator validator = door.validator();
+      door.loop.after(
+          0,
+          () ->
+              validator.submit(
+                  0,
+                  payment.toBytes(),
+                  admission -> {
+                    if (admission instanceof Admission.Admitted) {
+                      validator.receipts().await(payment.id(), this::keep);
+                    }
+                  }));
+    }
+  }
+
+  private void keep(CertifiedReceipt proof) {
+    machines.forEach(Machine::publish);
+    assertThat(proof.isValid(committee())).isTrue();
+    assertThat(saved.computeIfAbsent(proof.receipt().id(), _ -> proof).receipt())
+        .isEqualTo(proof.receipt());
+  }
+
+  private static Committee committeeOf(int size) {
+    return FakeSignatures.committee(Cluster.DOMAIN, size, List.of("here"));
+  }
+
+  private static PublicKey identity(int key) {
+    return EVERYONE.members().get(key).identity();
+  }
+
+  private static int keyOf(Committee committee, int seat) {
+    return EVERYONE.indexOf(committee.members().get(seat).identity()).orElseThrow();
+  }
+
+  final class Machine {
+    private final int key;
+    private MemoryDisk disk = new MemoryDisk();
+    private FakeLoop loop = new FakeLoop(world);
+    private @Nullable Validator validator;
+    private int epoch;
+    private boolean isRecovering;
+
+    private Machine(int key) {
+      this.key = key;
+      loop.kill();
+    }
+
+    Validator validator() {
+      return Objects.requireNonNull(validator);
+    }
+
+    boolean isUp() {
+      return loop.isAlive();
+    }
+
+    int epoch() {
+      return epoch;
+    }
+
+    /** Formats a new key's disk, and starts it in the present epoch. */
+    void join() {
+      epoch = handovers.size();
+      Validator.format(EpochDisk.of(disk, committee()));
+      start();
+    }
+
+    void losePower() {
+      loop.kill();
+      disk.losePower(world.random());
+    }
+
+    /** With an empty disk and the network file of an epoch, it stays down. */
+    void wipe(int fileEpoch) {
+      loop.kill();
+      disk = new MemoryDisk();
+      epoch = fileEpoch;
+    }
+
+    void start() {
+      start(null);
+    }
+
+    void start(@Nullable CommitteeChange recovery) {
+      loop.kill();
+      loop = new FakeLoop(world);
+      isRecovering = recovery != null;
+      Committee ours = committees.get(epoch);
+      Host host = new Host(loop, networkOf(ours), disk, world.random().split());
+      Validator started =
+          new Validator(host, ours, FakeSignatures.signer(key), GENESIS, Rig.SETTINGS);
+      validator = started;
+      started.subscribe(
+          cut -> {
+            Checkpoint shown = cut.record().checkpoint();
+            assertThat(certified.computeIfAbsent(shown.height(), _ -> shown)).isEqualTo(shown);
+          });
+      byte tag = linkTag();
+      links.attach(
+          key,
+          loop,
+          (from, frame) -> {
+            if (frame[0] == tag) {
+              started.onFrame(
+                  ours.indexOf(identity(from)).orElseThrow(),
+                  Arrays.copyOfRange(frame, 1, frame.length));
+            }
+          });
+      if (recovery != null) {
+        started.succession().recover(recovery);
+      }
+      started.start();
+      loop.after(0, this::watch);
+    }
+
+    private boolean sitsIn(Committee committee) {
+      return committee.indexOf(identity(key)).isPresent();
+    }
+
+    /** Links join only those of one epoch, and in a recovery only those started for it. */
+    private byte linkTag() {
+      return (byte) (2 * epoch + (isRecovering ? 1 : 0));
+    }
+
+    private Network networkOf(Committee ours) {
+      Network wire = links.networkOf(key);
+      int[] keys = IntStream.range(0, ours.size()).map(seat -> keyOf(ours, seat)).toArray();
+      return new Network() {
+        @Override
+        public void send(int peer, byte[] frame) {
+          byte[] tagged = new byte[frame.length + 1];
+          tagged[0] = linkTag();
+          System.arraycopy(frame, 0, tagged, 1, frame.length);
+          wire.send(keys[peer], tagged);
+        }
+
+        @Override
+        public boolean isLinked(int peer) {
+          return wire.isLinked(keys[peer]) && at(keys[peer]).linkTag() == linkTag();
+        }
+      };
+    }
+
+    private void publish() {
+      if (isUp()) {
+        validator()
+            .succession()
+            .handover()
+            .ifPresent(
+                handover -> {
+                  if (epoch == handovers.size()) {
+                    committees.add(handover.follow(committee()));
+                    handovers.add(handover);
+                  }
+                  assertThat(handover.last()).isEqualTo(handovers.get(epoch).last());
+                });
+      }
+    }
+
+    private void watch() {
+      loop.after(100_000, this::watch);
+      publish();
+      var succession = validator().succession();
+      if (epoch < handovers.size() && !cutOff.get(key) && world.random().nextInt(20) == 0) {
+        succession.onHandover(handovers.get(epoch));
+      }
+      if (succession.mayMoveOn() && sitsIn(committee())) {
+        succession.prepareFor(committee());
+        epoch = handovers.size();
+        start();
+      }
+    }
+  }
+}
