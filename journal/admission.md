@@ -106,6 +106,9 @@ With more to spare it does end: at `698f81e`, from 400 a second to 2,400 for 10 
 
 ## What remains
 
+- **The whole mix on validators whose cuts take over 15 ms is throttled.** On a busy machine all were served, but the p99 was 12.9 s for long payouts and 8.9 s for company spends, from the payroll's burst on.
+  New programs and payouts alone take four fifths of the usual spare room, and by arithmetic the backend passes its share once waits near 1 s. A larger usual rate (190,000) or more weight for runs (1.5 or 2) should
+  mend it, but each let a bloated flood from one key take the model's freight past 1.2 times its wait. That flood overshoots whenever the room reopens, and the test passes narrowly as it is. A longer pause for bad ranks did not help.
 - Paid, ordinary floods from many funded keys are load. Each dust key gets one deployment on the weight of 1/64.
 - The API still keeps a connection's credit. It decides only whose socket is read during a flood, where no payer is known yet, and without it an honest client's one wasted request waits behind the flood's.
 - A lying lane's valid waste is bounded only by its turn in a cut, since a rule with no fixed rate gives no proof that a door broke it.
