@@ -179,10 +179,7 @@ public final class Door {
             .collect(Collectors.toSet());
     loop.work(
         Loop.Worker.DOOR,
-        () ->
-            batch.stream()
-                .map(each -> each.withProofs(verdicts, active.contains(each.submission().payer())))
-                .toList(),
+        () -> Inspection.withProofs(batch, verdicts, active::contains),
         results -> {
           long admittedCost = 0;
           for (Inspection result : results) {

@@ -1,7 +1,9 @@
 package tollgate.validator.door;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.merge.Merge;
@@ -52,27 +54,46 @@ sealed interface Inspection {
    * The second check, on the door's worker. A payer that lacks the fuel is turned away, unless it
    * {@code hasRunLately}. Then others have just emptied it, and it is owed a certified refusal.
    */
-  default Inspection withProofs(Verdicts verdicts, boolean hasRunLately) {
-    if (!(this instanceof Fresh(Submission submission, long balance, var known, Rules rules))) {
-      return this;
-    }
-    if (balance == 0 && !hasRunLately) {
+  static List<Inspection> withProofs(
+      List<Inspection> batch, Verdicts verdicts, Predicate<Hash> hasRunLately) {
+    List<Inspection> screened =
+        batch.stream()
+            .map(each -> each instanceof Fresh fresh ? screen(fresh, hasRunLately) : each)
+            .toList();
+    List<byte[]> encoded =
+        screened.stream()
+            .filter(each -> each instanceof Fresh)
+            .map(each -> each.submission().bytes().array())
+            .toList();
+    Iterator<Verdict<Entry>> checked = verdicts.checkAll(encoded).iterator();
+    return screened.stream()
+        .map(
+            each -> each instanceof Fresh fresh ? judge(fresh, checked.next(), hasRunLately) : each)
+        .toList();
+  }
+
+  /** Answers what needs no signature checked. */
+  private static Inspection screen(Fresh fresh, Predicate<Hash> hasRunLately) {
+    Submission submission = fresh.submission();
+    if (fresh.balance() == 0 && !hasRunLately.test(submission.payer())) {
       return shortOfFunds(submission, 0);
     }
-    if (known.isEmpty() && submission.deployment().programBytes().isEmpty()) {
+    if (fresh.known().isEmpty() && submission.deployment().programBytes().isEmpty()) {
       return new Answered(submission, new Admission.NotAdmitted(PROGRAM_NEEDED));
     }
-    Verdict<Pending> verdict =
-        verdicts
-            .check(submission.bytes().array())
-            .then(entry -> price(submission, entry, known, rules));
-    return switch (verdict) {
+    return fresh;
+  }
+
+  private static Inspection judge(
+      Fresh fresh, Verdict<Entry> checked, Predicate<Hash> hasRunLately) {
+    Submission submission = fresh.submission();
+    return switch (checked.then(entry -> price(submission, entry, fresh.known(), fresh.rules()))) {
       case Verdict.Rejected<Pending>(var reason) ->
           new Answered(submission, new Admission.Rejected(reason));
       case Verdict.Valid<Pending>(Pending pending) ->
-          pending.fuel > balance && !hasRunLately
-              ? shortOfFunds(submission, balance)
-              : new Passed(submission, balance, pending);
+          pending.fuel > fresh.balance() && !hasRunLately.test(submission.payer())
+              ? shortOfFunds(submission, fresh.balance())
+              : new Passed(submission, fresh.balance(), pending);
     };
   }
 
