@@ -17,6 +17,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Attacking rules 4](attacks.md)
 - [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
 - [Is execution the limit?](execution-speed.md)
+- [What one deployment must cost, and what it does](roofline.md)
 
 ## The ledger
 
@@ -36,7 +37,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Strain: keeping trouble from making more work](strain.md)
 - [Three hundred validators](scale.md)
 - [Short receipts](short-receipts.md)
-- [Who verifies a signature](signatures.md)
+- [Verifying signatures](signatures.md)
 
 ## A validator
 

@@ -1,9 +1,57 @@
-# Who verifies a signature
+# Verifying signatures
+
+**The problem.** At 300 validators a block holds 1.06 deployments, so each deployment cost everyone two Ed25519 checks of over 30 µs, and
+endorsements, the first answer, never ran above 32 validators. Crossing their threshold also stalled one cut for 200 ms.
+
+## One signature in each vector lane
+
+`VectorVerifier` verifies eight signatures at once with AVX-512, and four with AVX2. Each lane computes the same equation as AWS-LC, alone, so
+the rule did not change, no byte on the wire did, and nothing depends on who is silent. Blocks, their deployments and the door all use it.
+
+| µs a signature, best round, on a shared AMD EPYC | Vectors | AWS-LC | |
+|---|---|---|---|
+| AVX-512 | 13 to 14 | 30 to 33 | 0.43× |
+| The same, while the machine was busier | 19 | 38 | 0.50× |
+| AVX2 (`-XX:UseAVX=2`), at that time | 32 | 40 | 0.79× |
+
+Inside validators at 3,000 a second, side by side in one network of five on that busy machine, the checking thread took 32 to 39 µs a deployment
+with vectors and 60 without. That includes decoding and hashing. No Intel or ARM processor was tried.
+
+**Why doubles.** The Vector API has no 52-bit multiplier and no high half of a product. A fused multiply-add gives both halves: one rounds the
+product away, and a second recovers what was lost. Six limbs then do, against ten of 25.5 bits, and the whole product is one short loop. An untuned
+prototype had reached 0.79× and 2.1×. The product is three quarters of the time. A routine for squares would save about a tenth, and was not built.
+
+**One verdict.** IEEE 754 fixes every step, and `FieldVectorTest` compares products at the largest allowed limbs with `BigInteger`. `SignaturesTest` compares
+with AWS-LC on our edge cases in every lane, and on spoilt signatures. The 914 public edge cases of C2SP's CCTV were run once, with four lanes and eight:
+86 are valid by our rule, and no verdict differed.
+
+| Not chosen, and not built | Why |
+|---|---|
+| Trusting a cut or a hop for a block's own signature | A lying leader could forge a block in any lane, to skip its sequence numbers or get it held back. To keep an honest verifier in every quorum two thirds must verify, which saves less than vectors do |
+| Endorsements summed by relays | 0.34× at best and 0.45× with a tenth silent, for deployments only. It adds a pairing to each cut, and liars enough to fork could spend any purse |
+| Batches under the cofactored rule | The prototype's 0.41× is no better, and blocks are checked before their rules are known |
+| Tables for the committee's keys | By count of products they would halve a block's check, which is 0.005 core at the peak |
+
+### What went wrong
+
+- **`--add-modules jdk.incubator.vector` costs the trained cache its linked classes** (see [warm-up](warm-up.md)). So `VectorWarmUp` loads the module after
+  the start, through a JDK-internal call, and falls back to AWS-LC if that fails. Training must leave it out, or no cache is written.
+- **Uncompiled, a signature takes 45 ms.** So vectors are used only once they have beaten AWS-LC in a race, which also settles it for each processor.
+- **The race was lost twice, silently.** First it ran too few times for the outer code to be compiled. Then, with pauses between trials and after the
+  compiler's priority had fallen, it was won on spare cores and, going by the times, not on one pinned core (`883b66e`). Only the checking thread's
+  time showed it. Now it runs without a pause while the validator loads, and the log says who won. On a core of its own that took 2.7 s of CPU.
+
+### What small committees gave up
+
+On 12 pinned validators at 3,000 a second, the checking thread took 31 to 33 µs with endorsements, and 47 to 52 with neither them nor vectors.
+A small committee without AVX-512 is slower at high rates than it was. In return no one's word counts, and 400 lines are gone. `2b099d1` still has them.
+
+# The first answer: endorsements
 
 **The problem.** Ed25519 was the largest single cost of a deployment. By `perf`, on four validators at 9,000 a second, it took
 about 45 of the 170 µs that each validator spent. Everyone verified everything.
 
-## Verifying faster: no gain
+## Verifying faster with libraries: no gain
 
 Microseconds for one operation, the best of eight rounds of 4,000 over 500 keys, on one core:
 
@@ -15,7 +63,7 @@ Microseconds for one operation, the best of eight rounds of 4,000 over 500 keys,
 
 Two more were ruled out without building them. **Batch verification** needs the cofactored equation, and the pinned rule is the
 cofactorless one: a batch can accept what a single check refuses, so validators could disagree. **Tables for busy keys** are in
-neither library, and we do not write curve arithmetic of our own.
+neither library, and we did not then write curve arithmetic of our own.
 
 ## Fewer verifiers
 
@@ -27,7 +75,7 @@ neither library, and we do not write curve arithmetic of our own.
 | Endorsements added up by relays | just over 1/3 | The only kind that suits 300. It needs BLS sums for each block or cut, and BLS is already the loop's largest cost. Not built |
 
 An endorsement says "I verified every signature in this payload". With more of those than there can be liars, one is honest, and
-a validator skips the signatures and checks the rest. [The manual](../docs/validator.md#who-verifies-signatures) has the rule.
+a validator skips the signatures and checks the rest.
 
 - **It is first hand only.** What was taken on trust is neither endorsed nor remembered as verified.
 - **The owner endorses like anyone else.** Its signature on the block could have counted, but then safety would rest on

@@ -27,7 +27,7 @@ final class PointVector {
     }
 
     Addend negated() {
-      return new Addend(difference, sum, twoZ, ZERO.minus(twoDt));
+      return new Addend(/* sum= */ difference, /* difference= */ sum, twoZ, ZERO.minus(twoDt));
     }
 
     void storeLane(int lane, double[] row, int offset) {

@@ -63,8 +63,12 @@ public final class Signatures {
         Invariant.check(samples.get(i).isValid() == valid.get(i), "both verifiers agree");
         libraryNanos = Math.clamp(System.nanoTime() - start, 1, libraryNanos);
       }
-      long breakEven = vectorNanos / libraryNanos + 1;
-      vectorsFrom = breakEven <= samples.size() ? (int) breakEven : Integer.MAX_VALUE;
+      vectorsFrom = isWon() ? (int) (vectorNanos / libraryNanos) + 1 : Integer.MAX_VALUE;
+    }
+
+    /** Whether the vectors have been the quicker, which they are not until they are compiled. */
+    public boolean isWon() {
+      return vectorNanos / libraryNanos < samples.size();
     }
 
     @Override

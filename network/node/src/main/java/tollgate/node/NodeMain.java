@@ -46,6 +46,7 @@ public final class NodeMain {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "shutdown"));
     HeapTrim.start();
+    VectorWarmUp.start();
     // Loading and catching up are over sooner with optimised code, and no client waits on them.
     CountDownLatch hasServed = new CountDownLatch(1);
     Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(hasServed));
@@ -67,7 +68,6 @@ public final class NodeMain {
     try {
       hasServed.await();
       CompilerPriority.lower();
-      VectorWarmUp.run();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

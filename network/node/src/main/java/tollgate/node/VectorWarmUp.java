@@ -1,6 +1,8 @@
 package tollgate.node;
 
 import java.lang.System.Logger.Level;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import tollgate.crypto.Signatures;
 
@@ -11,36 +13,51 @@ final class VectorWarmUp {
   /** Training sets it, since its cache cannot hold the classes of a module that came late. */
   private static final String OFF_PROPERTY = "tollgate.noVectors";
 
-  /** Pauses grow, since on a full core the compiler may take a minute to get its turn. */
-  private static final Duration PAUSE_STEP = Duration.ofMillis(20);
+  /** The CPU time that we spend at most on a processor that has no use for the vectors. */
+  private static final Duration TRYING_MAX = Duration.ofSeconds(8);
 
-  private static final int TRIALS = 100;
+  /** The vectors go on getting quicker, and so worth using for fewer signatures. */
+  private static final int LATER_TRIALS = 20;
 
-  /** What we spend at most on a processor that has no use for the vectors. */
-  private static final Duration TRYING_MAX = Duration.ofSeconds(5);
+  private static final Duration LATER_PAUSE = Duration.ofSeconds(5);
 
   private VectorWarmUp() {}
 
-  /** Returns after about 100 s, nearly all of it asleep. */
-  static void run() throws InterruptedException {
-    if (Boolean.getBoolean(OFF_PROPERTY)) {
-      return;
+  /** Call it as the validator starts to load, while the compiler still has its full priority. */
+  static void start() {
+    if (!Boolean.getBoolean(OFF_PROPERTY)) {
+      Thread.ofPlatform().name("vector-warm-up").daemon().start(VectorWarmUp::run);
     }
+  }
+
+  private static void run() {
     try {
       loadModule();
+      race(new Signatures.Trial());
     } catch (ReflectiveOperationException e) {
       LOG.log(Level.WARNING, "signatures are verified one by one, without the Vector API: " + e);
-      return;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
-    Signatures.Trial trial = new Signatures.Trial();
-    long triedNanos = 0;
-    for (int i = 0; i < TRIALS && triedNanos < TRYING_MAX.toNanos(); i++) {
-      Thread.sleep(PAUSE_STEP.multipliedBy(i));
-      long start = System.nanoTime();
+  }
+
+  /** It does not pause until it has won, since a busy compiler drops code that has gone quiet. */
+  private static void race(Signatures.Trial trial) throws InterruptedException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    do {
       trial.run();
-      triedNanos += System.nanoTime() - start;
+    } while (!trial.isWon() && threads.getCurrentThreadCpuTime() < TRYING_MAX.toNanos());
+    LOG.log(
+        Level.INFO,
+        "%s after %d ms of warming up: %s"
+            .formatted(
+                trial.isWon() ? "vectors are in use" : "vectors are not in use",
+                threads.getCurrentThreadCpuTime() / 1_000_000,
+                trial));
+    for (int i = 0; i < LATER_TRIALS && trial.isWon(); i++) {
+      Thread.sleep(LATER_PAUSE);
+      trial.run();
     }
-    LOG.log(Level.INFO, trial.toString());
   }
 
   /** With {@code --add-modules}, an incubating module would cost the trained cache its linking. */
