@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.machine.Progress.Phase;
@@ -50,8 +52,10 @@ class CarryTest {
     assertThat(world.progressOf(sleeper)).filteredOn(each -> each.reductions() > 0).hasSize(1);
   }
 
-  @Test
-  void aBidderCannotHoldAnAuctionsStateHostageWithJunk() {
+  /** With very many junk calls, the vandal's slice ends before its bid has been served. */
+  @ParameterizedTest
+  @CsvSource({"40, 11", "160, 11", "200, 10"})
+  void aBidderCannotHoldAnAuctionsStateHostageWithJunk(int junkCalls, String best) {
     World world = new World();
     world.deploy(
         "seller",
@@ -79,13 +83,13 @@ class CarryTest {
               %s
             }
             """
-                .formatted("| junk!(5000)".repeat(40)));
+                .formatted("| junk!(%d)".formatted(200_000 / junkCalls).repeat(junkCalls)));
     Hash honest = world.deploy("honest", "import bid\nnew ack in { bid!(10, *ack) }");
     world.cut();
 
     assertThat(world.progressOf(vandal).getLast().phase()).isEqualTo(Phase.RUNNING);
     assertThat(world.progressOf(honest).getLast().phase()).isEqualTo(Phase.DONE);
-    assertThat(world.outputOf(honest)).containsExactly("11");
+    assertThat(world.outputOf(honest)).containsExactly(best);
     assertThat(world.settle()).isGreaterThan(10);
   }
 
@@ -167,7 +171,7 @@ class CarryTest {
     world.settle();
     world.cutAt(901);
     assertThat(world.outputOf(honest)).containsExactly("901");
-    assertThat(world.machine.census().messages()).isBetween(1L, 1000L);
+    assertThat(world.machine.census().messages()).isEqualTo(Budget.DEFAULT.timersMax() - 1);
   }
 
   @Test

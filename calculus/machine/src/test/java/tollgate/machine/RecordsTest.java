@@ -56,7 +56,7 @@ class RecordsTest {
     world.deploy("last", BID, new Data.Int(2));
     Outcome oneBid = world.cut();
     assertThat(oneBid.changes()).hasSizeLessThan(100);
-    assertThat(writtenBytes(oneBid)).isLessThan(32_000);
+    assertThat(writtenBytes(oneBid)).isLessThan(28_000);
     assertThat(world.machine.holdings(World.address("last.wallet"), 10))
         .extracting(Holding::amount, Holding::kind, Holding::line)
         .containsExactly(tuple(2L, Holding.Kind.MESSAGE, 4));

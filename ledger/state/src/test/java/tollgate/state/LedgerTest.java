@@ -299,9 +299,17 @@ class LedgerTest {
       exchange.nowMs += random.nextInt(40) == 0 ? 40_000 : random.nextInt(100);
       exchange.cutOf(lanes);
     }
+    assertReceiptsReplayToTheBalances();
     exchange.runOut();
-    sent.add(exchange.bid(1, "0", auctions.getFirst(), 5));
-    exchange.cut(sent.getLast());
+    assertReceiptsReplayToTheBalances();
+    // The first auction is sent only if it is drawn as a repeat.
+    assertThat(sent.subList(1, sent.size()))
+        .extracting(exchange::fate)
+        .contains("EXECUTED", "short-of-funds", "import-retired")
+        .doesNotContain("unanswered");
+  }
+
+  private void assertReceiptsReplayToTheBalances() {
     Map<Hash, Long> change = new HashMap<>();
     for (Receipt receipt : exchange.receipts) {
       receipt.movements().debits().forEach(it -> change.merge(it.purse(), -it.tokens(), Long::sum));
@@ -311,9 +319,6 @@ class LedgerTest {
     change.forEach(
         (purse, tokens) ->
             assertThat(exchange.ledger.balance(purse)).isEqualTo(genesis.balance(purse) + tokens));
-    assertThat(sent)
-        .extracting(exchange::fate)
-        .contains("EXECUTED", "short-of-funds", "import-retired");
   }
 
   /**

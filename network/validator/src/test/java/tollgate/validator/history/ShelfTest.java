@@ -187,6 +187,7 @@ class ShelfTest {
       assertThat(lookups.span().low()).isPositive();
       return;
     }
+    assertThat(found.isEmpty()).isEqualTo(lookups.checkpoint(receipt.height()).isEmpty());
     if (found.isEmpty()) {
       assertThat(lookups.covers(new Window(receipt.timeMs() - 1, receipt.timeMs()))).isFalse();
     }
