@@ -15,7 +15,9 @@ the rule did not change, no byte on the wire did, and nothing depends on who is 
 | AVX2 (`-XX:UseAVX=2`), at that time | 32 | 40 | 0.79× |
 
 Inside validators at 3,000 a second, side by side in one network of five on that busy machine, the checking thread took 32 to 39 µs a deployment
-with vectors and 60 without. That includes decoding and hashing. No Intel or ARM processor was tried.
+with vectors and 60 without. That includes decoding and hashing. Four validators pinned to one core each gained less, in one run of each: 47 and 52
+against 65 and 59 at 1,500 a second after 70 s, and nothing clear (47 and 50 against 42 and 58) on full cores 15 to 35 s after a cold start. Their blocks
+come one at a time, so lanes are often empty. The gain at 300 validators, where blocks come in bundles, was not measured. No Intel or ARM processor was tried.
 
 **Why doubles.** The Vector API has no 52-bit multiplier and no high half of a product. A fused multiply-add gives both halves: one rounds the
 product away, and a second recovers what was lost. Six limbs then do, against ten of 25.5 bits, and the whole product is one short loop. An untuned
@@ -44,7 +46,7 @@ with AWS-LC on our edge cases in every lane, and on spoilt signatures. The 914 p
 ### What small committees gave up
 
 On 12 pinned validators at 3,000 a second, the checking thread took 31 to 33 µs with endorsements, and 47 to 52 with neither them nor vectors.
-A small committee without AVX-512 is slower at high rates than it was. In return no one's word counts, and 400 lines are gone. `2b099d1` still has them.
+It was not run again with vectors working. By the figures above they should about make up the difference, and without AVX-512 they will not. In return no one's word counts, and 400 lines are gone. `2b099d1` still has them.
 
 # The first answer: endorsements
 
