@@ -389,4 +389,4 @@ history, and such pages were withheld as perhaps incomplete. One that reaches it
 | The API's thread | Routes reach the validator only through its loop, and answers return in order. The status is a copy that turns `stale` after 2 s without renewal. Metrics are read unsynchronized, as documented |
 | The mark beside the key | It is written only for votes that are synced, and is not synced itself, so a power cut can only make it prove less |
 
-These were read against the manuals as the reader knew them, with no copy at hand.
+The sources were the manual page of `fdatasync`, the kernel's headers, and other implementations of Bech32m. Netty's source was not read again.
