@@ -366,6 +366,8 @@ It gained six checks: `runs-are-linked`, `values-are-as-sent`, `deposits-come-ba
 | `190b4a8` | 4 of 0.3.0, upgraded in turn among wipes, an old disk and a blackout; all killed as the rules switched; 200 a second | 87 to 127 | 66,283 | Clean |
 | `190b4a8` | 7 validators, 10 million purses, 300 a second and 15% of the mix; ten rounds on disks | 46 to 123 | 299,882 | **Six runs shown in part** |
 | `7e84032` | 13 validators, 1 million purses, 150 a second and 5% of the mix; eleven rounds | 65 to 116 | 76,073 | Three more such runs, and **a silence of 5.2 s** |
+| `eb83388` | 8 validators, 2 million purses, 200 a second and 10% of the mix; every round, and past the limit | 42 to 106 | 230,055 | **A silence of 11 s**, with a p99 of 6.8 s |
+| `980fe65` | The same network and seed; five rounds of `corrupt`, among three others | 32 to 49 | 52,070 | Clean |
 
 **A halt with four whole states alive.** Bits were flipped on a disk, and its validator came back and said that it was ready, since a start no longer reads the state. Then two others of seven were wiped, and then the first
 met its damage. That is one too many out, and should cost only time. But a stalled network pins no live snapshot, and a snapshot on disks was fetched only if more peers offered it than can lie. Earlier rounds
@@ -373,7 +375,7 @@ had left the four with four different heights, none on more than two, so no one 
 is certified, so the rule of many offers had only ever saved time. Going through the heights from the top was considered, and dropped since liars could choose that order.
 
 **Ready, with damage yet to be met.** That was the halt's first cause. A start now reads the state once in the background. My first version rested nine-tenths of the time, and under this load took 17 s to reach a flipped bit, one second
-before four others were killed. The network stalled for 5.2 s, and recovered by itself. It now does not rest for the first 3 s. Holding `ready` back until the end would close the hole, and was not built: by arithmetic a cold 3 GB takes many minutes, at each step of a rolling restart.
+before four others were killed. The network stalled for 5.2 s, and in the next run for 11 s, and recovered by itself. No silence here was put down to the load alone. The scrub now does not rest for the first 3 s (`f35bf8e`). Holding `ready` back until the end would close the hole, and was not built: by arithmetic a cold 3 GB takes many minutes, at each step of a rolling restart.
 So a large state keeps this limit, and [the promises](../docs/promises.md#the-fault-limit) say so.
 
 **A run shown in part.** A validator that was still fetching old receipts left `wholeRun` out of its JSON, although it held every receipt of the run, so a reader saw only the last cut's events and no debit. The page that it needed reached the bottom of its
