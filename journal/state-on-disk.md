@@ -66,7 +66,7 @@ One bug was found by reading, before it ran. A walk that stops and resumes kept 
 Opening reads one root, and then only the pages that hold ids and programs: each link also records which kinds of record lie below it. That made the replay the whole cost, so a restart point is saved every 10 s.
 The code that abandoned a slow load for a newer snapshot went.
 
-Nothing is verified up front any more, so damage shows late. Reading 3 GB at each start would have broken the target of 20 s.
+Nothing is verified up front any more, since reading 3 GB at each start would have broken the target of 20 s. That let damage show late, which [the witness](fault-tests.md) turned into a halt. The state is now read in the background after a start.
 
 ## Fetching only what changed
 
@@ -81,3 +81,25 @@ The unit is a page, so on uniform traffic a few minutes' absence still costs a l
 
 Twenty million balances in random order would read and write a page each. They are dealt into 1,024 groups by their keys, with full batches parked in the log, and each group is then inserted while it is in memory.
 Four validators with 20 million purses were ready 26 s after starting, on the shared machine.
+
+## At full size, on real machines
+
+Sixteen validators with 20 million purses and a million open auctions and escrows found three faults that no small test had.
+
+- **A snapshot doubled the cache** (`190b4a8`). Under load each slice of a save waited behind cuts, so a save took a minute, and its view held every node that the cache had let go. The heap reached 610 MB.
+  Slices now make up for their wait, and a replaced node lets go of its saved children.
+- **Every branch on a changed path dirtied a card** for the collector to scan (`e34d523`). Its gain was not measured alone.
+- **The log was never cleaned** (`3a686a8`). The top of the writer's tree is only ever a copy of what a snapshot saves, and its oldest place began as "new", so the cleaner never looked below it. The tests had saved the writer's own nodes.
+  The log reached 19 GB. Under the cap of 1.5 GiB that network could not hold 833 a second, and I first blamed the disks. With the fix it takes 6 GB, history included, and holds the rate.
+
+At `dcb71bc`, on one core each, with half of the bids on old auctions. One run, in ms:
+
+| | p50 | p99 |
+|---|---|---|
+| 200 a second, from cold | 497 | 1,072 |
+| 400 a second | 548 | 1,056 |
+| 833 a second for 465 s, page cache free | 685 | 1,492 |
+| Then capped at 1.5 GiB, the first minute | 845 | 1,553 |
+| and the second | 876 | 1,901 |
+
+A validator took about 0.57 of a core, and held 601 to 737 MiB; one held 930. The fill, at 1,500 a second, had left 1,374 openings unserved, and the 120 bids on those in these spans went unanswered.
