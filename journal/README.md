@@ -13,6 +13,8 @@ One entry for each key decision: the problem, the options with their numbers, wh
 
 - [The machine's state: terms, ropes and shared records](machine-state.md)
 - [Scheduling: tokens pay for steps, and a second meter shares out time](machine-scheduling.md)
+- [Bounded cuts: a meter that counts everything, and three buckets](bounded-cuts.md)
+- [The machine on disk: one B+ tree for each deployment](machine-on-disk.md)
 - [Keeping money from going astray](money.md)
 - [Attacking rules 4](attacks.md)
 - [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
@@ -32,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Consensus: pipelined Simplex with long terms](consensus.md)
 - [The wait: what is left above the wire](the-wait.md)
 - [Liars, clocks and forks](liars-clocks-forks.md)
+- [Changing the committee, and the way back from disaster](changing-the-committee.md)
 - [Links between validators](links.md)
 - [A third that goes silent](pauses.md)
 - [Strain: keeping trouble from making more work](strain.md)
