@@ -6,6 +6,8 @@ import static tollgate.validator.door.Doors.SECOND;
 import static tollgate.validator.door.Traffic.PEAK;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
 import tollgate.validator.door.Traffic.Flow;
@@ -15,10 +17,10 @@ class BacklogTest {
   private static final int LIMIT = 2_500;
   private static final long LIMIT_COST = 410_000;
 
-  private final Traffic traffic = new Traffic(1, 4, LIMIT_COST);
-
-  @Test
-  void nothingWaitsUpToTheLimit() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 24})
+  void nothingWaitsUpToTheLimit(int size) {
+    Traffic traffic = new Traffic(1, size, LIMIT_COST);
     Flow freight = traffic.freight(LIMIT * 95 / 100);
     traffic.run(20);
     traffic.finish();
@@ -26,15 +28,16 @@ class BacklogTest {
     assertThat(freight.waitMicros(1)).isLessThan(QUIET_WAIT_MICROS + SECOND / 10);
   }
 
-  @Test
-  void pastItsLimitTheNetworkStaysBusyAndTheAdmittedWaitLittle() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 24})
+  void pastItsLimitTheNetworkStaysBusyAndTheAdmittedWaitLittle(int size) {
+    Traffic traffic = new Traffic(1, size, LIMIT_COST);
     Flow excess = traffic.freight(2 * LIMIT);
-    traffic.run(5);
-    traffic.run(15);
+    traffic.run(20);
     traffic.finish();
 
-    assertThat(excess.costPerSecond(5, 20)).isGreaterThan(LIMIT_COST * 95 / 100);
-    assertThat(traffic.doors.longestQueueMicros).isLessThan(3 * SECOND);
+    assertThat(excess.costPerSecond(5, 20)).isGreaterThan(LIMIT_COST * 99 / 100);
+    assertThat(traffic.doors.longestQueueMicros).isLessThan(Backlog.WAIT_MICROS + SECOND);
   }
 
   @Test
@@ -48,8 +51,10 @@ class BacklogTest {
     assertThat(slow.doors.longestQueueMicros).isLessThan(5 * SECOND);
   }
 
-  @Test
-  void aFiveFoldBurstIsServedWhole() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 24})
+  void aFiveFoldBurstIsServedWhole(int size) {
+    Traffic traffic = new Traffic(1, size, LIMIT_COST);
     Flow usual = traffic.freight(PEAK);
     traffic.run(5);
     Flow burst = traffic.freight(4 * PEAK);
