@@ -225,9 +225,15 @@ public final class Validator implements Network.Receiver {
     if (evidence.isHeld()) {
       return Phase.FORKED;
     }
-    if (succession.handover().isPresent()) {
-      return Phase.STALE;
+    Phase phase = phaseInEpoch();
+    if (succession.handover().isEmpty() || phase.whyClosed().isPresent()) {
+      return phase;
     }
+    // A stale validator is believed about what it lacks, so it must have had everything.
+    return phase == Phase.READY ? Phase.STALE : Phase.CATCHING_UP;
+  }
+
+  private Phase phaseInEpoch() {
     if (executor.ledger().isEmpty()) {
       return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
     }

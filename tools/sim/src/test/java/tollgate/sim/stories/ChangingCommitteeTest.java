@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import tollgate.crypto.Votes;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.Phase;
 
 final class ChangingCommitteeTest {
   static LongStream seeds() {
@@ -91,6 +94,23 @@ final class ChangingCommitteeTest {
     rig.awaitEpoch(2);
     rig.at(1).wipe(0);
     rig.at(1).start();
+    rig.audit();
+  }
+
+  @Test
+  void oneThatMissedAHandoverAnswersNothingUntilItIsInTheNewEpoch() {
+    EpochRig rig = new EpochRig(5, 4);
+    Machine absent = rig.at(0);
+    absent.losePower();
+    rig.propose(1, rig.change(List.of(3, 2, 1, 0)));
+    rig.awaitEpoch(1);
+    absent.start();
+    Set<Phase> phases = EnumSet.noneOf(Phase.class);
+    while (absent.epoch() == 0) {
+      phases.add(absent.validator().phase());
+      rig.world.runFor(SECOND / 20);
+    }
+    assertThat(phases).contains(Phase.CATCHING_UP).doesNotContain(Phase.STALE, Phase.READY);
     rig.audit();
   }
 
