@@ -46,6 +46,9 @@ class StoryApi(Api):
     def history(self, validator: int, purse: bytes, cursor: str = "") -> Exchange:
         return page(0, [])
 
+    def handovers(self, validator: int) -> Exchange:
+        return Exchange("handovers", validator, "", 0, 0, 200, b"\0")
+
     def metrics(self, validator: int) -> Exchange:
         return metrics(0)
 

@@ -3,6 +3,7 @@
 import json
 import tempfile
 import unittest
+from base64 import b64decode
 from contextlib import closing
 from pathlib import Path
 
@@ -74,6 +75,21 @@ class FormatsTest(unittest.TestCase):
             body = bytes.fromhex(vector["bytes"])
             self.assertEqual(holds(body, takes_short=True), vector["valid"], vector)
             self.assertFalse(holds(body, takes_short=False))
+
+    def test_each_handover_is_signed_in_the_epoch_that_it_ends(self) -> None:
+        """Three, as a real network of seven gave them."""
+        saved = json.loads(Path(__file__).with_name("handovers.json").read_bytes())
+        header = record.Header(7, saved["domain"], saved["voteKeys"])
+        body = b64decode(saved["handovers"])
+
+        def report(body: bytes) -> Report:
+            answer = record.Exchange("handovers", 0, "", 0, 2**62, 200, body)
+            return Report(Evidence.of([header, answer], Load()))
+
+        self.assertEqual(set(report(body).findings["signed-by-a-quorum"]), {None})
+        self.assertEqual(report(body.replace(b"europe", b"europa")).broken(), {"certified"})
+        without_first = b"\2" + body[body.index(b"\1\2\7") :]
+        self.assertEqual(report(without_first).broken(), {"signed-by-a-quorum"})
 
     def test_balance_proofs_lead_to_the_state_root(self) -> None:
         vectors = [each for each in VECTORS["certifiedBalances"] if each["valid"]]

@@ -20,7 +20,7 @@ from witness.closing import Closer, StalledError, await_ready, await_receipt
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
 from witness.load import Load
-from witness.nemesis import ROUNDS, UPGRADE_ROUNDS, Nemesis
+from witness.nemesis import CHANGE_ROUNDS, ROUNDS, Nemesis
 from witness.network import Api, Network
 from witness.probes import Probes, Programs
 from witness.record import Header, Recorder, now_ms
@@ -173,7 +173,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
     faults.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
     faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
-    rounds = ROUNDS + UPGRADE_ROUNDS
+    rounds = ROUNDS + CHANGE_ROUNDS
     faults.add_argument("--rounds", nargs="+", choices=rounds, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")
     recording.set_defaults(run=run_record)

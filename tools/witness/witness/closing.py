@@ -63,6 +63,8 @@ class Closer:
         self._look_up(confirmed)
         self._page(own_purses[0])
         _insist(api.metrics, range(api.size))
+        # Release 0.3.0 has no such path.
+        _insist(api.handovers, range(api.size), lambda answer: answer.code in (200, 404))
         _insist(api.latest, range(api.size))
         self._read_history(await_ready(api))
 

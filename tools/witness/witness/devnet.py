@@ -1,6 +1,7 @@
 """A development network whose validators are this process's children, and harm to their disks."""
 
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -64,6 +65,27 @@ class Devnet:
 
     def heal(self) -> None:
         tollgate("devnet", "heal", "--dir", self.folder)
+
+    def propose_move(self, validator: int) -> None:
+        """A change of committee that keeps every seat, but moves one to another region."""
+        network = json.loads((self.folder / "network.json").read_bytes())
+        epoch = len(network.get("handovers", []))
+        seat = network["validators"][validator]
+        regions = [each for each in ("us-east", "us-west", "europe") if each != seat["region"]]
+        card = {"format": "tollgate-validator-card", "version": 1}
+        card |= seat | {"region": regions[epoch % 2]}
+        (self.folder / "card.json").write_text(json.dumps(card))
+        (self.folder / "change.json").unlink(missing_ok=True)
+        self._committee("propose", "--add", self.folder / "card.json", "--out")
+        for each in range(len(self.releases)):
+            self._committee("approve", "--key", self._own(each) / "validator.key")
+
+    def submit_move(self) -> None:
+        self._committee("submit")
+
+    def _committee(self, *arguments: object) -> None:
+        change, network = self.folder / "change.json", self.folder / "network.json"
+        tollgate("committee", *arguments, change, "--network", network)
 
     def upgrade(self, validator: int) -> None:
         self.releases[validator] = ROOT

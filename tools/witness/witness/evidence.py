@@ -10,7 +10,7 @@ from witness import wire
 from witness.leaders import Rota
 from witness.load import Load
 from witness.record import Closing, Echo, Exchange, Fault, Header, Line, Payment, fault_limit
-from witness.wire import Checkpoint, Receipt
+from witness.wire import Checkpoint, Handover, Receipt
 
 Finding = str | None
 """One look at a promise: what is wrong, or None if it held."""
@@ -70,6 +70,8 @@ class Evidence:
     runs: list[Exchange] = field(default_factory=list)
     """The same, of an echo's whole run in JSON."""
     metrics: list[Exchange] = field(default_factory=list)
+    handovers: dict[int, Handover] = field(default_factory=dict)
+    """By the epoch that each begins."""
     unproved: list[str] = field(default_factory=list)
     history: list[Cut] = field(default_factory=list)
 
@@ -129,6 +131,13 @@ class Evidence:
         answers = [shown.exchange for shown in self.shown] + self.denied
         return [each for each in answers if each.kind == "status"]
 
+    def committee_at(self, height: int) -> tuple[bytes, list[bytes]]:
+        """The domain and the keys that votes for a height must have."""
+        for epoch, handover in sorted(self.handovers.items(), reverse=True):
+            if handover.checkpoint.height < height:
+                return self.domain[:32] + wire.nat(epoch), handover.vote_keys
+        return self.domain, self.vote_keys
+
     def is_within_limit(self, fault: Fault) -> bool:
         return len(fault.isolated) <= fault_limit(self.validators) and not fault.may_halt
 
@@ -151,10 +160,20 @@ class Evidence:
 
     def _take(self, exchange: Exchange) -> None:
         try:
-            self.shown.append(self._decode(exchange))
+            if exchange.kind == "handovers":
+                self._take_handovers(exchange)
+            else:
+                self.shown.append(self._decode(exchange))
         except (wire.BadProofError, ValueError) as bad:
             who = f"validator {exchange.validator}'s {exchange.kind} at {exchange.got_ms}"
             self.unproved.append(f"{who}: {bad}")
+
+    def _take_handovers(self, exchange: Exchange) -> None:
+        reader = wire.Reader(exchange.body)
+        for each in reader.many(lambda: wire.read_handover(reader, self.validators)):
+            wire.require(self.handovers.setdefault(each.epoch, each) == each, "a second handover")
+            last = each.checkpoint
+            self.shown.append(Shown(exchange, last.height, last.state_root, [last]))
 
     def _decode(self, exchange: Exchange) -> Shown:
         reader = wire.Reader(exchange.body)

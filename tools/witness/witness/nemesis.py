@@ -49,7 +49,7 @@ ROUNDS = [
     "wipe-one",
     "rot",
 ]
-UPGRADE_ROUNDS = ["upgrade", "switch"]
+CHANGE_ROUNDS = ["upgrade", "switch", "handover", "handover-missed"]
 
 
 def _wait() -> None:
@@ -90,6 +90,8 @@ class Nemesis:
             "pause-too-many": partial(self._pause, too_many),
             "blackout": partial(self._crash, self._everyone),
             "blackout-late": self._black_out_late,
+            "handover": partial(self._hand_over, []),
+            "handover-missed": partial(self._hand_over, few),
             "upgrade": self._upgrade,
             "switch": self._switch,
             "blackout-and-wipe": partial(
@@ -173,6 +175,17 @@ class Nemesis:
             time.sleep(0.01)
         self._api.recorder.write(last)
         return self._crash(self._everyone, name)
+
+    def _hand_over(self, victims: list[int], name: str) -> Fault:
+        """The victims are dead while the committee changes."""
+        self._devnet.propose_move(0)
+        self._devnet.kill(victims)
+        from_ms = now_ms()
+        self._devnet.submit_move()
+        time.sleep(_DOWN_S)
+        fault = Fault(name, from_ms, now_ms(), victims, victims)
+        self._devnet.start(victims)
+        return fault
 
     def _has_switched(self, validator: int) -> bool:
         answer = self._api.status(validator)

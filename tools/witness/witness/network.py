@@ -138,6 +138,9 @@ class Api:
     def latest(self, validator: int) -> Exchange:
         return self._ask("checkpoint", validator, "/v1/checkpoints/latest")
 
+    def handovers(self, validator: int) -> Exchange:
+        return self._ask("handovers", validator, "/v1/handovers?afterEpoch=0")
+
     def submit(self, validator: int, id_: str, deployment: bytes) -> Exchange:
         """Half of all ids take the short form."""
         path = "/v1/deployments?waitMs=3000" + (_SHORT if id_ < "8" else "")

@@ -10,7 +10,7 @@ _SLACK_MS = 2_000
 _STALE_MS = 5_000
 _AGE_MS_MAX = 10_000
 _AHEAD_MS_MAX = 500
-_ABOUT_THE_PAST = ("submit", "lookup", "cuts")
+_ABOUT_THE_PAST = ("submit", "lookup", "cuts", "handovers")
 
 
 def minority_finalizes_nothing(evidence: Evidence) -> Iterator[Finding]:

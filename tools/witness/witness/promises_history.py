@@ -27,12 +27,12 @@ def signed_by_a_quorum(evidence: Evidence) -> Iterator[Finding]:
     proved.sort(key=lambda shown: -shown.chain[-1].height)
     short = [shown for shown in proved if shown.is_short()]
     sample = proved[:: 1 + len(proved) // _SIGNATURES] + short[:: 1 + len(short) // _SHORT_ONES]
-    for shown in sample:
+    last = {each.height: each for each in proved if each.exchange.kind == "handovers"}
+    for shown in [*sample, *last.values()]:
+        domain, all_keys = evidence.committee_at(shown.chain[-1].height)
         for votes in shown.chain[-1].votes:
-            keys = [
-                key for voter, key in enumerate(evidence.vote_keys) if votes.voters >> voter & 1
-            ]
-            message = statement("vote", evidence.domain, digest(votes.ballot))
+            keys = [key for voter, key in enumerate(all_keys) if votes.voters >> voter & 1]
+            message = statement("vote", domain, digest(votes.ballot))
             is_signed = bls.verifies(keys, message, votes.signature)
             yield expect(is_signed, f"{shown} was not signed by the voters that it names")
 

@@ -165,6 +165,15 @@ class Checkpoint:
     """Only the last of a chain has them. In a short receipt, its cut's finalization follows."""
 
 
+@dataclass(frozen=True, slots=True)
+class Handover:
+    """An epoch's last checkpoint, and the committee that it names."""
+
+    checkpoint: Checkpoint
+    epoch: int
+    vote_keys: list[bytes]
+
+
 def read_receipt(r: Reader) -> Receipt:
     start = r.at
     version = r.tag()
@@ -271,6 +280,24 @@ def _read_view(cut: bytes, checkpoint: Checkpoint) -> int:
     named = checkpoint.cut, checkpoint.height, checkpoint.time_ms
     require((digest(cut), height, time_ms) == named, "another checkpoint's cut")
     return view
+
+
+def read_handover(r: Reader, validators: int) -> Handover:
+    r.version()
+    start = r.at
+    epoch = r.nat()
+    seats = r.many(lambda: (r.hash(), *(r.sized() for _ in range(5))))
+    _survivors = r.many(r.hash)
+    lineup, cut = r.data[start : r.at], r.hash()
+    # It has no count, where a chain of one would.
+    chain = Reader(b"\1" + r.data[r.at :])
+    (last,) = read_certified(chain, validators)
+    r.take(chain.at - 1)
+    require(last.cut == digest(b"E" + cut + digest(lineup)), "a committee that is not certified")
+    require(
+        len(seats) == validators, "a committee of another size, which the witness cannot follow"
+    )
+    return Handover(last, epoch, [seat[1] for seat in seats])
 
 
 def _join(left: bytes, right: bytes) -> bytes:
