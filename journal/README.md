@@ -69,6 +69,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [The baseline](baseline.md)
 - [Measurements on one quiet machine](measurements.md)
 - [Against BFT-SMaRt](peers.md)
+- [Release 0.4.0 on real machines](real-machines.md)
 
 ## Designs that have been replaced
 
