@@ -392,3 +392,23 @@ history, and such pages were withheld as perhaps incomplete. One that reaches it
 | The mark beside the key | It is written only for votes that are synced, and is not synced itself, so a power cut can only make it prove less |
 
 The sources were the manual page of `fdatasync`, the kernel's headers, and other implementations of Bech32m. Netty's source was not read again.
+
+## The second check, at `f2934ca`
+
+Its validator is that of `81cb1b8`. Each run was made once, beside one another and the test suite, so the machine was no quieter. **None was clean.**
+
+| Run | Load average | Deployments | Broke |
+|---|---|---|---|
+| 7 validators, 150 a second and 5% of the mix; three handovers, among kills, wipes, old disks and a blackout | 55 to 75 | 57,272 | `silent-until-caught-up`, and both bounds on silence and waits at each handover |
+| 4 of 0.3.0, upgraded in turn at 200 a second; all killed as the rules switched | 65 to 76 | 55,337 | `waits-recover` once: 2,378 ms while one was upgraded |
+| 13 validators, 2 million purses, 400 a second and 10% of the mix; every round | 42 to 75 | 647,406 | `serves-again`: two of four old disks took over 60 s; all four were ready at 63 s. The other 31 checks held, with no silence over 2.8 s within the limit |
+
+**Stale, and never caught up.** A validator that was dead during a handover turned `stale` as soon as it heard of it. A stale one serves look-ups, so for 3 s it gave its status at an old height and did not know saved receipts.
+It now stays closed (`e807cb1`). That is shown in the simulator only.
+
+**A handover stops receipts** for 3.3, 4.0 and 6.2 s. That is not mended, and the bounds were not widened for it.
+
+**Returns were slower than in the first check.** Of 13, killed validators were ready after 30 to 37 s, and wiped ones after 62 to 117 s, with all old receipts. Earlier they had taken 14 s and 10 to 24 s, but with half the purses, under half the rate and a shorter history. Each starting validator took
+about 1.5 cores, with 5 to 8 s of warming up vectors, and the machine had none to spare. Load and a slower start were not told apart. Nor was the p99 of the upgrade explained.
+
+The run with 10 million purses was not repeated on this commit.
