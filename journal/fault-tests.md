@@ -404,7 +404,7 @@ Its validator is that of `81cb1b8`. Each run was made once, beside one another a
 | 13 validators, 2 million purses, 400 a second and 10% of the mix; every round | 42 to 75 | 647,406 | `serves-again`: two of four old disks took over 60 s; all four were ready at 63 s. The other 31 checks held, with no silence over 2.8 s within the limit |
 
 **Stale, and never caught up.** A validator that was dead during a handover turned `stale` as soon as it heard of it. A stale one serves look-ups, so for 3 s it gave its status at an old height and did not know saved receipts.
-It now stays closed (`e807cb1`). That is shown in the simulator only.
+It now stays closed (`e807cb1`). One more run of `handover-missed` on 7 real validators, at 150 a second, then held all 2,111 checks of that promise, and broke only the bound on silence, with 3.6 s.
 
 **A handover stops receipts** for 3.3, 4.0 and 6.2 s. That is not mended, and the bounds were not widened for it.
 

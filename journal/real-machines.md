@@ -49,10 +49,11 @@ At `81cb1b8` the whole mix gave a median of 1,234, with 2,152 of 112,280 unserve
 
 The witness broke the same two promises of time in every run: the p99 in a cut-off, and serving again within a minute.
 
-| Commit | The p99 from 5 s into the cut-off | Of 98, out after a minute | Wrong answers |
+| Commit | The worst p99 around the cut-off | Of 98, out after a minute | Wrong answers |
 |---|---|---|---|
 | `698f81e` | 2,314 | 41 | One: a validator that was filling left a run's later cuts out of its JSON. Mended since |
 | `81cb1b8` | 2,746 | 61 | None |
+| `e92d225` | 3,733, with a silence of 2.8 s as they rejoined, which breaks a third promise and is not explained | 62 | None |
 
 A returning validator's threads show where its first minute goes. On a slow machine the two compilers took 25 s, the loop 15 and execution 10. The vectors' warm-up took up to 8 more.
 It needed 25 s to link to the third of its peers that it waits for before it asks for a snapshot. It then replayed about 20 cuts a second, which is the rate at which they are made.
