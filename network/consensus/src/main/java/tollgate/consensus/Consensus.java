@@ -159,6 +159,10 @@ public final class Consensus {
     started().pruneBelow(height);
   }
 
+  public boolean isStarted() {
+    return run != null;
+  }
+
   public boolean isReady() {
     return run != null && run.standing() == Standing.READY;
   }

@@ -38,17 +38,14 @@ final class ForkEvidence {
     this.peers = IntStream.range(0, committeeSize).filter(peer -> peer != self).toArray();
   }
 
-  boolean isHeld() {
-    return isHeld;
-  }
-
-  /** Takes up what an earlier run left, if anything. */
-  void open() {
+  /** Takes up what an earlier run left, and says whether there was anything. */
+  boolean open() {
     if (host.disk().names().contains(FILE)) {
       try (Disk.File file = host.disk().open(FILE)) {
         hold(new String(file.read(0, (int) file.size()), StandardCharsets.UTF_8));
       }
     }
+    return isHeld;
   }
 
   /** Writes on the loop, which has nothing else left to do. */

@@ -1,9 +1,7 @@
 package tollgate.validator;
 
 import static java.lang.System.Logger.Level.ERROR;
-import static java.lang.System.Logger.Level.INFO;
 
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,7 +14,6 @@ import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
-import tollgate.consensus.Standing;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signer;
@@ -26,7 +23,6 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
@@ -58,7 +54,6 @@ import tollgate.validator.snapshot.Recovery;
 /** One validator. It joins the parts, and holds no rule of its own. */
 public final class Validator implements Network.Receiver {
   private static final System.Logger LOG = System.getLogger(Validator.class.getName());
-  private static final int RULES_OF_0_3_0 = 3;
   private static final long TICK_MICROS = 100_000;
 
   private final Host host;
@@ -84,10 +79,8 @@ public final class Validator implements Network.Receiver {
   private final StateReads reads;
   private final ForkWatch forkWatch;
   private final ForkEvidence evidence;
-  private boolean isConsensusStarted;
-  private boolean hasDrifted;
+  private final Readiness readiness;
   private long prunedHeight;
-  private Phase loggedPhase = Phase.STARTING;
 
   /** Touches neither disk nor network until {@link #start}. */
   public Validator(
@@ -106,17 +99,19 @@ public final class Validator implements Network.Receiver {
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
     var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
     switcher = new Switcher(host, committee, signer, policy);
-    succession = new Succession(host, committee, new Incumbent());
     peers = new Peers(host, committee, self);
     keeper =
         new Keeper(host, peers, settings, metrics, certifier::onCertificate, consensus::syncCuts);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
+    var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper.snapshots);
+    succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.balances().size());
     lane = new Lane(host, place, executor, metrics, new Proposing());
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
     freshness = new Freshness(loop);
+    readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
     receipts =
         new Receipts(keeper.history, this::phase, lane::isPending, certifier::hasUncertified);
     shortReceipts =
@@ -138,8 +133,8 @@ public final class Validator implements Network.Receiver {
   }
 
   public void start() {
-    evidence.open();
-    if (evidence.isHeld()) {
+    if (evidence.open()) {
+      halt();
       return;
     }
     EpochDisk.clearBefore(host.disk(), committee);
@@ -161,7 +156,7 @@ public final class Validator implements Network.Receiver {
 
   @Override
   public void onFrame(int peer, byte[] frame) {
-    if (evidence.isHeld()) {
+    if (readiness.isHalted()) {
       return;
     }
     if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
@@ -222,34 +217,17 @@ public final class Validator implements Network.Receiver {
   }
 
   public Phase phase() {
-    if (evidence.isHeld()) {
-      return Phase.FORKED;
-    }
-    Phase phase = phaseInEpoch();
-    if (succession.handover().isEmpty() || phase.whyClosed().isPresent()) {
-      return phase;
-    }
-    // A stale validator is believed about what it lacks, so it must have had everything.
-    return phase == Phase.READY ? Phase.STALE : Phase.CATCHING_UP;
-  }
-
-  private Phase phaseInEpoch() {
-    if (executor.ledger().isEmpty()) {
-      return hasDrifted ? Phase.DRIFTED : recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
-    }
-    return consensus.isReady()
-        ? keeper.qualify(freshness.phase(), executor.startHeight())
-        : Phase.CATCHING_UP;
+    return readiness.phase();
   }
 
   public ValidatorStatus status() {
     return new ValidatorStatus(
         self,
-        isReady() && freshness.isOldByClock() ? Phase.STALE : phase(),
+        readiness.shownPhase(),
         freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
         executor.executedHeight(),
         freshness.ageMs(),
-        isConsensusStarted ? consensus.status() : null,
+        consensus.isStarted() ? consensus.status() : null,
         keeper.history.coverage(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
@@ -264,7 +242,7 @@ public final class Validator implements Network.Receiver {
   }
 
   private void tick() {
-    if (evidence.isHeld()) {
+    if (readiness.isHalted()) {
       return;
     }
     host.loop().after(TICK_MICROS, this::tick);
@@ -282,14 +260,11 @@ public final class Validator implements Network.Receiver {
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent());
-    if (isConsensusStarted && keeper.snapshots.prunableHeight() > prunedHeight) {
+    if (consensus.isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
       prunedHeight = keeper.snapshots.prunableHeight();
       consensus.pruneBelow(prunedHeight);
     }
-    if (phase() != loggedPhase) {
-      loggedPhase = phase();
-      LOG.log(INFO, loggedPhase.meaning() + ", at height " + executor.executedHeight());
-    }
+    readiness.tick();
   }
 
   private long executedTimeMs() {
@@ -326,15 +301,12 @@ public final class Validator implements Network.Receiver {
   }
 
   private void onRules(int rules) {
-    if (rules > RULES_OF_0_3_0) {
+    if (Switcher.excludesRelease030(rules)) {
       consensus.upgrade();
     }
   }
 
   private void onCertified(Certified certified) {
-    if (evidence.isHeld()) {
-      return;
-    }
     forkWatch.onCertified(certified);
     freshness.onCertified(certified.proofOf(certified.cuts().size() - 1));
     // This only queues a write. It comes first so that whoever hears of a receipt can find it.
@@ -351,15 +323,21 @@ public final class Validator implements Network.Receiver {
   private void onDrift(Drift drift) {
     LOG.log(ERROR, drift.summary() + "; see " + drift.fileName() + ". Rebuilding from peers.");
     metrics.count(Count.DRIFTS);
-    hasDrifted = true;
     host.loop().work(Loop.Worker.BULK, () -> drift.keepEvidence(host.disk()), () -> {});
     recovery.onDrift(drift.height());
   }
 
   private void onFork(Fork fork) {
-    consensus.stop();
+    halt();
     Stream<Votes> all = Stream.concat(fork.certificates().stream(), forkWatch.newest().stream());
     evidence.keep(new Fork(fork.summary(), all.distinct().toList()));
+  }
+
+  /** From here on no frame is read, no timer runs and nothing more is certified. */
+  private void halt() {
+    readiness.halt();
+    consensus.stop();
+    certifier.stop();
   }
 
   /** What consensus sees. */
@@ -447,17 +425,15 @@ public final class Validator implements Network.Receiver {
     public void restartAt(Anchor anchor) {
       executor.restartAt(anchor);
       certifier.restartFrom(anchor.height());
-      if (isConsensusStarted) {
+      if (consensus.isStarted()) {
         consensus.jumpTo(anchor);
       } else {
-        isConsensusStarted = true;
         consensus.start(anchor);
       }
     }
 
     @Override
     public void install(Ledger ledger) {
-      hasDrifted = false;
       onRules(ledger.checkpoint().rules());
       executor.install(
           ledger, keeper.snapshots.pinner(settings.snapshotIntervalMs(), ledger.checkpoint()));
@@ -485,52 +461,6 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean isWritingSnapshot() {
       return keeper.writer.isWriting();
-    }
-  }
-
-  /** What the succession sees. */
-  private final class Incumbent implements Succession.Incumbent {
-    @Override
-    public int rules() {
-      return executor.executedRules();
-    }
-
-    @Override
-    public boolean isBusy() {
-      return recovery.isLoading()
-          || (executor.ledger().isPresent()
-              && executor.finalHeight() > executor.executedHeight()
-              && !executor.hasEnded());
-    }
-
-    @Override
-    public boolean remembersVotes() {
-      return isConsensusStarted && consensus.status().standing() != Standing.LOST;
-    }
-
-    @Override
-    public void relyOn(BitSet survivors) {
-      consensus.relyOn(survivors);
-    }
-
-    @Override
-    public long savedHeight() {
-      return keeper.snapshots.newestHeight();
-    }
-
-    @Override
-    public void onPayloadWaiting() {
-      consensus.offer();
-    }
-
-    @Override
-    public void sign(Checkpoint checkpoint) {
-      consensus.signCheckpoint(checkpoint.height(), checkpoint.hash());
-    }
-
-    @Override
-    public void onCertificate(Certificate certificate) {
-      certifier.onCertificate(certificate);
     }
   }
 

@@ -33,6 +33,7 @@ public final class Certifier {
 
   private long certifiedHeight;
   private long highestKnown;
+  private boolean isStopped;
 
   public Certifier(Consumer<Certified> onCertified, Consumer<Drift> onDrift) {
     this.onCertified = onCertified;
@@ -46,6 +47,11 @@ public final class Certifier {
     idsByHeight.clear();
     ahead.headMap(height, true).clear();
     certifiedHeight = height;
+  }
+
+  /** Certifies nothing more. */
+  public void stop() {
+    isStopped = true;
   }
 
   /** The greatest height that the network is known to have certified. */
@@ -99,6 +105,9 @@ public final class Certifier {
   }
 
   private void settle(Votes votes) {
+    if (isStopped) {
+      return;
+    }
     List<Executed> cuts = new ArrayList<>();
     while (certifiedHeight < votes.ballot().number()) {
       cuts.add(uncertified.remove());

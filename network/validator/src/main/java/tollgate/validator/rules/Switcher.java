@@ -20,6 +20,7 @@ import tollgate.host.Loop;
 public final class Switcher {
   private static final System.Logger LOG = System.getLogger(Switcher.class.getName());
 
+  private static final int RULES_OF_0_3_0 = 3;
   private static final long ANNOUNCE_MICROS = 2_000_000;
   private static final long ANNOUNCEMENT_LIFE_MS = 30_000;
 
@@ -63,6 +64,11 @@ public final class Switcher {
     this.self = committee.indexOf(signer.identity()).orElseThrow();
     this.policy = policy;
     this.tally = new Tally(committee);
+  }
+
+  /** Whether release 0.3.0 stops under these rules, so that no peer which matters runs it. */
+  public static boolean excludesRelease030(int rules) {
+    return rules > RULES_OF_0_3_0;
   }
 
   public RulesStatus status() {

@@ -80,6 +80,7 @@ public final class Recovery {
   private long lastFetchMicros;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
+  private boolean isRepairingDrift;
   private @Nullable Scrubber scrubber;
   private @Nullable DamagedStateException damage;
 
@@ -112,6 +113,10 @@ public final class Recovery {
     return state == State.WANTING_SNAPSHOT;
   }
 
+  public boolean isRepairingDrift() {
+    return isRepairingDrift;
+  }
+
   /** What went wrong on the way here says little about the next absence. */
   public void onPresentReached() {
     failures = 0;
@@ -125,6 +130,7 @@ public final class Recovery {
   /** The snapshot must not lie below the drift, or replay could repeat it. */
   public void onDrift(long height) {
     wantedHeightMin = height;
+    isRepairingDrift = true;
     want();
   }
 
@@ -324,6 +330,7 @@ public final class Recovery {
                 return () -> {
                   beforeInstalling.run();
                   state = State.RUNNING;
+                  isRepairingDrift = false;
                   patient.install(ledger);
                 };
               } catch (DamagedStateException found) {

@@ -1,0 +1,64 @@
+package tollgate.validator;
+
+import java.util.BitSet;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.Standing;
+import tollgate.crypto.Certificate;
+import tollgate.protocol.Checkpoint;
+import tollgate.validator.epoch.Succession;
+import tollgate.validator.execution.Certifier;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.snapshot.Recovery;
+import tollgate.validator.snapshot.Snapshots;
+
+/** A validator's parts, as its succession sees them. */
+record Incumbent(
+    Consensus consensus,
+    Executor executor,
+    Certifier certifier,
+    Recovery recovery,
+    Snapshots snapshots)
+    implements Succession.Incumbent {
+  @Override
+  public int rules() {
+    return executor.executedRules();
+  }
+
+  @Override
+  public boolean isBusy() {
+    return recovery.isLoading()
+        || (executor.ledger().isPresent()
+            && executor.finalHeight() > executor.executedHeight()
+            && !executor.hasEnded());
+  }
+
+  @Override
+  public boolean remembersVotes() {
+    return consensus.isStarted() && consensus.status().standing() != Standing.LOST;
+  }
+
+  @Override
+  public void relyOn(BitSet survivors) {
+    consensus.relyOn(survivors);
+  }
+
+  @Override
+  public long savedHeight() {
+    return snapshots.newestHeight();
+  }
+
+  @Override
+  public void onPayloadWaiting() {
+    consensus.offer();
+  }
+
+  @Override
+  public void sign(Checkpoint checkpoint) {
+    consensus.signCheckpoint(checkpoint.height(), checkpoint.hash());
+  }
+
+  @Override
+  public void onCertificate(Certificate certificate) {
+    certifier.onCertificate(certificate);
+  }
+}

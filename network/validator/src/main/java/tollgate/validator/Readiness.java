@@ -1,0 +1,83 @@
+package tollgate.validator;
+
+import static java.lang.System.Logger.Level.INFO;
+
+import tollgate.consensus.Consensus;
+import tollgate.validator.epoch.Succession;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.snapshot.Recovery;
+
+/** Derives a validator's {@link Phase} from its parts, and logs each change. */
+final class Readiness {
+  private static final System.Logger LOG = System.getLogger(Validator.class.getName());
+
+  private final Consensus consensus;
+  private final Executor executor;
+  private final Recovery recovery;
+  private final Keeper keeper;
+  private final Freshness freshness;
+  private final Succession succession;
+  private boolean isHalted;
+  private Phase logged = Phase.STARTING;
+
+  Readiness(
+      Consensus consensus,
+      Executor executor,
+      Recovery recovery,
+      Keeper keeper,
+      Freshness freshness,
+      Succession succession) {
+    this.consensus = consensus;
+    this.executor = executor;
+    this.recovery = recovery;
+    this.keeper = keeper;
+    this.freshness = freshness;
+    this.succession = succession;
+  }
+
+  /** There is no way back from a fork. */
+  void halt() {
+    isHalted = true;
+  }
+
+  boolean isHalted() {
+    return isHalted;
+  }
+
+  Phase phase() {
+    if (isHalted) {
+      return Phase.FORKED;
+    }
+    Phase phase = phaseInEpoch();
+    if (succession.handover().isEmpty() || phase.whyClosed().isPresent()) {
+      return phase;
+    }
+    // A stale validator is believed about what it lacks, so it must have had everything.
+    return phase == Phase.READY ? Phase.STALE : Phase.CATCHING_UP;
+  }
+
+  /** The phase that a status shows, which also heeds the clock. */
+  Phase shownPhase() {
+    Phase phase = phase();
+    return phase == Phase.READY && freshness.isOldByClock() ? Phase.STALE : phase;
+  }
+
+  void tick() {
+    if (phase() != logged) {
+      logged = phase();
+      LOG.log(INFO, logged.meaning() + ", at height " + executor.executedHeight());
+    }
+  }
+
+  private Phase phaseInEpoch() {
+    if (executor.ledger().isPresent()) {
+      return consensus.isReady()
+          ? keeper.qualify(freshness.phase(), executor.startHeight())
+          : Phase.CATCHING_UP;
+    }
+    if (recovery.isRepairingDrift()) {
+      return Phase.DRIFTED;
+    }
+    return recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
+  }
+}
