@@ -106,7 +106,8 @@ final class Agreement {
       return;
     }
     Cut known = order.chain().proposal(cut.view());
-    if (known != null && !proposal.shouldForward()) {
+    boolean shouldForward = proposal.shouldForward() && !proposer.hasForwarded(cut.view());
+    if (known != null && !shouldForward) {
       return;
     }
     if (!isSignedBy(context.terms().leaderOf(cut.view()), proposal)) {
@@ -117,8 +118,8 @@ final class Agreement {
       return;
     }
     lanes.take(sender, proposal.blocks());
-    if (proposal.shouldForward() && sender == context.terms().leaderOf(cut.view())) {
-      proposer.forward(proposal, lanes.rosters().onCut(cut));
+    if (shouldForward) {
+      proposer.forward(sender, proposal, lanes.rosters().onCut(cut));
     }
     if (known == null) {
       hold(cut);

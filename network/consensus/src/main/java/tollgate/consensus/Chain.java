@@ -35,6 +35,9 @@ final class Chain {
   private Anchor delivered;
   private Anchor tip;
 
+  /** Where the next walk starts. A newer finalization waits, or a slow fetch would never end. */
+  private Cut.@Nullable Link goal;
+
   Chain(Certificates certificates, Anchor start) {
     this.certificates = certificates;
     delivered = start;
@@ -222,7 +225,10 @@ final class Chain {
     if (!walk.isEmpty()) {
       return walk.getFirst().parent();
     }
-    return isLinkedUp() ? null : certificates.finalized();
+    if (goal == null || goal.view() <= tip.cut().view()) {
+      goal = isLinkedUp() ? null : certificates.finalized();
+    }
+    return goal;
   }
 
   private void moveTip(Anchor anchor) {

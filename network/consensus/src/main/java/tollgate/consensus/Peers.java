@@ -61,7 +61,7 @@ final class Peers {
     send(new int[] {peer}, message);
   }
 
-  /** Sends to each of these but ourselves. */
+  /** Sends to each of these that has a link. Nothing is kept for a later one. */
   void send(int[] peers, Message message) {
     send(peers, message.toFrame());
   }
@@ -107,7 +107,7 @@ final class Peers {
 
   private void send(int[] peers, byte[] frame) {
     for (int peer : peers) {
-      if (peer != self && !isMuted) {
+      if (peer != self && !isMuted && host.network().isLinked(peer)) {
         host.network().send(peer, frame);
       }
     }
@@ -122,8 +122,9 @@ final class Peers {
     send(place == 0 ? nearby : nearbyReversed, message);
   }
 
+  /** One that we ignore counts as unlinked, so that nothing is left to it or awaited from it. */
   boolean isLinked(int peer) {
-    return peer == self || host.network().isLinked(peer);
+    return peer == self || (host.network().isLinked(peer) && !isBlamed(peer));
   }
 
   /** Someone linked, at random, if there is anyone. It may be ourselves if we are among them. */
@@ -131,7 +132,7 @@ final class Peers {
     int start = host.random().nextInt(among.length);
     for (int i = 0; i < among.length; i++) {
       int peer = among[(start + i) % among.length];
-      if (isLinked(peer) && !isBlamed(peer)) {
+      if (isLinked(peer)) {
         return peer;
       }
     }

@@ -1,14 +1,14 @@
 package tollgate.consensus;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Message.Proposal;
 import tollgate.consensus.Roster.Duty;
@@ -31,8 +31,8 @@ final class Proposer {
   private final Picker picker;
   private final Attendance attendance;
   private final Deque<Sent> relayed = new ArrayDeque<>();
+  private final NavigableSet<Long> forwardedViews = new TreeSet<>();
   private long proposedView;
-  private long forwardedView;
   private long notarizedMicros = Peers.LONG_AGO;
   private long proposedMicros = Peers.LONG_AGO;
   private long dueMicros = Peers.LONG_AGO;
@@ -81,23 +81,21 @@ final class Proposer {
       context.peers().sendToAll(proposal);
       return;
     }
-    int[] relays =
-        IntStream.range(0, context.groups().count())
-            .flatMap(group -> Arrays.stream(roster.onDuty(group, Duty.PROPOSAL)))
-            .toArray();
-    context.peers().send(relays, proposal.toForward());
-    forward(proposal, roster);
+    context.peers().send(roster.onDuty(Duty.PROPOSAL), proposal.toForward());
+    forward(context.self(), proposal, roster);
     relayed.add(new Sent(proposal, context.nowMicros()));
   }
 
   /**
    * Passes on only what we have verified, once, since we take the blame for it. Only the cut's own
-   * blocks go with it, as those are sure to fit in a frame.
+   * blocks go with it, as those are sure to fit in a frame. What came from the leader also goes to
+   * the other relays, so a group gets it even if its own cannot hear the leader, or will not.
    */
-  void forward(Proposal proposal, Roster roster) {
+  void forward(int sender, Proposal proposal, Roster roster) {
     int place = roster.placeOf(context.self(), context.ownGroup(), Duty.PROPOSAL);
-    if (place >= 0 && proposal.cut().view() != forwardedView) {
-      forwardedView = proposal.cut().view();
+    long view = proposal.cut().view();
+    if (place >= 0 && forwardedViews.add(view)) {
+      forwardedViews.headSet(order.chain().tip().cut().view()).clear();
       Set<Block.Id> named = new HashSet<>(proposal.cut().blocks());
       List<Block> held =
           proposal.blocks().stream()
@@ -110,7 +108,17 @@ final class Proposer {
           .peers()
           .sendToGroup(
               new Proposal(proposal.cut(), proposal.signature(), List.of(), held, false), place);
+      boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
+      if (isFirstHand && context.peers().areAllUpgraded()) {
+        Proposal bare =
+            new Proposal(proposal.cut(), proposal.signature(), List.of(), List.of(), true);
+        context.peers().send(roster.elsewhere(context.ownGroup(), Duty.PROPOSAL), bare);
+      }
     }
+  }
+
+  boolean hasForwarded(long view) {
+    return forwardedViews.contains(view);
   }
 
   /** When notarizations stop, the relays may have failed, so proposals go to everyone. */

@@ -9,7 +9,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message.Vote;
@@ -281,12 +280,7 @@ final class Relay {
     Roster roster = rosterOf(votes.ballot());
     if (roster != null) {
       Duty duty = Duty.toRelay(votes.ballot().kind());
-      int[] relays =
-          IntStream.range(0, context.groups().count())
-              .filter(group -> group != context.ownGroup())
-              .flatMap(group -> Arrays.stream(roster.onDuty(group, duty)))
-              .toArray();
-      context.peers().send(relays, new Vote(votes));
+      context.peers().send(roster.elsewhere(context.ownGroup(), duty), new Vote(votes));
     }
   }
 }

@@ -32,10 +32,6 @@ final class RollCall {
     calledMicros = context.nowMicros();
     for (int i = 0; i < LEADERS; i++) {
       int leader = context.terms().leaderOfTerm(term + i);
-      if (!context.peers().isLinked(leader)) {
-        // It is known to be away already.
-        continue;
-      }
       firstAskedMicros.putIfAbsent(leader, calledMicros);
       if (isUnanswered(leader, 0)) {
         context.peers().send(leader, Ask.NEWS);

@@ -1,7 +1,9 @@
 package tollgate.consensus;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import tollgate.crypto.Ballot;
 
 /**
@@ -61,6 +63,19 @@ final class Roster {
     int first = (int) (draw % among.length);
     int step = 1 + (int) ((draw >>> 32) % (among.length - 1));
     return new int[] {among[first], among[(first + step) % among.length]};
+  }
+
+  /** Those who have a duty in any group. */
+  int[] onDuty(Duty duty) {
+    return elsewhere(-1, duty);
+  }
+
+  /** Those who have a duty in any group but one. */
+  int[] elsewhere(int group, Duty duty) {
+    return IntStream.range(0, candidates.length)
+        .filter(other -> other != group)
+        .flatMap(other -> Arrays.stream(onDuty(other, duty)))
+        .toArray();
   }
 
   /** A member's place among its group's two on duty, or -1. */

@@ -46,7 +46,7 @@ final class HostileTest {
     }
     long before = cluster.bytesSent;
     tell(proposal(4, List.of(blocks.getFirst().id()), blocks).toForward());
-    assertThat(cluster.bytesSent - before).isBetween(3 * 250_000L, 3 * 251_000L);
+    assertThat(cluster.bytesSent - before).isBetween(2 * 250_000L, 2 * 251_000L);
   }
 
   @Test

@@ -1,9 +1,13 @@
 package tollgate.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -70,6 +74,28 @@ class PlantedBugsTest {
         "if (totals[purse] > balances[purse]) {",
         "if (purse != 1 && totals[purse] > balances[purse]) {");
     assertThat(hunt(Fault.KILL, "invariant broken|OVERDRAFT")).isPresent();
+  }
+
+  @Test
+  void aCutThatRelaysKeepFromOneAnother() throws Exception {
+    plant(CONSENSUS + "Proposer.java", "if (isFirstHand &&", "if (false &&");
+    assertFails("LyingLeaderTest", "aRegionThatTheLeaderShunsIsServed");
+  }
+
+  @Test
+  void aFetchThatStartsAgainAtEachFinalization() throws Exception {
+    plant(CONSENSUS + "Chain.java", "if (goal == null ||", "if (true ||");
+    assertFails("LyingLeaderTest", "aRegionThatIsShownNoCutsAtAllFetchesThem");
+  }
+
+  /** Runs one scripted story on the patched code. */
+  private void assertFails(String test, String story) throws ReflectiveOperationException {
+    Class<?> stories = new Patching().loadClass("tollgate.sim.stories." + test);
+    Constructor<?> constructor = stories.getDeclaredConstructor();
+    Method method = stories.getDeclaredMethod(story);
+    AccessibleObject.setAccessible(new AccessibleObject[] {constructor, method}, true);
+    Object instance = constructor.newInstance();
+    assertThatThrownBy(() -> method.invoke(instance)).hasCauseInstanceOf(AssertionError.class);
   }
 
   private void plant(String file, String right, String wrong) throws IOException {

@@ -63,6 +63,7 @@ public final class Liar implements Member.Mouth {
     boolean isConsensus = honest[0] < Message.TAG_END;
     return switch (lie) {
       case SILENCE -> List.of();
+      case SHUN_A_REGION -> isInNextRegion(peer) ? List.of() : List.of(honest);
       case TWINS -> isDeceived(peer) ? List.of() : List.of(honest);
       case EDGE_VALUES -> withAnEdge(honest);
       case REPLAY -> withAnOldOne(honest);
@@ -203,6 +204,11 @@ public final class Liar implements Member.Mouth {
     byte[] copy = bytes.clone();
     copy[random.nextInt(copy.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     return copy;
+  }
+
+  private boolean isInNextRegion(int peer) {
+    List<String> regions = cluster.committee().members().stream().map(it -> it.region()).toList();
+    return regions.get(peer).equals(regions.get((self + 1) % regions.size()));
   }
 
   /** Half of every region. */

@@ -38,5 +38,7 @@ public enum Lie {
   /** Adds well-formed, truly signed messages of every kind, whose fields hold edge values. */
   EDGE_VALUES,
   /** Leads cuts that are an hour ahead, whatever its peers' clocks say. All liars vote for them. */
-  FUTURE_TIME
+  FUTURE_TIME,
+  /** Says nothing to the next region, which is too small to have it replaced as a leader. */
+  SHUN_A_REGION
 }

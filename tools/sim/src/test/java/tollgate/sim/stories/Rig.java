@@ -5,6 +5,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -82,6 +83,10 @@ final class Rig {
 
   Validator at(int member) {
     return member(member).validator();
+  }
+
+  int leader() {
+    return Objects.requireNonNull(at(0).status().consensus()).leader();
   }
 
   long count(int member, Count what) {

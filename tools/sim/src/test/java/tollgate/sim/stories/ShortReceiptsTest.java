@@ -27,9 +27,6 @@ import tollgate.validator.metrics.Count;
 
 /** Each payment is awaited in both forms. Member {@code i} is in region {@code i % 4}. */
 class ShortReceiptsTest {
-  /** It does not lead in these stories, so cuts go on whatever it says. */
-  private static final int LIAR = 6;
-
   /** What came for one payment, in order: first for the short waiter. */
   private record Wait(Deployment payment, List<CertifiedReceipt> proofs) {
     boolean wasShort() {
@@ -50,25 +47,34 @@ class ShortReceiptsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "8, INVALID_VOTES",
-    "24, INVALID_VOTES",
-    "24, BAD_RELAY",
-    "24, VOTE_TWICE",
-    "24, WITHHOLD_VOTES",
-    "24, REPLAY"
+    "8, INVALID_VOTES, 0",
+    "24, INVALID_VOTES, 0",
+    "24, BAD_RELAY, 0",
+    "24, VOTE_TWICE, 0",
+    "24, WITHHOLD_VOTES, 0",
+    "24, REPLAY, 0",
+    "8, INVALID_VOTES, 1",
+    "24, INVALID_VOTES, 1",
+    "24, BAD_RELAY, 1",
+    "24, VOTE_TWICE, 1",
+    "24, WITHHOLD_VOTES, 1",
+    "24, REPLAY, 1"
   })
-  void noOneLiarTurnsTheFormOffForItsRegion(int size, Lie lie) {
+  void noOneLiarTurnsTheFormOffForItsRegion(int size, Lie lie, int afterLeader) {
     Rig rig = Rig.worldwide(2, size);
-    Liar.turn(rig.cluster, rig.member(LIAR), lie);
-    assertServedBesideTheLiar(rig);
+    int liar = rig.leader() + afterLeader;
+    Liar.turn(rig.cluster, rig.member(liar), lie);
+    assertServedBeside(liar, rig);
   }
 
-  @Test
-  void norDoesOneThatClaimsItsWholeRegionsVotesAtEveryHeight() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesOneThatClaimsItsWholeRegionsVotesAtEveryHeight(int afterLeader) {
     Rig rig = Rig.worldwide(3, 24);
+    int liar = rig.leader() + afterLeader;
     BitSet region = new BitSet();
-    rig.members().filter(member -> member % 4 == LIAR % 4).forEach(region::set);
-    rig.member(LIAR)
+    rig.members().filter(member -> member % 4 == liar % 4).forEach(region::set);
+    rig.member(liar)
         .corrupt(
             (peer, frame) -> {
               Votes own = checkpointVotesIn(frame);
@@ -78,7 +84,7 @@ class ShortReceiptsTest {
               Votes spoilt = new Votes(own.ballot(), region, own.signature());
               return List.of(frame, new Message.Vote(spoilt).toFrame());
             });
-    assertServedBesideTheLiar(rig);
+    assertServedBeside(liar, rig);
   }
 
   @Test
@@ -167,9 +173,9 @@ class ShortReceiptsTest {
         : null;
   }
 
-  private static void assertServedBesideTheLiar(Rig rig) {
+  private static void assertServedBeside(int liar, Rig rig) {
     List<Integer> neighbours =
-        rig.members().filter(member -> member % 4 == LIAR % 4 && member != LIAR).boxed().toList();
+        rig.members().filter(member -> member % 4 == liar % 4 && member != liar).boxed().toList();
     List<Wait> waits = pay(rig, 80, neighbours);
     assertBorneOut(rig, waits);
     assertThat(waits).filteredOn(Wait::wasShort).hasSizeGreaterThan(60);
