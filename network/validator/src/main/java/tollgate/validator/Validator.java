@@ -454,6 +454,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public long executedHeight() {
+      return executor.executedHeight();
+    }
+
+    @Override
     public long networkHeight() {
       return certifier.highestKnown();
     }

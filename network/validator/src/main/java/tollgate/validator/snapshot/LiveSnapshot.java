@@ -1,100 +1,114 @@
 package tollgate.validator.snapshot;
 
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop;
+import tollgate.state.LedgerView;
+import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.NodeLog;
+import tollgate.state.store.SavedRoot;
 import tollgate.validator.peers.Message;
 
 /**
- * A snapshot that is never written: a view of the present, pinned when a peer asks and served from
- * memory. The peer then replays seconds, where an offered one would leave it up to a minute. All
- * who are asked pin the first cut of the next second, so most pin the same one.
+ * A view that is held for as long as peers read it. It keeps in memory all that later cuts change,
+ * so after some seconds it is <i>spilled</i>: written to the log, with no sync and no name, and
+ * served from there.
  */
 final class LiveSnapshot {
-  private static final long GRID_MS = 1_000;
-  private static final long IDLE_MICROS_MAX = 5_000_000;
-  private static final long OFFERED_MICROS_MAX = 20_000_000;
+  private static final long IDLE_MICROS_MAX = 6_000_000;
+  private static final long IN_MEMORY_MICROS_MAX = 10_000_000;
 
-  /** A view keeps all that later cuts change, so a peer may not hold one for ever. */
-  static final long AGE_MICROS_MAX = 60_000_000;
-
-  private static final class Held {
-    private final Source source;
-    private final long sinceMicros;
-    private long usedMicros;
-
-    /** Only the bulk worker reads or sets this. */
-    private boolean isClosed;
-
-    Held(Source source, long nowMicros) {
-      this.source = source;
-      this.sinceMicros = nowMicros;
-      this.usedMicros = nowMicros;
-    }
-
-    Bytes piece(Message.PieceRequest request) {
-      return isClosed ? Bytes.EMPTY : source.piece(request);
-    }
-
-    void close() {
-      isClosed = true;
-      source.view().close();
-    }
-  }
+  /** The log that it needs cannot be freed, so a peer may not hold one for ever. */
+  private static final long AGE_MICROS_MAX = 600_000_000;
 
   private final Loop loop;
-  private final AtomicBoolean isWanted = new AtomicBoolean();
-  private @Nullable Held held;
+  private final NodeLog log;
+  private final long sinceMicros;
+  private long usedMicros;
+  private boolean isSpilling;
+  private @Nullable SavedRoot spilled;
 
-  LiveSnapshot(Loop loop) {
+  /** Absent once closed. Only the bulk worker sets it, and the loop reads it only to spill it. */
+  private @Nullable Source source;
+
+  LiveSnapshot(Loop loop, NodeLog log, Source pinned) {
     this.loop = loop;
+    this.log = log;
+    this.source = pinned;
+    this.sinceMicros = loop.nowMicros();
+    this.usedMicros = sinceMicros;
   }
 
-  /** Whether to pin the ledger at a cut. For the worker that runs cuts. */
-  boolean takeWish(long previousTimeMs, long timeMs) {
-    return timeMs / GRID_MS > previousTimeMs / GRID_MS && isWanted.getAndSet(false);
+  long ageMicros() {
+    return loop.nowMicros() - sinceMicros;
   }
 
-  void want() {
-    if (held == null) {
-      isWanted.set(true);
+  /** What reads a piece on the bulk worker. */
+  Supplier<Bytes> reader(Message.PieceRequest request) {
+    usedMicros = loop.nowMicros();
+    return () -> source == null ? Bytes.EMPTY : source.piece(request);
+  }
+
+  boolean isInMemory() {
+    return spilled == null;
+  }
+
+  boolean isSpilling() {
+    return isSpilling;
+  }
+
+  boolean isDueToSpill() {
+    return isInMemory() && ageMicros() > IN_MEMORY_MICROS_MAX;
+  }
+
+  /** Until it is spilled it is younger than the snapshots that are kept, and needs no more. */
+  long keepFromOffset() {
+    return spilled == null ? Long.MAX_VALUE : spilled.keepFromOffset();
+  }
+
+  void spill() {
+    Source pinned = Objects.requireNonNull(source);
+    isSpilling = true;
+    SlicedSave.start(
+        loop,
+        pinned.view(),
+        root -> {
+          isSpilling = false;
+          spilled = root;
+          replaceSource(() -> reopened(pinned, root));
+        });
+  }
+
+  /** Returns whether it has closed. */
+  boolean closeIfSpent() {
+    boolean isSpent =
+        !isSpilling
+            && (loop.nowMicros() - usedMicros > IDLE_MICROS_MAX || ageMicros() > AGE_MICROS_MAX);
+    if (isSpent) {
+      replaceSource(() -> null);
+    }
+    return isSpent;
+  }
+
+  private @Nullable Source reopened(Source pinned, SavedRoot root) {
+    try {
+      LedgerView view = LedgerView.saved(pinned.view().checkpoint(), log, root);
+      return new Source(view, pinned.anchor(), pinned.certified());
+    } catch (DamagedStateException gone) {
+      return null;
     }
   }
 
-  void hold(Source source) {
-    if (held == null) {
-      held = new Held(source, loop.nowMicros());
-    } else {
-      source.view().close();
-    }
-  }
-
-  /** The height to offer, or 0. One that may go before it is fetched is not offered. */
-  long offeredHeight() {
-    return held == null || loop.nowMicros() - held.sinceMicros > OFFERED_MICROS_MAX
-        ? 0
-        : held.source.height();
-  }
-
-  /** What reads a piece on the bulk worker, if this is the height that is held. */
-  Optional<Supplier<Bytes>> reader(Message.PieceRequest request) {
-    Held current = held;
-    if (current == null || current.source.height() != request.height()) {
-      return Optional.empty();
-    }
-    current.usedMicros = loop.nowMicros();
-    return Optional.of(() -> current.piece(request));
-  }
-
-  void tick() {
-    if (held != null
-        && (loop.nowMicros() - held.usedMicros > IDLE_MICROS_MAX
-            || loop.nowMicros() - held.sinceMicros > AGE_MICROS_MAX)) {
-      loop.work(Loop.Worker.BULK, held::close, () -> {});
-      held = null;
-    }
+  private void replaceSource(Supplier<@Nullable Source> next) {
+    Runnable job =
+        () -> {
+          if (source != null) {
+            source.view().close();
+          }
+          source = next.get();
+        };
+    loop.work(Loop.Worker.BULK, job, () -> {});
   }
 }

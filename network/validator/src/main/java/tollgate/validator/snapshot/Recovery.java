@@ -21,19 +21,13 @@ import tollgate.validator.peers.Peers;
 public final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
 
-  /** A snapshot this far ahead, half a minute at the peak, is quicker than replaying up to it. */
-  private static final long WORTH_FETCHING_HEIGHTS = 600;
-
-  /** That holds while a fetch takes no longer than this. */
-  private static final long USUAL_FETCH_MICROS = 10_000_000;
-
   private static final long ASK_MICROS = 1_000_000;
 
   /** How many times to ask for a live snapshot, before one from a peer's disk will do. */
-  private static final int ASKS_FOR_LIVE = 3;
+  private static final int ASKS_FOR_LIVE = 4;
 
   /** How many times to ask, before a snapshot that only one peer offers is worth a try. */
-  private static final int ASKS_FOR_SHARED = 6;
+  private static final int ASKS_FOR_SHARED = 7;
 
   /** After this many failed fetches, a ledger is no longer dropped for a live snapshot. */
   private static final int FAILURES_MAX = 2;
@@ -49,6 +43,8 @@ public final class Recovery {
     void dropLedger();
 
     long finalHeight();
+
+    long executedHeight();
 
     /** The greatest height that the network is known to have certified. */
     long networkHeight();
@@ -72,12 +68,16 @@ public final class Recovery {
   private final Metrics metrics;
   private final Genesis genesis;
   private final Patient patient;
+  private final BreakEven breakEven = new BreakEven();
   private State state = State.LOADING;
   private @Nullable Transfer transfer;
   private long nextAskMicros = Long.MIN_VALUE;
+  private int round;
+
+  /** The rounds in which more were linked than can lie. Only their silence says anything. */
   private int asks;
+
   private int failures;
-  private long lastFetchMicros;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
   private boolean isRepairingDrift;
@@ -120,7 +120,7 @@ public final class Recovery {
   /** What went wrong on the way here says little about the next absence. */
   public void onPresentReached() {
     failures = 0;
-    lastFetchMicros = 0;
+    breakEven.onPresentReached();
   }
 
   public void onHistoryGone() {
@@ -148,7 +148,15 @@ public final class Recovery {
   }
 
   public void tick() {
+    if (state == State.RUNNING) {
+      breakEven.onProgress(
+          host.loop().nowMicros(), patient.executedHeight(), patient.networkHeight());
+    }
     if (transfer != null) {
+      // What peers have on disks decides whether a slow transfer may be given up.
+      if (!areDisksUseful()) {
+        askIfDue();
+      }
       transfer.tick(areDisksUseful());
     } else if (state == State.DAMAGED) {
       // A snapshot that is still being written may need the damaged part too.
@@ -159,6 +167,7 @@ public final class Recovery {
     } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
       lookForSnapshot();
     } else {
+      round = 0;
       asks = 0;
     }
   }
@@ -196,23 +205,25 @@ public final class Recovery {
 
   private boolean isFarBehind() {
     return isHistoryGone()
-        || patient.networkHeight() > patient.finalHeight() + worthFetchingHeights();
+        || patient.networkHeight() > patient.executedHeight() + breakEven.heights();
   }
 
-  /** The network moves on during a fetch, so a slow one would otherwise always call for another. */
-  private long worthFetchingHeights() {
-    return WORTH_FETCHING_HEIGHTS
-        * Math.max(lastFetchMicros, USUAL_FETCH_MICROS)
-        / USUAL_FETCH_MICROS;
+  private void askIfDue() {
+    long now = host.loop().nowMicros();
+    if (now >= nextAskMicros && peers.linked().size() >= fewServers()) {
+      nextAskMicros = now + ASK_MICROS;
+      snapshots.ask(round++);
+      asks += peers.linked().size() > peers.committee().faultsMax() ? 1 : 0;
+    }
+  }
+
+  /** A snapshot is certified, so the first try need not wait for more peers than can lie. */
+  private int fewServers() {
+    return Math.min(Transfer.SERVERS_ENOUGH, peers.committee().faultsMax() + 1);
   }
 
   private void lookForSnapshot() {
-    long now = host.loop().nowMicros();
-    // With fewer links, too few could answer, and the wait for a live snapshot would run out.
-    if (now >= nextAskMicros && peers.linked().size() > peers.committee().faultsMax()) {
-      nextAskMicros = now + ASK_MICROS;
-      snapshots.ask(asks++);
-    }
+    askIfDue();
     boolean hasWaited = asks > ASKS_FOR_LIVE;
     long offered = bestOffered(hasWaited);
     if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
@@ -241,7 +252,11 @@ public final class Recovery {
       // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
       return failures == 0 ? Math.max(onDisks, snapshots.mostOfferedLive()) : onDisks;
     }
-    return state == State.RUNNING && failures >= FAILURES_MAX ? 0 : snapshots.newestOfferedLive();
+    if (state == State.RUNNING && failures >= FAILURES_MAX) {
+      return 0;
+    }
+    return snapshots.newestOfferedLive(
+        failures == 0 ? fewServers() : peers.committee().faultsMax() + 1);
   }
 
   private boolean areDisksUseful() {
@@ -252,7 +267,9 @@ public final class Recovery {
     if (state != State.RUNNING) {
       return Math.max(1, wantedHeightMin);
     }
-    return patient.finalHeight() + (isHistoryGone() ? 1 : worthFetchingHeights());
+    return isHistoryGone()
+        ? patient.finalHeight() + 1
+        : patient.executedHeight() + breakEven.heights();
   }
 
   private void fetch(long height) {
@@ -275,11 +292,14 @@ public final class Recovery {
     transfer = null;
     snapshots.forgetLiveOffers();
     // After a failure, what is on disks goes first: it stays for as long as it is being read.
+    round = 0;
     asks = isFetched ? 0 : ASKS_FOR_LIVE + 1;
     failures += isFetched ? 0 : 1;
     if (isFetched) {
-      lastFetchMicros = host.loop().nowMicros() - begunMicros;
-      open(snapshots.saved().newest().orElseThrow(), () -> metrics.count(Count.SNAPSHOTS_FETCHED));
+      Snapshot fetched = snapshots.saved().newest().orElseThrow();
+      breakEven.onFetched(
+          host.loop().nowMicros() - begunMicros, patient.networkHeight() - fetched.height());
+      open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));
     } else {
       snapshots
           .saved()
@@ -296,6 +316,7 @@ public final class Recovery {
 
   private void dropLedger(State next) {
     state = next;
+    breakEven.forgetPace();
     if (scrubber != null) {
       scrubber.stop();
     }

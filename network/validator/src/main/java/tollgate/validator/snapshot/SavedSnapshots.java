@@ -32,6 +32,7 @@ public final class SavedSnapshots {
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
   private boolean isSyncing;
+  private long lentFromOffset = Long.MAX_VALUE;
 
   public SavedSnapshots(Host host, Committee committee, Rulebook rulebook, StateSizes sizes) {
     this.loop = host.loop();
@@ -103,6 +104,11 @@ public final class SavedSnapshots {
         });
   }
 
+  /** Keeps the log from an offset on, for views that no snapshot names. */
+  void keepLogFrom(long offset) {
+    lentFromOffset = offset;
+  }
+
   /** Deletes snapshots, and then the part of the log that only they needed. */
   void remove(Predicate<Snapshot> isUnwanted) {
     List<Snapshot> removed = byHeight.values().stream().filter(isUnwanted).toList();
@@ -112,15 +118,17 @@ public final class SavedSnapshots {
     byHeight.values().removeAll(removed);
     long keepFrom =
         byHeight.values().stream().mapToLong(it -> it.root().keepFromOffset()).min().orElse(0);
+    long freedOffset = Math.min(keepFrom, lentFromOffset);
     onBulk(
         () -> {
           removed.forEach(snapshot -> disk.delete(snapshot.fileName()));
-          log.deleteWithin(0, keepFrom);
+          log.deleteWithin(0, freedOffset);
         });
   }
 
   void onDamage(DamagedStateException damage) {
     LOG.log(WARNING, damage.getMessage() + ". Dropping the snapshots that may need that part");
+    log.endSegment();
     remove(snapshot -> snapshot.root().endOffset() > damage.offset());
   }
 

@@ -1,21 +1,12 @@
 package tollgate.validator.snapshot;
 
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.host.Loop;
 import tollgate.state.store.SavedRoot;
 
-/**
- * Saves what a pinned view has changed, a slice at a time, with pauses that leave the core to cuts.
- */
+/** Makes pinned views into snapshots on the disk, one at a time. */
 public final class SnapshotWriter {
-  /** A slice waits behind cuts, so it makes up for the time since the last, at this pace. */
-  private static final int BYTES_PER_MICRO = 25;
-
-  private static final int SLICE_BYTES_MAX = 4 << 20;
-  private static final long PAUSE_MICROS = 10_000;
-
   private record Job(Source source, boolean isOffered) {}
 
   private final Loop loop;
@@ -23,7 +14,6 @@ public final class SnapshotWriter {
   private final Consumer<Runnable> syncHistory;
   private final Runnable onWritten;
   private boolean isWriting;
-  private long slicedMicros;
   private @Nullable Job next;
 
   /**
@@ -48,7 +38,6 @@ public final class SnapshotWriter {
   public void write(Source source, boolean isOffered) {
     if (!isWriting) {
       isWriting = true;
-      slicedMicros = loop.nowMicros() - PAUSE_MICROS;
       save(new Job(source, isOffered));
     } else if (isOffered) {
       if (next != null) {
@@ -61,19 +50,12 @@ public final class SnapshotWriter {
   }
 
   private void save(Job job) {
-    long bytes = Math.min(SLICE_BYTES_MAX, BYTES_PER_MICRO * (loop.nowMicros() - slicedMicros));
-    slicedMicros = loop.nowMicros();
-    loop.work(Loop.Worker.EXECUTE, () -> job.source.view().save(bytes), root -> onSlice(job, root));
+    SlicedSave.start(loop, job.source.view(), root -> onSaved(job, root));
   }
 
-  private void onSlice(Job job, Optional<SavedRoot> root) {
-    if (root.isEmpty()) {
-      loop.after(PAUSE_MICROS, () -> save(job));
-      return;
-    }
+  private void onSaved(Job job, SavedRoot root) {
     job.source.view().close();
-    var snapshot =
-        new Snapshot(job.source.anchor(), job.source.certified(), root.get(), job.isOffered);
+    var snapshot = new Snapshot(job.source.anchor(), job.source.certified(), root, job.isOffered);
     syncHistory.accept(() -> snapshots.add(snapshot, this::finish));
   }
 

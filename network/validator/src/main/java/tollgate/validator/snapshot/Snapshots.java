@@ -44,7 +44,7 @@ public final class Snapshots {
   private final Map<Long, InUse> inUse = new TreeMap<>();
   private final List<List<Long>> offers;
   private final long[] liveOffers;
-  private final LiveSnapshot live;
+  private final LiveSnapshots live;
   private final Announcer announcer;
   private final BitSet askers = new BitSet();
 
@@ -54,7 +54,7 @@ public final class Snapshots {
     this.peers = peers;
     this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
     this.liveOffers = new long[peers.committee().size()];
-    this.live = new LiveSnapshot(host.loop());
+    this.live = new LiveSnapshots(host.loop(), saved);
     this.announcer = new Announcer(peers, this::ourOffers);
   }
 
@@ -112,12 +112,12 @@ public final class Snapshots {
 
   /** The newest snapshot on disk that some honest peer offers, since more do than can lie; or 0. */
   long newestOffered() {
-    return newestOfMany(offers.stream().flatMap(List::stream));
+    return newestOf(peers.committee().faultsMax() + 1, offers.stream().flatMap(List::stream));
   }
 
-  /** The same for snapshots in peers' memory. */
-  long newestOfferedLive() {
-    return newestOfMany(Arrays.stream(liveOffers).boxed());
+  /** The newest live snapshot that at least so many peers offer; or 0. */
+  long newestOfferedLive(int peersMin) {
+    return newestOf(peersMin, Arrays.stream(liveOffers).boxed());
   }
 
   /**
@@ -222,9 +222,9 @@ public final class Snapshots {
         asks);
   }
 
-  private long newestOfMany(Stream<Long> offered) {
+  private static long newestOf(int peersMin, Stream<Long> offered) {
     NavigableMap<Long, Integer> servers = serversByHeight(offered);
-    servers.values().removeIf(count -> count <= peers.committee().faultsMax());
+    servers.values().removeIf(count -> count < peersMin);
     return servers.isEmpty() ? 0 : servers.lastKey();
   }
 

@@ -119,6 +119,12 @@ final class StateLog implements NodeLog {
     syncedEnd = upTo;
   }
 
+  /** What follows goes to a new file, so that it does not share the fate of a damaged one. */
+  synchronized void endSegment() {
+    writeOut();
+    open = null;
+  }
+
   /** Deletes the segments that lie wholly in a range, unless they are still being written. */
   void deleteWithin(long fromOffset, long toOffset) {
     segments.forEach(

@@ -35,11 +35,18 @@ public final class Transfer {
 
   private static final int PIECES_IN_FLIGHT_MAX = 16;
   private static final int PIECES_EACH_MAX = 4;
+
+  /** So many servers keep a transfer busy. */
+  static final int SERVERS_ENOUGH = PIECES_IN_FLIGHT_MAX / PIECES_EACH_MAX;
+
   private static final long HEAD_TIMEOUT_MICROS = 1_000_000;
   private static final long CHUNK_TIMEOUT_MICROS = 4_000_000;
 
   /** The pace: about 5 MB a second, counting only the time in which we have nothing to check. */
   private static final long IDLE_MICROS_PER_PIECE = 60_000;
+
+  /** By then the servers that we have not asked have long let a live snapshot go. */
+  private static final long UNASKED_MICROS_MAX = 60_000_000;
 
   private record Request(int server, boolean isForChanges) {}
 
@@ -207,9 +214,10 @@ public final class Transfer {
   }
 
   private boolean seemsLeftToLiars(long nowMicros) {
-    return servers.size() <= peers.committee().faultsMax()
-        ? patienceMicros < 0 && piecesInHand == 0
-        : nowMicros - begunMicros > LiveSnapshot.AGE_MICROS_MAX && fetcher.waitingCount() > 0;
+    boolean mayLackHonest =
+        servers.size() <= peers.committee().faultsMax()
+            || nowMicros - begunMicros > UNASKED_MICROS_MAX;
+    return mayLackHonest && patienceMicros < 0 && piecesInHand == 0;
   }
 
   private long sinceHeightOf(int piece) {

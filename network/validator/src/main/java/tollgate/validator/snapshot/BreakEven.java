@@ -1,0 +1,65 @@
+package tollgate.validator.snapshot;
+
+/**
+ * The gap, in heights, from which a fetch is quicker than a replay. The network moves on meanwhile
+ * either way, so it is simply what a replay would cover in the time of a fetch.
+ */
+final class BreakEven {
+  /** A validator that keeps up can be this far behind, after a pause or a slow sync. */
+  static final long HEIGHTS_MIN = 64;
+
+  /** Half a minute at the peak. It stands until a replay has shown its pace. */
+  static final long UNTRIED_HEIGHTS = 600;
+
+  static final long TRIAL_MICROS = 2_000_000;
+
+  /** More than most take, since a fetch also costs its servers, and leaves receipts to fetch. */
+  static final long USUAL_FETCH_MICROS = 10_000_000;
+
+  private static final long NO_TRIAL = Long.MIN_VALUE;
+
+  private long fetchMicros = USUAL_FETCH_MICROS;
+  private long gapAfterFetch;
+  private long heightsPerUsualFetch = UNTRIED_HEIGHTS;
+  private long trialMicros = NO_TRIAL;
+  private long trialHeight;
+
+  /** A fetch must also halve the gap, or a slow one would always call for another. */
+  long heights() {
+    long replayed = heightsPerUsualFetch * fetchMicros / USUAL_FETCH_MICROS;
+    return Math.max(Math.max(HEIGHTS_MIN, 2 * gapAfterFetch), replayed);
+  }
+
+  /** Times the replay, for as long as there is a gap worth judging. */
+  void onProgress(long nowMicros, long executedHeight, long networkHeight) {
+    if (networkHeight - executedHeight <= HEIGHTS_MIN) {
+      forgetPace();
+      return;
+    }
+    if (trialMicros != NO_TRIAL) {
+      if (nowMicros - trialMicros < TRIAL_MICROS) {
+        return;
+      }
+      heightsPerUsualFetch =
+          (executedHeight - trialHeight) * USUAL_FETCH_MICROS / (nowMicros - trialMicros);
+    }
+    trialMicros = nowMicros;
+    trialHeight = executedHeight;
+  }
+
+  void onFetched(long tookMicros, long gapHeights) {
+    fetchMicros = Math.max(USUAL_FETCH_MICROS, tookMicros);
+    gapAfterFetch = gapHeights;
+  }
+
+  /** Another ledger has a pace of its own. */
+  void forgetPace() {
+    trialMicros = NO_TRIAL;
+    heightsPerUsualFetch = UNTRIED_HEIGHTS;
+  }
+
+  /** One absence says little about the next. */
+  void onPresentReached() {
+    onFetched(0, 0);
+  }
+}
