@@ -59,7 +59,7 @@ public record Tariff(long tokensPerUnit, long capacityBytes) {
     return capacityBytes / 16 * 15;
   }
 
-  /** The most that the ledger keeps with no deposit behind it. */
+  /** What the ledger takes at once with no deposit behind it. More it takes only slowly. */
   public long unpaidBytesMax() {
     return capacityBytes / 8;
   }

@@ -23,10 +23,10 @@ final class DepositPool {
   private final List<Freed> freed = new ArrayList<>(2);
   private Stack own;
 
-  /** The units by which the run may yet grow the state in this cut, where that is checked. */
+  /** The units by which the run may yet grow the state in this cut, while room is rationed. */
   long spareUnits;
 
-  /** The tokens that it has burnt in this cut while that was checked. */
+  /** The tokens that it has burnt in this cut while room was rationed. */
   long burnt;
 
   DepositPool(Run run, Stack own, long spareUnits) {

@@ -23,13 +23,10 @@ import tollgate.machine.value.Weight;
  * Moves deposits during one cut: from a run's {@link DepositPool} to the terms that it stores, back
  * when they go, and home when the run ends.
  *
- * <p>A term that finds the pool empty is stored all the same, and counts as unpaid. Only once the
- * ledger keeps all the unpaid bytes that it may is a run {@linkplain #covers stopped} for that.
+ * <p>A term that finds the pool empty is stored all the same, and counts as unpaid. Once much is
+ * unpaid, room is {@linkplain #isRationed rationed}, and a run waits for what it lacks.
  */
 final class Deposits {
-  static final String OUTGROWN =
-      "the run outgrew its deposit, and the ledger keeps all that it may without one";
-
   private final State state;
   private final Storage storage;
   private final Books books;
@@ -59,25 +56,36 @@ final class Deposits {
     }
   }
 
+  /** Whether runs may outgrow their deposits only by the {@link Credit} that they are given. */
+  boolean isRationed() {
+    return unpaidUnits > Tariff.units(tariff.unpaidBytesMax());
+  }
+
+  /** What lending so much counts as: the further the unpaid state is past its limit, the more. */
+  long scarcityOf(long units) {
+    return Math.ceilDiv(units * unpaidUnits, Tariff.units(tariff.unpaidBytesMax()));
+  }
+
   /**
-   * Whether an activation may publish. It always may while the ledger has little unpaid. After
-   * that, a token that its run has burnt counts as one put up, since it cost no less.
+   * Takes rationed room for what an activation would publish, or else returns how much its run
+   * lacks. A token that the run burns counts as one put up, since it costs no less.
    */
-  boolean covers(Activation activation, Task.Work work) {
-    if (unpaidUnits <= Tariff.units(tariff.unpaidBytesMax())) {
-      return true;
-    }
-    long growth = -unitsUsedUpBy(work);
+  long claim(Activation activation, Task.Work work, long pursesOpened) {
+    long growth = pursesOpened - unitsUsedUpBy(work);
     for (Effect effect : activation.effects()) {
       growth += Effect.units(effect);
     }
-    DepositPool pool = poolOf(activation.run());
-    pool.burnt += activation.steps();
-    if (growth > pool.spareUnits + tariff.unitsFor(pool.burnt)) {
-      return false;
+    Run run = activation.run();
+    DepositPool pool = poolOf(run);
+    long own = pool.spareUnits + tariff.unitsFor(pool.burnt + activation.steps());
+    long borrowed = Math.max(0, growth - Math.max(0, own));
+    if (borrowed > run.creditUnits()) {
+      return borrowed - run.creditUnits();
     }
-    pool.spareUnits -= growth;
-    return true;
+    run.addCredit(-borrowed);
+    pool.burnt += activation.steps();
+    pool.spareUnits -= growth - borrowed;
+    return 0;
   }
 
   /** Counted as {@link Effect#units} counted them, or each message passed would earn some room. */

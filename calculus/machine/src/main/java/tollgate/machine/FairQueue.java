@@ -45,7 +45,7 @@ final class FairQueue {
     long used = Math.max(1, ticks);
     long shared = virtualTicks + used / Math.max(1, agenda.slowRuns());
     virtualTicks = Math.max(shared, run.turn() - headStartTicks);
-    if (run.hasTasks()) {
+    if (run.hasTasks() && !run.isShortOfRoom()) {
       state.touch(run);
       agenda.move(run, run.standing(), run.turn() + used * agenda.backlog(run.payer()).slowRuns());
     }

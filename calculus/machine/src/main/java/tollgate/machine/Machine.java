@@ -66,7 +66,16 @@ public final class Machine {
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
     beginCut();
     Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
-    return commit(cut, new Scheduler(cut, budget).run(accepted));
+    Scheduler scheduler = new Scheduler(cut, budget);
+    scheduler.run(accepted);
+    cut.deposits().carry();
+    state.commit();
+    prefetch(List.of(), cut.books().heldChanged());
+    cut.placeholders().settlePrograms();
+    scheduler.refundPrograms(accepted.size());
+    cut.placeholders().closePurses(this::held);
+    state.commit();
+    return close(cut, scheduler.pacing());
   }
 
   /**
@@ -150,9 +159,11 @@ public final class Machine {
         : Optional.empty();
   }
 
-  /** The tasks in the carry queue. Names that the collector has yet to look into count as one. */
+  /** The tasks in the carry queue. Names to look into, and programs to refund, count as one. */
   public long carried() {
-    return state.agenda().tasks() + (state.references().oldestSuspect() == null ? 0 : 1);
+    boolean hasChores =
+        state.references().oldestSuspect() != null || state.directory().hasReleased();
+    return state.agenda().tasks() + (hasChores ? 1 : 0);
   }
 
   /** How many deployments the next cut may accept. */
@@ -218,14 +229,9 @@ public final class Machine {
     return Census.of(state);
   }
 
-  private Outcome commit(Cut cut, Pacing pacing) {
+  private Outcome close(Cut cut, Pacing pacing) {
     Books books = cut.books();
-    cut.deposits().carry();
     long ticks = cut.slice().ticks();
-    state.commit();
-    prefetch(List.of(), books.heldChanged());
-    cut.placeholders().settle(this::held);
-    state.commit();
     List<Progress> progress = books.progress();
     Counters counters = books.close(cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");

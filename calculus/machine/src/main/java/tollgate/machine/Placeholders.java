@@ -1,7 +1,9 @@
 package tollgate.machine;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import tollgate.codec.Hash;
 import tollgate.machine.state.State;
@@ -35,27 +37,33 @@ final class Placeholders {
     started.add(new Started(author, deposit));
   }
 
-  /** Opens the purses that an activation is about to pay. Its run pays their deposits. */
-  void openPurses(Activation activation) {
+  /** The addresses that an activation is about to pay, and that have no purse. */
+  Set<Hash> pursesOpenedBy(Activation activation) {
+    Set<Hash> opened = Set.of();
     for (Effect effect : activation.effects()) {
-      if (effect instanceof Effect.Deposit(Stack stack, Hash purse) && stack.tokens() > 0) {
-        open(purse);
-      } else if (effect instanceof Effect.Rehome(Stack stack, Hash home) && stack.tokens() > 0) {
-        open(home);
+      Hash payee =
+          switch (effect) {
+            case Effect.Deposit(Stack stack, Hash purse) when stack.tokens() > 0 -> purse;
+            case Effect.Rehome(Stack stack, Hash home) when stack.tokens() > 0 -> home;
+            default -> null;
+          };
+      if (payee != null && !hasPurse(payee)) {
+        opened = opened.isEmpty() ? new LinkedHashSet<>() : opened;
+        opened.add(payee);
       }
     }
+    return opened;
   }
 
-  /**
-   * Call it once the cut's terms are stored, since only then is it known which programs they keep.
-   *
-   * @param held the tokens in terms whose home is a purse, before the cut
-   */
-  void settle(ToLongFunction<Hash> held) {
+  /** The run that is being served pays its deposit. */
+  void open(Hash address) {
+    state.add(new Placeholder(state.takeSerial(), Subject.purse(address), 1));
+  }
+
+  /** Call it once the cut's terms are stored, since only then is it known which programs stay. */
+  void settlePrograms() {
     remove(Subject.OWED);
-    for (long author : state.takeReleasedAuthors()) {
-      remove(Subject.program(author));
-    }
+    state.takeReleasedAuthors().forEach(state.directory()::noteReleased);
     for (Started each : started) {
       Author author = each.author();
       if (state.isStored(author)) {
@@ -66,7 +74,23 @@ final class Placeholders {
         deposits.refund(each.deposit());
       }
     }
-    // A purse that tokens may yet come home to is still in use.
+  }
+
+  /** Sends home the deposit of a program that is no longer stored, if there is one. */
+  boolean refundReleased() {
+    Subject released = state.directory().takeReleased();
+    if (released != null) {
+      remove(released);
+    }
+    return released != null;
+  }
+
+  /**
+   * Ends the purses that the cut has emptied. One that tokens may yet come home to is still in use.
+   *
+   * @param held the tokens in terms whose home is a purse, before the cut
+   */
+  void closePurses(ToLongFunction<Hash> held) {
     books.emptied(purses, held).forEach(purse -> remove(Subject.purse(purse)));
   }
 
@@ -75,11 +99,9 @@ final class Placeholders {
     started.forEach(each -> deposits.refund(each.deposit()));
   }
 
-  private void open(Hash address) {
-    Subject subject = Subject.purse(address);
-    if (purses.balance(address) == 0 && state.directory().placeholder(subject) == null) {
-      state.add(new Placeholder(state.takeSerial(), subject, 1));
-    }
+  private boolean hasPurse(Hash address) {
+    return purses.balance(address) > 0
+        || state.directory().placeholder(Subject.purse(address)) != null;
   }
 
   private void remove(Subject subject) {

@@ -66,9 +66,9 @@ final class Publisher {
     Task.Firing firing = (Task.Firing) work;
     Continuation continuation = firing.continuation();
     Stack.among(continuation.values()).forEach(books::sendHome);
-    List<Message> kept = new ArrayList<>();
-    List<Message> bounced = new ArrayList<>();
-    sortOut(firing, kept, bounced);
+    Taken taken = Taken.by(firing);
+    List<Message> kept = new ArrayList<>(taken.state());
+    List<Message> bounced = new ArrayList<>(taken.calls());
     // A one-shot's reserve covers its steps. A contract has none, so the messages that bounce pay.
     Stack payer = continuation.fuel();
     for (Message message : bounced) {
@@ -88,26 +88,6 @@ final class Publisher {
     // At the back, since one that caused the fault would otherwise block all that wait behind it.
     for (Message message : kept) {
       rendezvous.arrive(message.arriving(state.takeSerial(), message.run()), activation.run());
-    }
-  }
-
-  /**
-   * A program keeps its own messages, which are its state. In a contract that took no one else's,
-   * those that it does not send again are the call.
-   */
-  private static void sortOut(Task.Firing firing, List<Message> kept, List<Message> bounced) {
-    Continuation continuation = firing.continuation();
-    long author = continuation.author().serial();
-    boolean calledItself =
-        continuation.receive().persistent()
-            && firing.taken().stream().allMatch(message -> message.sender().author() == author);
-    for (int bind = 0; bind < firing.messages().size(); bind++) {
-      Message message = firing.messages().get(bind);
-      if (continuation.takes(bind, message)) {
-        boolean isState =
-            calledItself ? continuation.site().refills(bind) : message.sender().author() == author;
-        (isState ? kept : bounced).add(message);
-      }
     }
   }
 

@@ -16,12 +16,18 @@ final class Scheduler {
   private static final int COLLECTOR_TICKS = 512;
   private static final int COLLECTOR_SHARES_MIN = 16;
 
+  /** So many programs are refunded in a cut whatever timers have used, and more in a full one. */
+  private static final int REFUNDS_MIN = 16;
+
+  private static final int DEPLOYMENTS_PER_REFUND = 16;
+
   private final Cut cut;
   private final Budget budget;
   private final Agenda agenda;
   private final Slice slice;
   private final Worker worker;
   private final FairQueue slowRuns;
+  private final Credit credit;
   private final TimerSweep timers;
   private final Bucket promptWork;
   private final Bucket timerWork;
@@ -34,15 +40,15 @@ final class Scheduler {
     this.agenda = cut.state().agenda();
     this.slice = cut.slice();
     this.slowRuns = new FairQueue(cut.state(), budget, pacing.virtualTicks());
-    this.worker = new Worker(cut, budget, slowRuns);
+    this.credit = new Credit(cut, slowRuns, pacing.creditFullAt());
+    this.worker = new Worker(cut, budget, slowRuns, credit);
     this.timers = new TimerSweep(cut, budget, worker, pacing.sweep());
     this.promptWork = bucket(budget.promptWork(), pacing.promptFullAt());
     this.timerWork = bucket(budget.carryWork(), pacing.timersFullAt());
     this.slowWork = bucket(budget.carryWork(), pacing.slowFullAt());
   }
 
-  /** Runs a cut, and returns what the next one must know. */
-  Pacing run(List<Accepted> accepted) {
+  void run(List<Accepted> accepted) {
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
     timers.fire(timerWork);
@@ -58,16 +64,34 @@ final class Scheduler {
     servePrompt(0);
     if (slice.ticks() < budget.busyTicks() || cut.height() % BUSY_CUTS_IN_A_ROW == 0) {
       timers.fire(timerWork);
+      credit.lend();
       serveSlow(slowWork);
       // Each kind of carried work may use what the other has left.
       timers.fire(slowWork);
       serveSlow(timerWork);
     }
     collectGarbage(accepted.size());
+  }
+
+  /** Refunds programs that have gone. One dropped term can release thousands, so it is paced. */
+  void refundPrograms(int deployments) {
+    int sure = REFUNDS_MIN + deployments / DEPLOYMENTS_PER_REFUND;
+    for (int count = 0; count < sure || timerWork.ticks() > 0; count++) {
+      long start = slice.pacedTicks();
+      if (!cut.placeholders().refundReleased()) {
+        return;
+      }
+      timerWork.spend(count < sure ? 0 : Math.max(1, slice.pacedTicks() - start));
+    }
+  }
+
+  /** What the next cut must know. */
+  Pacing pacing() {
     return new Pacing(
         promptWork.fullAt(),
         timerWork.fullAt(),
         slowWork.fullAt(),
+        credit.fullAt(),
         slowRuns.virtualTicks(),
         timers.position());
   }

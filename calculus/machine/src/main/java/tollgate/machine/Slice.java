@@ -23,11 +23,11 @@ final class Slice {
   }
 
   /**
-   * The same with what a large state costs more. Carried work is paced by this, while slices are
-   * not, so that what fits a slice does so at any size.
+   * The same with what the disk costs more. Carried work is paced by this, while slices are not, so
+   * that what fits a slice does so at any size.
    */
   long pacedTicks() {
-    return ticks() + state.coldTicks();
+    return ticks() + state.diskTicks();
   }
 
   /**

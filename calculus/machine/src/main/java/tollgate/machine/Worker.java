@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.List;
+import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
@@ -31,12 +32,13 @@ final class Worker {
   private final Precedence precedence;
   private final long wholeSliceTicks;
   private final FairQueue slowRuns;
+  private final Credit credit;
   private final Rendezvous rendezvous;
   private final Publisher publisher;
   private final Leftovers leftovers;
   private long oldestRunToMove;
 
-  Worker(Cut cut, Budget budget, FairQueue slowRuns) {
+  Worker(Cut cut, Budget budget, FairQueue slowRuns, Credit credit) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();
@@ -44,6 +46,7 @@ final class Worker {
     this.precedence = cut.precedence();
     this.wholeSliceTicks = budget.sliceTicks();
     this.slowRuns = slowRuns;
+    this.credit = credit;
     this.leftovers = new Leftovers(cut);
     this.rendezvous = new Rendezvous(cut, leftovers);
     this.publisher = new Publisher(cut, rendezvous, leftovers);
@@ -65,7 +68,7 @@ final class Worker {
   }
 
   /**
-   * Serves a run until it ends, the slice does, or it must wait for a prompt run.
+   * Serves a run until it ends, the slice does, or it must wait for a prompt run or for room.
    *
    * @param mustAdvance whether the first task may overrun the slice, so that every task can finish
    * @return whether anything changed
@@ -73,7 +76,9 @@ final class Worker {
   boolean serve(Run run, long sliceTicks, boolean mustAdvance) {
     long endTicks = slice.ticks() + sliceTicks;
     boolean moved = false;
-    while (run.hasTasks() && (slice.ticks() < endTicks || (mustAdvance && !moved))) {
+    while (run.hasTasks()
+        && !run.isShortOfRoom()
+        && (slice.ticks() < endTicks || (mustAdvance && !moved))) {
       long start = slice.ticks();
       Task task = precedence.next(run);
       if (task == null) {
@@ -197,7 +202,7 @@ final class Worker {
     rendezvous.pauseTheRest();
   }
 
-  /** Evaluates and publishes an activation, unless that takes more than the slice has left. */
+  /** Evaluates and publishes an activation, unless it lacks time or room. */
   private void activate(Task task, Run run) {
     long allowed = slice.allowance(ACTIVATION_TICKS_MAX);
     meter.allow(allowed);
@@ -217,18 +222,45 @@ final class Worker {
       slice.cutShort();
       return;
     }
-    state.remove(task);
     slice.advance();
-    if (fault == null && !cut.deposits().covers(activation, task.work())) {
-      fault = new Fault(Fault.Reason.NO_ROOM, Deposits.OUTGROWN);
+    Set<Hash> opened = fault == null ? cut.placeholders().pursesOpenedBy(activation) : Set.of();
+    if (fault == null && cut.deposits().isRationed()) {
+      long lackingUnits = cut.deposits().claim(activation, task.work(), opened.size());
+      if (lackingUnits > 0) {
+        putOff(task, run);
+        credit.await(run, lackingUnits);
+        return;
+      }
     }
+    state.remove(task);
     if (fault == null) {
-      cut.placeholders().openPurses(activation);
+      opened.forEach(cut.placeholders()::open);
       publisher.publish(activation);
     } else {
       publisher.unwind(activation, task.work(), fault);
       leftovers.noteFault(activation, task.work());
     }
     leftovers.noteRan(activation.author(), run);
+  }
+
+  /**
+   * Sees that a task which lacks room holds up only its own run. A call gives another's contract
+   * its state back, and later arrives afresh. Any other task keeps its place until a caller finds
+   * it in the way.
+   */
+  private void putOff(Task task, Run run) {
+    Taken taken =
+        task.work() instanceof Task.Firing firing
+                && !firing.continuation().author().id().equals(run.deployment())
+            ? Taken.by(firing)
+            : null;
+    if (taken != null && taken.canBeUnpaired()) {
+      state.remove(task);
+      taken.state().forEach(message -> rendezvous.arrive(message, run));
+      cut.queues().add(run, Task.NO_AUTHOR, new Task.Delivery(taken.callers(), Task.Cursor.START));
+    } else if (run.isShortOfRoom()) {
+      state.remove(task);
+      cut.queues().add(run, Task.NO_AUTHOR, task.work());
+    }
   }
 }

@@ -96,6 +96,33 @@ class BoundsTest {
   }
 
   @Test
+  void theDepositsOfAllProgramsThatOneTermKeptGoHome() {
+    world.takingDeposits();
+    world.deploy(
+        "host",
+        """
+        new keep, go, all in {
+          publish keep | publish go | all!([]) |
+          contract keep(@name) = { for (@names <- all) { try { all!(names ++ [name]) } else { all!(names) } } } |
+          for (<- go) { retire() }
+        }
+        """);
+    world.settle();
+    VerifiedProgram guest = world.prove("import keep\nnew mine in { keep!(*mine) }");
+    for (int i = 0; i < 400; i++) {
+      world.deploy("guest " + i, guest);
+      world.settle();
+    }
+    assertThat(world.machine.held(World.address("guest 399"))).isPositive();
+    Hash caller = world.deploy("caller", "import go\ngo!()");
+    do {
+      assertThat(world.cut().progress()).hasSizeLessThan(60);
+    } while (world.machine.carried() > 0);
+    assertThat(world.noticesOf(caller)).isEmpty();
+    assertThat(world.machine.totals().held()).isZero();
+  }
+
+  @Test
   void outputKeepsItsOrderWhereverASliceEnds() {
     Hash id =
         world.deploy(

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
@@ -33,10 +33,8 @@ class LimitsTest {
   private static final int PADDING_BYTES = 50_000;
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {"i | 2", "x.slice(0, 248) | 2", "x.slice(i, 32000) | 2", "[i] ++ items | 6"})
-  void aCutStoresLittleHoweverWideTheMessages(String field, int mebibytesMax) {
+  @ValueSource(strings = {"i", "x.slice(0, 248)", "x.slice(i, 32000)", "[i] ++ items", "items"})
+  void aCutStoresLittleHoweverWideTheMessages(String field) {
     String source =
         """
         param x: ByteArray, items: List
@@ -49,7 +47,7 @@ class LimitsTest {
     do {
       long before = world.storedBytes();
       world.cut();
-      assertThat(world.storedBytes() - before).isLessThanOrEqualTo((long) mebibytesMax << 20);
+      assertThat(world.storedBytes() - before).isLessThanOrEqualTo(2 << 20);
     } while (world.machine.carried() > 0);
     assertThat(world.noticesOf(id)).isEmpty();
   }

@@ -23,7 +23,10 @@ final class Pricing {
   Pricing(Books books) {
     this.books = books;
     this.tariff = books.machine().tariff();
-    this.usedBytes = books.keptBytes();
+    // What is lent past the limit costs its borrowers little, so it must not crowd out those who
+    // pay.
+    long unpaidBytes = books.machine().usage().unpaidUnits() * Tariff.UNIT_BYTES;
+    this.usedBytes = books.keptBytes() - Math.max(0, unpaidBytes - tariff.unpaidBytesMax());
   }
 
   Need needOf(Call call) {

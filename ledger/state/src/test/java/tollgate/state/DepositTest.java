@@ -6,9 +6,6 @@ import static tollgate.state.Exchange.wallet;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,13 +37,6 @@ class DepositTest {
           for (@all <- log) { try { log!(all ++ [text]) } else { log!(all) } }
         }
       }""";
-
-  /** It reaches a contract that copies by an open name, so its deposit cannot foresee that. */
-  private static final String SMUGGLER = "param text: String\n@\"copy\"!(text)";
-
-  private static final String COPIER =
-      """
-      contract @"copy"(@t: String) = { @"a"!(t) | @"b"!(t) | @"c"!(t) | @"d"!(t) | @"e"!(t) }""";
 
   private Exchange exchange = exchangeOf(Tariff.CAPACITY_BYTES_DEFAULT);
 
@@ -259,101 +249,6 @@ class DepositTest {
     assertThat(old).map(exchange::fate).containsOnly("EXECUTED");
     assertThat(exchange.money(STRANGER)).isEqualTo(7);
     assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
-  }
-
-  @Test
-  void whatEvadesItsDepositFillsAnEighthAtMostAndStopsNoOneWhoPays() {
-    long capacity = 4 << 20;
-    exchange = exchangeOf(capacity);
-    Cut.Entry auction = run(exchange.auction("lot", 60_000));
-    Cut.Entry copier = run(exchange.deploy(7, COPIER));
-    List<Cut.Entry> smuggled =
-        IntStream.range(0, 30)
-            .mapToObj(_ -> run(exchange.sendTo(7, SMUGGLER, text(20_000))))
-            .toList();
-
-    assertThat(exchange.fate(copier)).isEqualTo("EXECUTED");
-    assertThat(Exchange.faults(exchange.answer(smuggled.getLast()))).contains("no-room");
-    assertThat(exchange.ledger.storageUse().orElseThrow().unpaidBytes())
-        .isBetween(capacity / 8, capacity / 8 + 110_000);
-
-    int receiptsBefore = exchange.receipts.size();
-    Cut.Entry later = run(exchange.auction("later", 1000, wallet(STRANGER)));
-    run(exchange.bid(1, "lot", auction, 7));
-    run(exchange.bid(2, "later", later, 9));
-    exchange.nowMs += 60_000;
-    exchange.cut();
-    exchange.settle();
-    assertThat(exchange.receipts.subList(receiptsBefore, exchange.receipts.size()))
-        .flatMap(Exchange::faults)
-        .isEmpty();
-    assertThat(exchange.money(0)).isEqualTo(Exchange.MONEY + 7);
-    assertThat(exchange.money(STRANGER)).isEqualTo(9);
-  }
-
-  @Test
-  void aRunThatBurnsAsMuchAsItWouldHavePutUpDoesNotDependOnOthers() {
-    exchange = new Exchange(Budget.DEFAULT, RICH, new Tariff(1, 4 << 20));
-    useUpTheUnpaidEighth();
-    String inSlot =
-        """
-        new down, top, stdout(`rho:io:stdout`) in {
-          contract down(@i: Nat, up) = {
-            if (i > 0) { new k in { down!(i - 1, *k) | for (@v <- k) { up!(v + 1) } } } else { up!(0) }
-          } |
-          let @fuel <- draw(payer, 50000) in {% down!(500, *top) | for (@v <- top) { stdout!(v) } %}[fuel] else { Nil }
-        }""";
-    Receipt receipt = exchange.answer(run(exchange.deploy(1, inSlot)));
-
-    assertThat(Exchange.faults(receipt)).isEmpty();
-    assertThat(receipt.effects().output()).containsExactly("500");
-  }
-
-  @Test
-  void depositsThatWentHomeLetNoRunKeepMoreUnpaid() {
-    exchange = exchangeOf(4 << 20);
-    useUpTheUnpaidEighth();
-    String fill =
-        "new go in { go!(100) | contract go(@n) = { if (n > 0) { @0!(n) | go!(n - 1) } } }";
-    run(exchange.deploy(1, fill));
-    long unpaid = exchange.ledger.storageUse().orElseThrow().unpaidBytes();
-    String swap =
-        """
-        new take, put in {
-          contract take(@n: Nat) = { if (n > 0) { for (_ <- @0) { take!(n - 1) } } else { put!(100) } } |
-          contract put(@n: Nat) = { if (n > 0) { @1!(n) | put!(n - 1) } } |
-          let @fuel <- draw(payer, 5000) in {% take!(100) %}[fuel] else { Nil }
-        }""";
-    Receipt receipt = exchange.answer(run(exchange.sendTo(2, swap)));
-
-    assertThat(Exchange.faults(receipt)).contains("no-room");
-    assertThat(exchange.ledger.storageUse().orElseThrow().unpaidBytes()).isLessThan(unpaid + 2000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void noExampleFaultsForRoomOnceTheUnpaidEighthIsUsedUp(int seed) {
-    exchange = exchangeOf(16 << 20);
-    useUpTheUnpaidEighth();
-    RandomHistory history = new RandomHistory(exchange, new Random(seed));
-    List<Receipt> receipts = new ArrayList<>();
-    for (int cut = 0; cut < 60; cut++) {
-      List<Cut.Entry> entries = Stream.generate(history::honest).limit(16).toList();
-      receipts.addAll(exchange.cutOf(List.of(entries)).receipts());
-    }
-
-    assertThat(receipts)
-        .hasSizeGreaterThan(900)
-        .flatMap(Exchange::faults)
-        .doesNotContain("no-room");
-  }
-
-  private void useUpTheUnpaidEighth() {
-    run(exchange.deploy(7, COPIER));
-    Receipt last;
-    do {
-      last = exchange.answer(run(exchange.sendTo(7, SMUGGLER, text(20_000))));
-    } while (Exchange.faults(last).isEmpty());
   }
 
   private static Exchange exchangeOf(long capacityBytes) {

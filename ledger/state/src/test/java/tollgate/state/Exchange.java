@@ -286,6 +286,10 @@ final class Exchange {
     return ledger.nextTimerMs().isPresent() || ledger.sizes().delayed() > 0;
   }
 
+  boolean isAnswered(Cut.Entry entry) {
+    return answers.containsKey(entry.authorized().id());
+  }
+
   Receipt answer(Cut.Entry entry) {
     assertThat(answers).containsKey(entry.authorized().id());
     return answers.get(entry.authorized().id());

@@ -56,14 +56,16 @@ public final class Agenda {
 
   private static final Comparator<Run> BY_RANK =
       Comparator.comparingLong(Run::rank).thenComparingLong(Run::serial);
+  private static final Comparator<Run> BY_TURN =
+      Comparator.comparingLong(Run::turn).thenComparingLong(Run::serial);
 
   private final SerialMap<Run> runs = new SerialMap<>();
   private final Map<Hash, Run> firstRuns = new HashMap<>();
   private final Map<Hash, Backlog> backlogs = new HashMap<>();
   private final TreeSet<Run> prompt = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> waiting = new TreeSet<>(BY_RANK);
-  private final TreeSet<Run> slow =
-      new TreeSet<>(Comparator.comparingLong(Run::turn).thenComparingLong(Run::serial));
+  private final TreeSet<Run> slow = new TreeSet<>(BY_TURN);
+  private final TreeSet<Run> shortOfRoom = new TreeSet<>(BY_TURN);
   private final Pager pager;
   private final Terms terms;
   private final Tally tally;
@@ -107,12 +109,17 @@ public final class Agenda {
     return slow.isEmpty() ? null : slow.first();
   }
 
+  /** Of the runs that wait to be lent room, the one whose turn is next. */
+  public @Nullable Run firstShortOfRoom() {
+    return shortOfRoom.isEmpty() ? null : shortOfRoom.first();
+  }
+
   public int promptRuns() {
     return prompt.size();
   }
 
   public int slowRuns() {
-    return slow.size();
+    return slow.size() + shortOfRoom.size();
   }
 
   public long tasks() {
@@ -163,6 +170,15 @@ public final class Agenda {
     refiled.forEach(task -> file(task, true));
   }
 
+  /**
+   * Has a long run wait for room or, if it lacks none, for work. The caller has it stored again.
+   */
+  public void setLacking(Run run, long units, long turn) {
+    file(run, -1);
+    run.setLacking(units, turn);
+    file(run, 1);
+  }
+
   void add(Run run) {
     runs.put(run.serial(), run);
     if (run.account() != null) {
@@ -203,13 +219,14 @@ public final class Agenda {
     if (backlog.promptRuns + backlog.slowRuns == 0) {
       backlogs.remove(run.payer());
     }
+    TreeSet<Run> queue = isPrompt ? prompt : run.isShortOfRoom() ? shortOfRoom : slow;
     if (sign > 0) {
-      (isPrompt ? prompt : slow).add(run);
+      queue.add(run);
       if (run.standing() == Run.Standing.WAITING) {
         waiting.add(run);
       }
     } else {
-      (isPrompt ? prompt : slow).remove(run);
+      queue.remove(run);
       waiting.remove(run);
     }
   }

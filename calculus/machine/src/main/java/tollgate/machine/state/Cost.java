@@ -16,6 +16,11 @@ public final class Cost {
   /** What a page costs more, with the purses and shared records beside it, on a disk. */
   static final int COLD_PAGE_TICKS = 3_000;
 
+  /** A byte of a large value, which the log writes, keeps, and writes again when it is cleaned. */
+  static final int BULK_BYTE_TICKS = 2;
+
+  private static final int SMALL_TERM_BYTES = 2048;
+
   /** A ledger that keeps more than this has outgrown a validator's caches. */
   static final long WARM_BYTES_MAX = 256 << 20;
 
@@ -44,9 +49,13 @@ public final class Cost {
   }
 
   /** Storing a new term with its index entries. An open run has a record in the ledger as well. */
-  static long ofTerm(Term term) {
-    return (term instanceof Run ? 2 * RECORD_TICKS : RECORD_TICKS)
-        + bytesOf(term) / NEW_BYTES_PER_TICK;
+  static long ofTerm(Term term, long bytes) {
+    return (term instanceof Run ? 2 * RECORD_TICKS : RECORD_TICKS) + bytes / NEW_BYTES_PER_TICK;
+  }
+
+  /** The part of a term's {@linkplain #bytesOf(Term) bytes} that is bulk. */
+  static long bulkOf(long bytes) {
+    return Math.max(0, bytes - SMALL_TERM_BYTES);
   }
 
   static long ofReading(long weight) {

@@ -64,6 +64,29 @@ public final class Directory {
     return terms.placeholder(subject);
   }
 
+  /** Queues a deployment whose program is no longer stored, and whose deposit must go home. */
+  public void noteReleased(long author) {
+    pager.table(Pager.RELEASED).file(Part.KEPT.at(author), 0, true);
+  }
+
+  public boolean hasReleased() {
+    return firstReleased() != null;
+  }
+
+  /** Takes the oldest such program off the queue. */
+  public Term.Placeholder.@Nullable Subject takeReleased() {
+    Table.Entry first = firstReleased();
+    if (first == null) {
+      return null;
+    }
+    pager.table(Pager.RELEASED).remove(first.key());
+    return Term.Placeholder.Subject.program(first.key().a());
+  }
+
+  private Table.@Nullable Entry firstReleased() {
+    return pager.table(Pager.RELEASED).first(Part.KEPT.first(), 0);
+  }
+
   /** Reads some labels together, and then starts on their deployments and on some purses. */
   public void prefetch(List<Hash> labelKeys, List<Hash> purses) {
     pager.prefetch(labelKeys);

@@ -53,6 +53,8 @@ public final class Run implements Term {
   private long turn;
   private long usedTicks;
   private long waitedTicks;
+  private long lackingUnits;
+  private long creditUnits;
 
   // The state keeps these up.
   long tasks;
@@ -110,6 +112,8 @@ public final class Run implements Term {
       run.usedTicks = in.nat();
       run.waitedTicks = in.nat();
       run.tasks = in.nat();
+      run.lackingUnits = in.nat();
+      run.creditUnits = in.nat();
     }
     return run;
   }
@@ -123,6 +127,7 @@ public final class Run implements Term {
     }
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
+    out.nat(lackingUnits).nat(creditUnits);
   }
 
   @Override
@@ -189,7 +194,7 @@ public final class Run implements Term {
     return standing;
   }
 
-  /** When it is served next, in the virtual time of the runs that are no longer prompt. */
+  /** When it is served next, in the virtual time of the slow runs, or of those short of room. */
   public long turn() {
     return turn;
   }
@@ -198,6 +203,29 @@ public final class Run implements Term {
     waitedTicks = newStanding == standing ? waitedTicks : 0;
     standing = newStanding;
     turn = newTurn;
+  }
+
+  /** The room that it waits to be lent. */
+  public long lackingUnits() {
+    return lackingUnits;
+  }
+
+  public boolean isShortOfRoom() {
+    return lackingUnits > 0;
+  }
+
+  void setLacking(long units, long newTurn) {
+    lackingUnits = units;
+    turn = newTurn;
+  }
+
+  /** The room that it was lent, and has yet to use. */
+  public long creditUnits() {
+    return creditUnits;
+  }
+
+  public void addCredit(long units) {
+    creditUnits += units;
   }
 
   /** Its own work, until it is long. */

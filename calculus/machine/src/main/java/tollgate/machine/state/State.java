@@ -127,10 +127,14 @@ public final class State {
     return tally.ticks;
   }
 
-  /** What this cut's pages cost on top of {@link #ticks}, if most of the state is not in memory. */
-  public long coldTicks() {
+  /**
+   * What the disk adds to {@link #ticks}: for large values, and for every page once most of the
+   * state is not in memory.
+   */
+  public long diskTicks() {
     boolean isCold = counters.usage().keptUnits() > Tariff.units(Cost.WARM_BYTES_MAX);
-    return isCold ? tally.pagesUsed * Cost.COLD_PAGE_TICKS : 0;
+    return tally.bulkBytes * Cost.BULK_BYTE_TICKS
+        + (isCold ? tally.pagesUsed * Cost.COLD_PAGE_TICKS : 0);
   }
 
   /** Runs something that changes nothing, and has it fault if its loads take more than so much. */
@@ -203,10 +207,11 @@ public final class State {
     pager.begin(nextSerial);
     tally.ticks = 0;
     tally.pagesUsed = 0;
+    tally.bulkBytes = 0;
   }
 
   public void add(Term term) {
-    tally.ticks += Cost.ofTerm(term);
+    countStoring(term, 1);
     if (term instanceof Run run) {
       agenda.add(run);
       touchedRuns.put(run.serial(), run);
@@ -224,7 +229,9 @@ public final class State {
   public void remove(Term term) {
     if (term instanceof Run run) {
       agenda.remove(run);
-      tally.ticks -= touchedRuns.remove(run.serial()) == null ? 0 : Cost.ofTerm(run);
+      if (touchedRuns.remove(run.serial()) != null) {
+        countStoring(run, -1);
+      }
       if (run.isStored) {
         terms.remove(run);
       }
@@ -232,7 +239,9 @@ public final class State {
     }
     Stored stored = terms.remove(term);
     stored.isGone = true;
-    tally.ticks -= stored.isNew ? Cost.ofTerm(term) : 0;
+    if (stored.isNew) {
+      countStoring(term, -1);
+    }
     file(term, false);
     if (stored.isIndexed) {
       references.file(term, false);
@@ -244,7 +253,7 @@ public final class State {
   public void touch(Run run) {
     if (touchedRuns.get(run.serial()) == null) {
       touchedRuns.put(run.serial(), run);
-      tally.ticks += Cost.ofTerm(run);
+      countStoring(run, 1);
     }
   }
 
@@ -313,6 +322,12 @@ public final class State {
     if (term.units() > 0 || deposit.tokens() > 0) {
       storage.put(term, deposit);
     }
+  }
+
+  private void countStoring(Term term, int sign) {
+    long bytes = Cost.bytesOf(term);
+    tally.ticks += sign * Cost.ofTerm(term, bytes);
+    tally.bulkBytes += sign * Cost.bulkOf(bytes);
   }
 
   private void readCounters() {

@@ -14,6 +14,7 @@ final class Tally {
   // Not stored.
   long ticks;
   long pagesUsed;
+  long bulkBytes;
 
   void read(Decoder in) {
     heldTokens = in.nat();

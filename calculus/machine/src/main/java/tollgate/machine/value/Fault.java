@@ -19,7 +19,7 @@ public final class Fault extends RuntimeException {
     CROWDED,
     /** A hand ran out, which a checked proof rules out. {@code try} does not catch it. */
     RAN_DRY,
-    /** The state has no room for what it would keep. {@code try} does not catch it. */
+    /** Only under rules 3: the state has no room for what it would keep. */
     NO_ROOM
   }
 

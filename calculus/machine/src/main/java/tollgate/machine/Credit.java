@@ -1,0 +1,68 @@
+package tollgate.machine;
+
+import tollgate.kernel.Tariff;
+import tollgate.machine.state.Agenda;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.State;
+
+/**
+ * Lends room to the runs that have outgrown their deposits, once the ledger keeps all the unpaid
+ * state that it takes at once. They wait, and get a little each in turn, so that all of them finish
+ * and the disk fills ever more slowly. Payers take equal turns.
+ */
+final class Credit {
+  /** What is lent in a second, while the unpaid state is just past its limit. */
+  static final int UNITS_PER_SECOND = 64;
+
+  private static final int TURN_UNITS = 16;
+  private static final int TURNS_IN_A_CUT = 256;
+
+  private final State state;
+  private final Agenda agenda;
+  private final Deposits deposits;
+  private final FairQueue slowRuns;
+  private final Bucket units;
+
+  Credit(Cut cut, FairQueue slowRuns, long fullAt) {
+    this.state = cut.state();
+    this.agenda = state.agenda();
+    this.deposits = cut.deposits();
+    this.slowRuns = slowRuns;
+    this.units = new Bucket(UNITS_PER_SECOND, 1000, fullAt, cut);
+  }
+
+  long fullAt() {
+    return units.fullAt();
+  }
+
+  /** Stops a run until it has been lent so many more {@linkplain Tariff#UNIT_BYTES units}. */
+  void await(Run run, long lackingUnits) {
+    slowRuns.move(run, Run.Standing.LONG);
+    Run first = agenda.firstShortOfRoom();
+    long turn = run.isShortOfRoom() ? run.turn() : nextTurn(run, first == null ? 0 : first.turn());
+    agenda.setLacking(run, Math.max(lackingUnits, run.lackingUnits()), turn);
+  }
+
+  /** Lends what time has made free. Runs that lack nothing more go back among the long ones. */
+  void lend() {
+    for (int turns = 0; turns < TURNS_IN_A_CUT; turns++) {
+      Run run = agenda.firstShortOfRoom();
+      if (run == null || (deposits.isRationed() && units.ticks() <= 0)) {
+        return;
+      }
+      state.touch(run);
+      long lacking = 0;
+      if (deposits.isRationed()) {
+        units.spend(deposits.scarcityOf(TURN_UNITS));
+        run.addCredit(TURN_UNITS);
+        lacking = Math.max(0, run.lackingUnits() - TURN_UNITS);
+      }
+      long turn = lacking > 0 ? nextTurn(run, run.turn()) : slowRuns.virtualTicks();
+      agenda.setLacking(run, lacking, turn);
+    }
+  }
+
+  private long nextTurn(Run run, long now) {
+    return now + agenda.backlog(run.payer()).slowRuns();
+  }
+}
