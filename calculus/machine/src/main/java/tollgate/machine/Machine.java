@@ -109,7 +109,12 @@ public final class Machine {
   }
 
   public Optional<Publication> published(Hash publisher, String label) {
-    return Optional.ofNullable(state.directory().published(publisher, label))
+    return published(Directory.labelKey(publisher, label));
+  }
+
+  /** By its {@link Directory#labelKey}. */
+  public Optional<Publication> published(Hash labelKey) {
+    return Optional.ofNullable(state.directory().published(labelKey))
         .map(found -> new Publication(found.name()));
   }
 
@@ -123,8 +128,8 @@ public final class Machine {
   }
 
   /** The program that {@link #published} would have to load. */
-  public Optional<Directory.ProgramSize> programBehind(Hash publisher, String label) {
-    return Optional.ofNullable(state.directory().programBehind(publisher, label));
+  public Optional<Directory.ProgramSize> programBehind(Hash labelKey) {
+    return Optional.ofNullable(state.directory().programBehind(labelKey));
   }
 
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */

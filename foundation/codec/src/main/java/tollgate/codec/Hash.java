@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.NoSuchProviderException;
@@ -16,16 +17,39 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Hash::sha256);
+  private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
+
+  /** One thread's digest, with room for its result so that hashing leaves no garbage. */
+  private static final class Hasher {
+    final MessageDigest digest = sha256();
+    final byte[] result = new byte[BYTES];
+
+    void digest(byte[] data, int offset, int length, byte[] to, int toOffset) {
+      digest.update(data, offset, length);
+      try {
+        digest.digest(to, toOffset, BYTES);
+      } catch (DigestException e) {
+        throw new IllegalArgumentException(e);
+      }
+    }
+
+    Hash of(byte[] data, int offset, int length) {
+      digest(data, offset, length, result, 0);
+      return read(result, 0);
+    }
+  }
 
   public static Hash of(byte[] data) {
     return of(data, 0, data.length);
   }
 
   public static Hash of(byte[] data, int offset, int length) {
-    MessageDigest digest = SHA_256.get();
-    digest.update(data, offset, length);
-    return read(digest.digest(), 0);
+    return HASHER.get().of(data, offset, length);
+  }
+
+  /** Hashes some bytes straight into an array, which may be the same one. */
+  public static void digest(byte[] data, int offset, int length, byte[] to, int toOffset) {
+    HASHER.get().digest(data, offset, length, to, toOffset);
   }
 
   public static Hash ofText(String text) {
@@ -68,6 +92,26 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
     byte[] bytes = new byte[BYTES];
     write(bytes, 0);
     return bytes;
+  }
+
+  /** The hash of its bytes. */
+  public Hash hashed() {
+    Hasher hasher = HASHER.get();
+    write(hasher.result, 0);
+    return hasher.of(hasher.result, 0, BYTES);
+  }
+
+  // These two say what a record's own do. Those go through method handles, which a validator's
+  // limits on inlining leave as calls.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Hash it && w0 == it.w0 && w1 == it.w1 && w2 == it.w2 && w3 == it.w3;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * (31 * Long.hashCode(w0) + Long.hashCode(w1)) + Long.hashCode(w2))
+        + Long.hashCode(w3);
   }
 
   @Override

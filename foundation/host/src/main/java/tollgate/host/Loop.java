@@ -2,6 +2,7 @@ package tollgate.host;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tollgate.codec.Workers;
 
 /**
  * The one thread that owns a validator's state, with its clock and its background workers.
@@ -20,9 +21,7 @@ public interface Loop {
     /** Checks what clients submit. */
     DOOR,
     /** Slow disk work: snapshots, pruning and serving old data. */
-    BULK,
-    /** Hashes beside {@link #EXECUTE}, while that runs a large cut. */
-    ASSIST
+    BULK
   }
 
   /** Microseconds since 1970 by this machine's clock, which may be wrong and may jump. */
@@ -48,11 +47,8 @@ public interface Loop {
         Runnable::run);
   }
 
-  /**
-   * Lets {@link Worker#ASSIST} run a pure job, and returns the way to its result, which is asked
-   * for once. A loop that has no threads leaves the job to the asker. Any thread may call this.
-   */
-  default <T> Supplier<T> offer(Supplier<T> job) {
-    return job;
+  /** Who shares a large cut's work with {@link Worker#EXECUTE}. Any thread may call this. */
+  default Workers assistants() {
+    return Workers.NONE;
   }
 }

@@ -5,7 +5,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
 /** A published name: a label under the address of the publishing deployment's first signer. */
-public record Name(Hash publisher, String label) {
+public record Name(Hash publisher, String label) implements Comparable<Name> {
   public static final int LABEL_BYTES_MAX = 128;
 
   public Name {
@@ -18,5 +18,12 @@ public record Name(Hash publisher, String label) {
 
   public Encoder encode(Encoder out) {
     return out.hash(publisher).text(label);
+  }
+
+  /** It has an order so that chosen collisions cannot slow a hash map. */
+  @Override
+  public int compareTo(Name other) {
+    int order = publisher.compareTo(other.publisher);
+    return order != 0 ? order : label.compareTo(other.label);
   }
 }

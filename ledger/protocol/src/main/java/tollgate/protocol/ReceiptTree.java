@@ -1,9 +1,11 @@
 package tollgate.protocol;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 
 /**
  * One cut's step of the receipts root. The cut's receipts are paired level by level, an odd one
@@ -13,6 +15,7 @@ import tollgate.codec.Hash;
 public final class ReceiptTree {
   private static final int LEAF_TAG = 'R';
   private static final int JOIN_TAG = 'J';
+  private static final int RECEIPTS_IN_A_JOB = 32;
 
   private final Hash previousRoot;
   private final List<Hash[]> levels = new ArrayList<>();
@@ -29,12 +32,21 @@ public final class ReceiptTree {
   }
 
   public static ReceiptTree of(Hash previousRoot, List<Receipt> receipts) {
-    Encoder scratch = new Encoder(512);
-    List<Hash> leaves = new ArrayList<>(receipts.size());
-    for (Receipt receipt : receipts) {
-      leaves.add(receipt.encode(scratch.reset().u8(LEAF_TAG)).digest());
-    }
-    return new ReceiptTree(previousRoot, leaves);
+    return of(previousRoot, receipts, Workers.NONE);
+  }
+
+  public static ReceiptTree of(Hash previousRoot, List<Receipt> receipts, Workers workers) {
+    Hash[] leaves = new Hash[receipts.size()];
+    workers.forEach(
+        Math.ceilDiv(leaves.length, RECEIPTS_IN_A_JOB),
+        job -> {
+          Encoder scratch = new Encoder(512);
+          int end = Math.min(leaves.length, (job + 1) * RECEIPTS_IN_A_JOB);
+          for (int i = job * RECEIPTS_IN_A_JOB; i < end; i++) {
+            leaves[i] = receipts.get(i).encode(scratch.reset().u8(LEAF_TAG)).digest();
+          }
+        });
+    return new ReceiptTree(previousRoot, Arrays.asList(leaves));
   }
 
   public static Hash leaf(byte[] encodedReceipt) {

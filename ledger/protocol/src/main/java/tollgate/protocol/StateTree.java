@@ -55,7 +55,7 @@ public final class StateTree {
    * tree 128 levels deep. Behind a hash, each extra level takes four times the grinding.
    */
   public static Hash purseKey(Hash address) {
-    return Hash.of(address.toBytes());
+    return address.hashed();
   }
 
   static Hash purseLeaf(List<BalanceProof.Entry> balances) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
@@ -25,7 +26,6 @@ import tollgate.state.Applied;
 import tollgate.state.Commons;
 import tollgate.state.Cut;
 import tollgate.state.Engine;
-import tollgate.state.Helper;
 import tollgate.state.JudgedIds;
 import tollgate.state.ProgramTable;
 import tollgate.state.PublishedName;
@@ -59,7 +59,7 @@ record Books(
   }
 
   @Override
-  public Applied apply(Checkpoint previous, Cut cut, Helper helper) {
+  public Applied apply(Checkpoint previous, Cut cut, Workers workers) {
     if (cut.timeMs() < rules.fromMs()) {
       throw new UnsupportedRulesException(
           "cut "
@@ -68,7 +68,7 @@ record Books(
               + "release 0.3.0 until it has a snapshot from five minutes past rules3FromMs, or start "
               + "with no data folder while the other validators have one.");
     }
-    return new CutRun(this, previous, cut).apply(helper);
+    return new CutRun(this, previous, cut).apply(workers);
   }
 
   @Override

@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
@@ -26,12 +26,10 @@ import tollgate.rules3.machine.Bookings;
 import tollgate.rules3.machine.Outcome;
 import tollgate.rules3.machine.Progress;
 import tollgate.state.Applied;
+import tollgate.state.Balances;
 import tollgate.state.Cut;
 import tollgate.state.Dropped;
-import tollgate.state.Helper;
-import tollgate.state.PurseChanges;
 import tollgate.state.store.RecordKind;
-import tollgate.state.store.RecordWrites;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
@@ -61,7 +59,7 @@ final class CutRun {
     }
   }
 
-  Applied apply(Helper helper) {
+  Applied apply(Workers workers) {
     books.judged().beginCut(cut.timeMs());
     List<Candidate> order =
         MergeOrder.of(
@@ -72,11 +70,11 @@ final class CutRun {
       enact(rulings.get(position), order.get(position), position);
     }
     Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, bookings);
-    var records = helper.offer(() -> recordsOf(outcome.changes()));
+
     List<Receipt> receipts = receipts(outcome.progress());
-    var hashing = helper.offer(() -> ReceiptTree.of(previous.receiptsRoot(), receipts));
-    writeDown(receipts, records);
-    ReceiptTree tree = hashing.get();
+
+    writeDown(receipts, outcome.changes(), workers);
+    ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);
     Checkpoint checkpoint =
         new Checkpoint(
             cut.height(),
@@ -215,15 +213,12 @@ final class CutRun {
     return receipt;
   }
 
-  private static RecordWrites recordsOf(List<Outcome.Change> changes) {
-    return new RecordWrites(
-        RecordKind.MACHINE, changes.size(), i -> changes.get(i).key(), i -> changes.get(i).value());
-  }
-
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
-  private void writeDown(List<Receipt> receipts, Supplier<RecordWrites> records) {
-    new PurseChanges(receipts).writeTo(books.store());
-    books.store().writeAll(records.get());
+  private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes, Workers workers) {
+    new Balances(books.store(), workers, receipts.size()).move(receipts);
+    books
+        .store()
+        .writeAll(RecordKind.MACHINE, changes, Outcome.Change::key, Outcome.Change::value, workers);
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

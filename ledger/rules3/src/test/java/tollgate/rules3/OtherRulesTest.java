@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.crypto.Domain;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
@@ -24,7 +25,6 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
 import tollgate.state.Cut;
-import tollgate.state.Helper;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -67,7 +67,7 @@ class OtherRulesTest {
         .isEqualTo(Ledger.create(GENESIS, BOTH).apply(cut(1)).checkpoint());
 
     Cut again = cut(2, entry(0, true), entry(1, false));
-    assertThat(ledger.switchRulesAndApply(again, Helper.NONE).receipts())
+    assertThat(ledger.switchRulesAndApply(again, Workers.NONE).receipts())
         .extracting(Receipt::status)
         .containsExactly(Receipt.Status.EXECUTED, Receipt.Status.EXECUTED);
     assertThat(ledger.rules().admit(NEWER)).isInstanceOf(Verdict.Valid.class);
@@ -76,7 +76,7 @@ class OtherRulesTest {
   @Test
   void aStateOfLaterRulesIsRefusedWithTheRemedy() {
     Ledger ledger = Ledger.create(GENESIS, BOTH);
-    ledger.switchRulesAndApply(cut(1), Helper.NONE);
+    ledger.switchRulesAndApply(cut(1), Workers.NONE);
     assertThatThrownBy(() -> ReplayTest.restored(ledger, Rulebook.of(Rules3.STANDARD)))
         .isInstanceOf(UnsupportedRulesException.class)
         .hasMessageContaining("a newer release");

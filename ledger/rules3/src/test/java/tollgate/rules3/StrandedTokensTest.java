@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.crypto.Domain;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
@@ -20,7 +21,6 @@ import tollgate.prover.Options;
 import tollgate.prover.Prover;
 import tollgate.rules3.machine.Budget;
 import tollgate.state.Cut;
-import tollgate.state.Helper;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -44,7 +44,7 @@ class StrandedTokensTest {
     ledger.apply(next("for (_ <- @\"lost\") { Nil }"));
     assertThat(ledger.held(WALLET)).isEqualTo(730);
 
-    ledger.switchRulesAndApply(next(), Helper.NONE);
+    ledger.switchRulesAndApply(next(), Workers.NONE);
     assertThat(ledger.held(WALLET)).isEqualTo(30);
     assertThat(ledger.balance(WALLET)).isEqualTo(DevelopmentPurses.BALANCE - 30);
   }

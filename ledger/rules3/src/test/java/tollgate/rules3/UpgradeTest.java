@@ -13,12 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.machine.Holding;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Receipt;
 import tollgate.state.Applied;
 import tollgate.state.Cut;
-import tollgate.state.Helper;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -123,8 +123,8 @@ class UpgradeTest {
 
   /** A validator that has run all along, and one that has just loaded a snapshot, agree. */
   private void switchWith(Cut cut) {
-    Applied again = ReplayTest.restored(ledger, rulebook).switchRulesAndApply(cut, Helper.NONE);
-    assertThat(note(ledger.switchRulesAndApply(cut, Helper.NONE)).checkpoint())
+    Applied again = ReplayTest.restored(ledger, rulebook).switchRulesAndApply(cut, Workers.NONE);
+    assertThat(note(ledger.switchRulesAndApply(cut, Workers.NONE)).checkpoint())
         .isEqualTo(again.checkpoint());
   }
 

@@ -1,27 +1,24 @@
 package tollgate.state;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
-import tollgate.machine.Accepted;
 import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
-import tollgate.machine.Publication;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
-import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.state.store.RecordKind;
@@ -67,8 +64,8 @@ record Books(
   }
 
   @Override
-  public Applied apply(Checkpoint previous, Cut cut, Helper helper) {
-    return new CutRun(this, previous, cut).apply(helper);
+  public Applied apply(Checkpoint previous, Cut cut, Workers workers) {
+    return new CutRun(this, previous, cut, workers).apply();
   }
 
   @Override
@@ -93,7 +90,8 @@ record Books(
 
   @Override
   public Optional<PublishedName> publishedName(Name name) {
-    return published(name)
+    return machine
+        .published(name.publisher(), name.label())
         .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
   }
 
@@ -142,25 +140,5 @@ record Books(
   public Optional<StorageUse> storageUse() {
     long unpaidBytes = machine.usage().unpaidUnits() * Tariff.UNIT_BYTES;
     return Optional.of(new StorageUse(keptBytes(), unpaidBytes, machine.tariff()));
-  }
-
-  Optional<Publication> published(Name name) {
-    return machine.published(name.publisher(), name.label());
-  }
-
-  /** For a call whose imports the merge has found. */
-  Accepted toAccepted(Hash id, Candidate candidate) {
-    Call call = candidate.call();
-    List<Publication> imports = new ArrayList<>(call.intent().imports().size());
-    for (Import wanted : call.intent().imports()) {
-      imports.add(published(wanted.name()).orElseThrow());
-    }
-    return new Accepted(
-        id,
-        call.instance(),
-        imports,
-        call.parties().signers(),
-        call.intent().isJoint() ? call.parties().payer() : null,
-        candidate.deposit());
   }
 }

@@ -1,13 +1,19 @@
 package tollgate.state;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
 import tollgate.machine.Need;
+import tollgate.machine.Publication;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
+import tollgate.protocol.Import;
 import tollgate.protocol.Surcharge;
 
 /**
@@ -38,6 +44,16 @@ record Candidate(
 
   Surcharge surcharge() {
     return new Surcharge(deposit.tokens(), 0);
+  }
+
+  /** For one whose imports the merge has found. */
+  Accepted accepted(Hash id, Imports imports) {
+    List<Publication> found = new ArrayList<>(call.intent().imports().size());
+    for (Import wanted : call.intent().imports()) {
+      found.add(Objects.requireNonNull(imports.published(wanted.name())));
+    }
+    Hash company = call.intent().isJoint() ? call.parties().payer() : null;
+    return new Accepted(id, call.instance(), found, call.parties().signers(), company, deposit);
   }
 
   @Override

@@ -29,4 +29,12 @@ public record Cut(long height, Hash hash, long timeMs, List<Lane> lanes) {
           "an entry has a program exactly when its deployment came with one");
     }
   }
+
+  public int entryCount() {
+    int count = 0;
+    for (Lane lane : lanes) {
+      count += lane.entries().size();
+    }
+    return count;
+  }
 }

@@ -1,84 +1,69 @@
 package tollgate.state;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
-import tollgate.kernel.check.VerifiedProgram;
+import tollgate.codec.Workers;
 import tollgate.machine.Accepted;
-import tollgate.machine.Need;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
-import tollgate.protocol.Admitted;
-import tollgate.protocol.Authorized;
-import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
-import tollgate.protocol.Verdict;
-import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
-import tollgate.state.store.RecordWrites;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
-  /** An entry that is fit to be judged, before it is priced. */
-  private record Taken(Call call, Need need, Candidate.Origin origin) {}
 
   private final Books books;
   private final Cut cut;
   private final Checkpoint previous;
+  private final Workers workers;
   private final Pricing pricing;
   private final Receipts writer;
-  private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
+
   private final List<Dropped> dropped = new ArrayList<>();
   private final List<Accepted> accepted = new ArrayList<>();
-  private final Map<Hash, Candidate> awaitingProgress = new HashMap<>();
+  private final Map<Hash, Candidate> started;
   private final List<Receipt> refusals = new ArrayList<>();
 
-  CutRun(Books books, Checkpoint previous, Cut cut) {
+  CutRun(Books books, Checkpoint previous, Cut cut, Workers workers) {
+    int entries = Math.min(cut.entryCount(), Intake.WEIGHT_MAX);
     this.books = books;
     this.cut = cut;
     this.previous = previous;
-    this.pricing = new Pricing(books);
+    this.workers = workers;
+    this.pricing = new Pricing(books, new Balances(books.store(), workers, entries));
     this.writer = new Receipts(cut.height(), cut.timeMs());
-    for (Cut.Lane lane : cut.lanes()) {
-      for (Cut.Entry entry : lane.entries()) {
-        if (entry.attached() != null) {
-          attached.putIfAbsent(entry.attached().hash(), entry.attached());
-        }
-      }
-    }
+    this.started = HashMap.newHashMap(entries);
   }
 
-  Applied apply(Helper helper) {
+  Applied apply() {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
     List<Candidate> order =
         MergeOrder.of(
-            books.delayed().candidatesAt(cut.height(), pricing), takeInLanes(), cut.height());
+            books.delayed().candidatesAt(cut.height(), pricing),
+            new Entries(books, cut, pricing).candidates(workers, dropped),
+            cut.height());
     List<Ruling> rulings =
         Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
     for (int position = 0; position < order.size(); position++) {
       enact(rulings.get(position), order.get(position), position);
     }
-    Outcome outcome =
-        books.machine().run(cut.height(), cut.timeMs(), accepted, books.store()::balance);
-    var records = helper.offer(() -> recordsOf(outcome.changes()));
+    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, pricing.balances());
+
     List<Receipt> receipts = receipts(outcome.progress());
-    var hashing = helper.offer(() -> ReceiptTree.of(previous.receiptsRoot(), receipts));
-    writeDown(receipts, records);
-    ReceiptTree tree = hashing.get();
+    ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);
+    writeDown(receipts, outcome.changes());
     Checkpoint checkpoint =
         new Checkpoint(
             cut.height(),
@@ -98,77 +83,6 @@ final class CutRun {
         || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs();
   }
 
-  private List<List<Candidate>> takeInLanes() {
-    List<List<Taken>> lanes = new ArrayList<>(cut.lanes().size());
-    EntryLookahead lookahead = new EntryLookahead(cut);
-    List<Cut.Entry> entries = cut.lanes().stream().flatMap(it -> it.entries().stream()).toList();
-    BitSet crowdedOut =
-        new Intake(this::program, books.machine()).crowdedOut(entries, cut.height());
-    int position = 0;
-    int lastIndex = -1;
-    for (Cut.Lane lane : cut.lanes()) {
-      Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
-      lastIndex = lane.index();
-      List<Taken> candidates = new ArrayList<>(lane.entries().size());
-      for (Cut.Entry entry : lane.entries()) {
-        lookahead.next();
-        Dropped.Reason reason =
-            crowdedOut.get(position++)
-                ? Dropped.Reason.CROWDED_OUT
-                : takeIn(lane.index(), entry, candidates);
-        if (reason != null) {
-          dropped.add(new Dropped(lane.index(), entry.authorized(), reason));
-        }
-      }
-      if (!candidates.isEmpty()) {
-        lanes.add(candidates);
-      }
-    }
-    return priced(lanes);
-  }
-
-  /** Pricing asks for each payee's balance, so those reads are first made together. */
-  private List<List<Candidate>> priced(List<List<Taken>> lanes) {
-    List<Hash> payees = new ArrayList<>();
-    lanes.forEach(lane -> lane.forEach(taken -> payees.addAll(taken.need().payees())));
-    books.store().balances(payees);
-    return lanes.stream().map(lane -> lane.stream().map(this::priced).toList()).toList();
-  }
-
-  private Candidate priced(Taken taken) {
-    return pricing.candidate(taken.call(), taken.need(), 0, cut.timeMs(), taken.origin());
-  }
-
-  /** Adds the entry to the candidates, or says why not. */
-  private Dropped.@Nullable Reason takeIn(int lane, Cut.Entry entry, List<Taken> candidates) {
-    Authorized authorized = entry.authorized();
-    Window window = authorized.deployment().window();
-    if (cut.timeMs() < window.fromMs()) {
-      return Dropped.Reason.EARLY;
-    }
-    if (cut.timeMs() > window.judgedUntilMs()) {
-      return Dropped.Reason.STALE;
-    }
-    VerifiedProgram program = program(authorized.deployment().programHash());
-    if (program == null) {
-      Hash id = authorized.id();
-      boolean isKnown =
-          books.judged().contains(id, window.untilMs()) || books.delayed().contains(id);
-      return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
-    }
-    if (!(Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(var admitted))) {
-      return Dropped.Reason.INVALID;
-    }
-    Call call = admitted.call();
-    candidates.add(new Taken(call, pricing.needOf(call), new Candidate.Origin(lane, authorized)));
-    return null;
-  }
-
-  private @Nullable VerifiedProgram program(Hash hash) {
-    VerifiedProgram kept = books.programs().find(hash);
-    return kept != null ? kept : attached.get(hash);
-  }
-
   private void enact(Ruling ruling, Candidate candidate, int position) {
     Candidate.Origin origin = candidate.origin();
     if (ruling != Ruling.Plain.DUPLICATE && ruling != Ruling.Plain.CROWDED_OUT) {
@@ -178,8 +92,8 @@ final class CutRun {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
 
-        accepted.add(books.toAccepted(candidate.id(), candidate));
-        awaitingProgress.put(candidate.id(), candidate);
+        accepted.add(candidate.accepted(candidate.id(), pricing.imports()));
+        started.put(candidate.id(), candidate);
       }
       case Ruling.Refuse refuse -> {
         markJudged(candidate);
@@ -209,42 +123,42 @@ final class CutRun {
   }
 
   private List<Receipt> receipts(List<Progress> reported) {
-    List<Receipt> receipts = new ArrayList<>(reported.size() + refusals.size());
-    for (Progress progress : reported) {
-      receipts.add(receipt(progress));
+    Receipt[] drafts = new Receipt[reported.size()];
+    workers.forEachSmall(drafts.length, i -> drafts[i] = receipt(reported.get(i)));
+    List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
+    int unreported = accepted.size();
+    for (Receipt receipt : drafts) {
+      boolean isFirst =
+          receipt.status() != Receipt.Status.FOLLOW_UP && !books.carried().contains(receipt.id());
+      unreported -= isFirst ? 1 : 0;
+      if (receipt.status().isFinal() && !isFirst) {
+        books.carried().end(receipt.id());
+      }
+      receipts.add(
+          receipt.status() == Receipt.Status.RUNNING ? books.carried().carry(receipt) : receipt);
     }
-    Invariant.check(awaitingProgress.isEmpty(), "every accepted deployment is reported");
+    Invariant.check(unreported == 0, "every accepted deployment is reported");
     receipts.addAll(refusals);
     return receipts;
   }
 
+  /** It changes nothing, so any thread may ask. */
   private Receipt receipt(Progress progress) {
     if (progress.phase() == Progress.Phase.LATER) {
       return writer.followUp(progress);
     }
-    Candidate started = awaitingProgress.remove(progress.deployment());
-    Receipt receipt =
-        started != null
-            ? writer.started(started, progress)
-            : writer.continued(books.carried().soFar(progress.deployment()), progress);
-    if (progress.phase() == Progress.Phase.RUNNING) {
-      return books.carried().carry(receipt);
-    }
-    if (started == null) {
-      books.carried().end(receipt.id());
-    }
-    return receipt;
-  }
-
-  private static RecordWrites recordsOf(List<Outcome.Change> changes) {
-    return new RecordWrites(
-        RecordKind.MACHINE, changes.size(), i -> changes.get(i).key(), i -> changes.get(i).value());
+    Candidate candidate = started.get(progress.deployment());
+    return candidate != null
+        ? writer.started(candidate, progress)
+        : writer.continued(books.carried().soFar(progress.deployment()), progress);
   }
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
-  private void writeDown(List<Receipt> receipts, Supplier<RecordWrites> records) {
-    new PurseChanges(receipts).writeTo(books.store());
-    books.store().writeAll(records.get());
+  private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
+    pricing.balances().move(receipts);
+    books
+        .store()
+        .writeAll(RecordKind.MACHINE, changes, Outcome.Change::key, Outcome.Change::value, workers);
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

@@ -5,7 +5,6 @@ import static tollgate.merge.Ruling.Plain.DELAY;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
@@ -50,7 +49,7 @@ final class CutStanding implements Standing<Candidate> {
 
   @Override
   public long[] balances(List<Hash> purses) {
-    return books.store().balances(purses);
+    return pricing.balances().of(purses);
   }
 
   @Override
@@ -92,9 +91,9 @@ final class CutStanding implements Standing<Candidate> {
   }
 
   private Ruling examine(Import wanted, ChannelType assumed, Candidate importer) {
-    Optional<Publication> found = books.published(wanted.name());
-    if (found.isPresent() && found.get().deployment().equals(wanted.pin())) {
-      if (!allowsSends(found.get().type(), assumed)) {
+    Publication found = pricing.imports().published(wanted.name());
+    if (found != null && found.deployment().equals(wanted.pin())) {
+      if (!allowsSends(found.type(), assumed)) {
         return refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
       }
       return ACCEPT;

@@ -2,6 +2,7 @@ package tollgate.state;
 
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.machine.Accepted;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
@@ -24,7 +25,7 @@ final class DryRun {
   }
 
   Receipt of(Call call) {
-    Pricing pricing = new Pricing(books);
+    Pricing pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1));
     Candidate impatient =
         pricing.candidate(
             call, pricing.needOf(call), 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
@@ -33,7 +34,7 @@ final class DryRun {
       return writer.refused(impatient, refuse.refusal());
     }
     for (Amount part : impatient.demand().amounts()) {
-      long balance = books.store().balance(part.purse());
+      long balance = pricing.balances().balance(part.purse());
       if (part.tokens() > balance) {
         long outstanding = books.machine().heldByRunning(part.purse());
         return writer.refused(
@@ -41,10 +42,9 @@ final class DryRun {
       }
     }
     standing.onAccepted(impatient);
-    Accepted accepted = books.toAccepted(unusedId(call), impatient);
+    Accepted accepted = impatient.accepted(unusedId(call), pricing.imports());
     return writer.started(
-        impatient,
-        books.machine().dryRun(writer.height(), timeMs, accepted, books.store()::balance));
+        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, pricing.balances()));
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
@@ -17,7 +18,7 @@ import tollgate.protocol.Receipt;
 
 /** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
 public interface Engine {
-  Applied apply(Checkpoint previous, Cut cut, Helper helper);
+  Applied apply(Checkpoint previous, Cut cut, Workers workers);
 
   Receipt dryRun(Checkpoint last, Call call);
 

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import java.util.ArrayList;
 import java.util.List;
 import tollgate.merge.Prefetch;
 import tollgate.protocol.Authorized;
@@ -15,24 +14,17 @@ import tollgate.protocol.Parties;
 final class EntryLookahead {
   private static final int BATCH = 128;
 
-  private final List<Cut.Entry> entries = new ArrayList<>();
   private final Prefetch prefetch = new Prefetch();
-  private int taken;
 
-  EntryLookahead(Cut cut) {
-    cut.lanes().forEach(lane -> entries.addAll(lane.entries()));
-  }
-
-  /** Call it before taking in each entry. */
-  void next() {
-    if (taken % BATCH == 0) {
-      warm(entries.subList(taken, Math.min(taken + BATCH, entries.size())));
+  /** Warms as many as a cut takes in. */
+  void warm(List<Cut.Entry> entries) {
+    for (int at = 0; at < Math.min(entries.size(), Intake.WEIGHT_MAX); at += BATCH) {
+      warmBatch(entries.subList(at, Math.min(at + BATCH, entries.size())));
     }
-    taken++;
   }
 
   /** The loops are short, so that many of their loads are in flight at once. */
-  private void warm(List<Cut.Entry> batch) {
+  private void warmBatch(List<Cut.Entry> batch) {
     long sum = 0;
     for (Cut.Entry entry : batch) {
       Authorized authorized = entry.authorized();

@@ -15,11 +15,10 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
-import tollgate.machine.Machine;
-import tollgate.machine.state.Directory;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Name;
 
 /**
  * Chooses the entries that a cut has time to judge. If it holds more, every payer gets the same
@@ -41,11 +40,11 @@ final class Intake {
   private static final int WEIGHED_MAX = 4 * WEIGHT_MAX;
 
   private final Function<Hash, @Nullable VerifiedProgram> programs;
-  private final Machine machine;
+  private final Imports imports;
 
-  Intake(Function<Hash, @Nullable VerifiedProgram> programs, Machine machine) {
+  Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports) {
     this.programs = programs;
-    this.machine = machine;
+    this.imports = imports;
   }
 
   /** The entries that must come again, by their position in the cut. */
@@ -74,28 +73,22 @@ final class Intake {
   }
 
   private void prefetch(List<Cut.Entry> entries) {
-    List<Hash> labels = new ArrayList<>(entries.size());
-    List<Hash> purses = new ArrayList<>(2 * entries.size());
-    for (Cut.Entry entry : entries) {
-      if (labels.size() + purses.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX) {
-        for (Import wanted : entry.authorized().deployment().intent().imports()) {
-          labels.add(Directory.labelKey(wanted.name().publisher(), wanted.name().label()));
-        }
-        purses.addAll(entry.authorized().parties().purses());
+    List<Name> names = new ArrayList<>(entries.size());
+    for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX; i++) {
+      for (Import wanted : entries.get(i).authorized().deployment().intent().imports()) {
+        names.add(wanted.name());
       }
     }
-    machine.prefetch(labels, purses);
+    imports.prefetch(names);
   }
 
-  private List<ProgramSize> programsOf(@Nullable VerifiedProgram own, List<Import> imports) {
-    List<ProgramSize> needed = new ArrayList<>(1 + imports.size());
+  private List<ProgramSize> programsOf(@Nullable VerifiedProgram own, List<Import> wanted) {
+    List<ProgramSize> needed = new ArrayList<>(1 + wanted.size());
     if (own != null) {
       needed.add(ProgramSize.of(own));
     }
-    for (Import wanted : imports) {
-      machine
-          .programBehind(wanted.name().publisher(), wanted.name().label())
-          .ifPresent(needed::add);
+    for (Import each : wanted) {
+      imports.programBehind(each.name()).ifPresent(needed::add);
     }
     return needed;
   }

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
@@ -91,12 +92,12 @@ public final class Ledger {
 
   /** Runs a cut on this thread alone. */
   public Applied apply(Cut cut) {
-    return apply(cut, Helper.NONE);
+    return apply(cut, Workers.NONE);
   }
 
-  /** The same result, sooner if {@code helper} runs the hashing that it is offered. It need not. */
-  public Applied apply(Cut cut, Helper helper) {
-    return applyUnder(rules(), cut, helper);
+  /** The same result, sooner if {@code workers} has threads to share the work. */
+  public Applied apply(Cut cut, Workers workers) {
+    return applyUnder(rules(), cut, workers);
   }
 
   /**
@@ -104,7 +105,7 @@ public final class Ledger {
    *
    * @throws UnsupportedRulesException if the rulebook lacks them, and then nothing has changed
    */
-  public Applied switchRulesAndApply(Cut cut, Helper helper) {
+  public Applied switchRulesAndApply(Cut cut, Workers workers) {
     Rules next = rulebook.get(checkpoint.rules() + 1);
     commons.store().beginHeight(cut.height());
     // There may not be memory for the terms of both.
@@ -112,18 +113,18 @@ public final class Ledger {
     next.migrate(commons.store());
     commons.store().commit();
     engine = next.open(commons);
-    return applyUnder(next, cut, helper);
+    return applyUnder(next, cut, workers);
   }
 
   private Engine engine() {
     return Objects.requireNonNull(engine, "a switch of rules failed");
   }
 
-  private Applied applyUnder(Rules rules, Cut cut, Helper helper) {
+  private Applied applyUnder(Rules rules, Cut cut, Workers workers) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
     commons.store().beginHeight(cut.height());
-    Applied applied = engine().apply(checkpoint, cut, helper).under(rules.version());
+    Applied applied = engine().apply(checkpoint, cut, workers).under(rules.version());
     checkpoint = applied.checkpoint();
     storageUse = engine().storageUse();
     return applied;

@@ -17,16 +17,28 @@ import tollgate.protocol.Refusal;
 /** Works out deposits, and what fits, from the state before one cut. */
 final class Pricing {
   private final Books books;
+  private final Balances balances;
+  private final Imports imports;
   private final Tariff tariff;
   private final long usedBytes;
 
-  Pricing(Books books) {
+  Pricing(Books books, Balances balances) {
     this.books = books;
+    this.balances = balances;
+    this.imports = new Imports(books.machine());
     this.tariff = books.machine().tariff();
     // What is lent past the limit costs its borrowers little, so it must not crowd out those who
     // pay.
     long unpaidBytes = books.machine().usage().unpaidUnits() * Tariff.UNIT_BYTES;
     this.usedBytes = books.keptBytes() - Math.max(0, unpaidBytes - tariff.unpaidBytesMax());
+  }
+
+  Balances balances() {
+    return balances;
+  }
+
+  Imports imports() {
+    return imports;
   }
 
   Need needOf(Call call) {
@@ -36,14 +48,14 @@ final class Pricing {
   /** One whose import has yet to come is priced again in each cut that it waits. */
   Candidate candidate(
       Call call, Need need, long cutsWaited, long sinceMs, Candidate.@Nullable Origin origin) {
-    List<Growth> imports = new ArrayList<>(call.intent().imports().size());
+    List<Growth> growths = new ArrayList<>(call.intent().imports().size());
     for (Import wanted : call.intent().imports()) {
-      Publication found = books.published(wanted.name()).orElse(null);
+      Publication found = imports.published(wanted.name());
       if (found != null && found.deployment().equals(wanted.pin())) {
-        imports.add(found.growth());
+        growths.add(found.growth());
       }
     }
-    Deposit deposit = need.deposit(tariff, imports, payee -> books.store().balance(payee) == 0);
+    Deposit deposit = need.deposit(tariff, growths, payee -> balances.balance(payee) == 0);
     List<Amount> demand = call.demand();
     if (deposit.tokens() > 0) {
       demand = new ArrayList<>(demand);

@@ -1,12 +1,13 @@
 package tollgate.state;
 
 import java.util.List;
+import java.util.Map;
+import tollgate.codec.Workers;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.state.Migration;
 import tollgate.state.store.RecordKind;
-import tollgate.state.store.RecordWrites;
 import tollgate.state.store.Store;
 
 /** The current rules. */
@@ -32,11 +33,7 @@ public record Rules4(Budget budget, Tariff tariff) implements Rules {
   public void migrate(Store store) {
     var changes = List.copyOf(Migration.fromRules3(store.records(RecordKind.MACHINE)).entrySet());
     store.writeAll(
-        new RecordWrites(
-            RecordKind.MACHINE,
-            changes.size(),
-            i -> changes.get(i).getKey(),
-            i -> changes.get(i).getValue()));
+        RecordKind.MACHINE, changes, Map.Entry::getKey, Map.Entry::getValue, Workers.NONE);
   }
 
   @Override

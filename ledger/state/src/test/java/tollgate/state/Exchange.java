@@ -12,9 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
@@ -56,14 +54,6 @@ final class Exchange {
 
   private static final Domain NEThasCarriedWork = new Domain(Hash.ofText("test"), 0);
   private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
-
-  private static final Helper SECOND_THREAD =
-      new Helper() {
-        @Override
-        public <T> Supplier<T> offer(Supplier<T> job) {
-          return CompletableFuture.supplyAsync(job)::join;
-        }
-      };
 
   final Ledger ledger;
   final List<Receipt> receipts = new ArrayList<>();
@@ -251,7 +241,7 @@ final class Exchange {
     if (!isChecked) {
       return ledger.apply(cut);
     }
-    Applied again = restored().apply(cut, SECOND_THREAD);
+    Applied again = restored().apply(cut, Schedules.any(cut.height()));
     Applied applied = ledger.apply(cut);
     assertThat(again.receipts()).isEqualTo(applied.receipts());
     assertThat(again.dropped()).isEqualTo(applied.dropped());

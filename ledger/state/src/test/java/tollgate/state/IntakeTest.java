@@ -43,8 +43,9 @@ class IntakeTest {
         IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
-    assertThat(new Intake(_ -> null, machine).crowdedOut(entries, 1)).isEqualTo(new BitSet());
-    assertThat(new Intake(_ -> large, machine).crowdedOut(entries, 1).cardinality())
+    assertThat(new Intake(_ -> null, new Imports(machine)).crowdedOut(entries, 1))
+        .isEqualTo(new BitSet());
+    assertThat(new Intake(_ -> large, new Imports(machine)).crowdedOut(entries, 1).cardinality())
         .isGreaterThan(70);
   }
 
@@ -59,7 +60,7 @@ class IntakeTest {
     List<Cut.Entry> entries =
         IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
-    BitSet out = new Intake(_ -> programs.next(), machine).crowdedOut(entries, 1);
+    BitSet out = new Intake(_ -> programs.next(), new Imports(machine)).crowdedOut(entries, 1);
     assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
   }
 }

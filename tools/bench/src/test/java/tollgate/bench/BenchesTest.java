@@ -3,6 +3,7 @@ package tollgate.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -11,6 +12,7 @@ import tollgate.bench.dearest.Trial;
 import tollgate.bench.ledger.LedgerBench;
 import tollgate.bench.merge.GrowthPlot;
 import tollgate.bench.merge.MergeBench;
+import tollgate.codec.Workers;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
@@ -40,11 +42,12 @@ class BenchesTest {
   @Test
   void theFreightWorkloadRunsToTheSameStateEachTime() {
     Plan plan = new Plan(1, Schedule.steady(300, 6), new Population(2000, 4));
-    LedgerBench.Report report = LedgerBench.run(plan, _ -> {});
+    LedgerBench.Report report = LedgerBench.run(plan, Workers.NONE, _ -> {});
     assertThat(report.outcomes().get("executed")).isGreaterThan(1000);
     assertThat(report.outcomes())
         .doesNotContainKeys("invalid", "unknown_program", "early", "stale");
-    assertThat(LedgerBench.run(plan, _ -> {}).stateHash()).isEqualTo(report.stateHash());
+    Workers threads = (count, job) -> IntStream.range(0, count).parallel().forEach(job);
+    assertThat(LedgerBench.run(plan, threads, _ -> {}).stateHash()).isEqualTo(report.stateHash());
   }
 
   /** Its first cuts are the dearest, since deployments and carried work then come together. */

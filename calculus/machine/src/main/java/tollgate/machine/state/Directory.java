@@ -34,11 +34,15 @@ public final class Directory {
   }
 
   public Term.@Nullable Published published(Hash publisher, String label) {
-    return (Term.Published) find(labelKey(publisher, label));
+    return published(labelKey(publisher, label));
   }
 
-  public @Nullable ProgramSize programBehind(Hash publisher, String label) {
-    Table.Entry pointer = pointer(labelKey(publisher, label));
+  public Term.@Nullable Published published(Hash labelKey) {
+    return (Term.Published) find(labelKey);
+  }
+
+  public @Nullable ProgramSize programBehind(Hash labelKey) {
+    Table.Entry pointer = pointer(labelKey);
     return pointer == null ? null : new ProgramSize(pointer.key().b(), (int) pointer.key().c());
   }
 

@@ -13,12 +13,13 @@ final class Branch extends Node {
   static final int HASHED_BYTES = 1 + FAN_OUT * Hash.BYTES;
 
   private static final int NOTE_BYTES = 2 * Long.BYTES;
+  static final int BYTES = HASHED_BYTES + FAN_OUT * NOTE_BYTES;
 
   /** A bit for each child whose hash and summary are out of date. */
   int staleChildren;
 
   Branch() {
-    this(new byte[HASHED_BYTES + FAN_OUT * NOTE_BYTES]);
+    this(new byte[BYTES]);
     body[0] = StateTree.BRANCH_TAG;
   }
 

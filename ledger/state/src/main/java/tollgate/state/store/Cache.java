@@ -1,5 +1,6 @@
 package tollgate.state.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +17,12 @@ final class Cache extends Sweep {
 
   private final Storage storage;
   private final Sweep dismissal = new Dismissal();
+  // Threads may load at once, each in its own subtree. A race on this only moves the odds.
   private int pagesLoaded;
   private boolean hasVisitors;
 
   /** The memory of all loaded nodes below the writer's root. */
-  long bytes;
+  private final AtomicLong bytes = new AtomicLong();
 
   Cache(Storage storage) {
     this.storage = storage;
@@ -34,6 +36,16 @@ final class Cache extends Sweep {
       total += child == null ? 0 : loadedBytes(child);
     }
     return total;
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  void grow(long moreBytes) {
+    if (moreBytes != 0) {
+      bytes.addAndGet(moreBytes);
+    }
   }
 
   /** The child, if there is one, which counts as used. */
@@ -50,12 +62,14 @@ final class Cache extends Sweep {
     if (child == null && (child = parent.peek(index, storage.log())) != null) {
       child.generation = parent.generation;
       parent.attach(index, child);
-      bytes += child.heapBytes();
+      grow(child.heapBytes());
       child.isVisitor =
-          bytes > storage.cacheBytes()
+          bytes() > storage.cacheBytes()
               && !(child instanceof Branch)
               && ++pagesLoaded % ADMISSION_ODDS != 0;
-      hasVisitors |= child.isVisitor;
+      if (child.isVisitor) {
+        hasVisitors = true;
+      }
     }
     parent.usedChildren |= (short) (1 << index);
     return child;
@@ -82,7 +96,7 @@ final class Cache extends Sweep {
 
   @Override
   boolean shouldStop() {
-    return bytes <= storage.cacheBytes();
+    return bytes() <= storage.cacheBytes();
   }
 
   @Override
@@ -110,7 +124,7 @@ final class Cache extends Sweep {
       child.save(storage.log());
     }
     parent.unload(index);
-    bytes -= child.heapBytes();
+    grow(-child.heapBytes());
   }
 
   /** Evicts the visitors, which lie on the paths that were used. */

@@ -56,7 +56,7 @@ final class Chunk {
 
   /** Reads the rest as entries, which must all lie in one subtree at this depth. */
   static Page readEntries(Decoder in, Section section, int depth) {
-    Page page = new Page(section);
+    Page page = new Page(section, depth);
     Hash last = null;
     while (in.remaining() > 0) {
       Entry entry =

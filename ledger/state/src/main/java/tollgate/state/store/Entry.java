@@ -1,6 +1,7 @@
 package tollgate.state.store;
 
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
@@ -26,13 +27,25 @@ record Entry(byte[] bytes, @Nullable Payload payload) {
   }
 
   static Entry ofPiece(Hash key, byte[] blob) {
-    byte[] bytes = new byte[BLOB_AT + inlineBytes(blob.length)];
+    return ofPiece(key, blob.length, (to, at) -> System.arraycopy(blob, 0, to, at, blob.length));
+  }
+
+  /** Of a blob that is yet to be written, at an offset of an array. */
+  static Entry ofPiece(Hash key, int blobBytes, ObjIntConsumer<byte[]> writeBlob) {
+    byte[] bytes = new byte[BLOB_AT + inlineBytes(blobBytes)];
     key.write(bytes, 0);
-    Hash.of(blob).write(bytes, Hash.BYTES);
-    bytes[LENGTH_AT] = (byte) (blob.length >>> Byte.SIZE);
-    bytes[LENGTH_AT + 1] = (byte) blob.length;
-    System.arraycopy(blob, 0, bytes, BLOB_AT, bytes.length - BLOB_AT);
-    return new Entry(bytes, isInline(blob.length) ? null : new Payload(blob));
+    bytes[LENGTH_AT] = (byte) (blobBytes >>> Byte.SIZE);
+    bytes[LENGTH_AT + 1] = (byte) blobBytes;
+    if (isInline(blobBytes)) {
+      writeBlob.accept(bytes, BLOB_AT);
+      Hash.digest(bytes, BLOB_AT, blobBytes, bytes, Hash.BYTES);
+      return new Entry(bytes, null);
+    }
+    byte[] blob = new byte[blobBytes];
+    writeBlob.accept(blob, 0);
+    Hash.digest(blob, 0, blobBytes, bytes, Hash.BYTES);
+    System.arraycopy(blob, 0, bytes, BLOB_AT, Part.HEADER_BYTES);
+    return new Entry(bytes, new Payload(blob));
   }
 
   /** Of the piece at an offset. */

@@ -3,8 +3,6 @@ package tollgate.state.store;
 import static tollgate.protocol.StateTree.FAN_OUT;
 import static tollgate.protocol.StateTree.LEAF_ENTRIES_MAX;
 
-import java.security.DigestException;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,26 +12,26 @@ import tollgate.protocol.StateTree;
 
 /** Works out the hashes of nodes, including those of the branches that a page stands for. */
 final class Hasher {
-  private final MessageDigest digest = Hash.sha256();
+
   private final byte[] leaf = new byte[1 + LEAF_ENTRIES_MAX * Section.RECORDS.hashedBytes];
   private final List<byte[]> branchByLevel = new ArrayList<>();
-  private int[] offsets = new int[128];
+  private int[] offsets = new int[32];
 
-  /** Brings up to date all that is stale below a branch whose children are at this depth. */
-  void refresh(Branch branch, int childDepth, long height) {
+  /** Brings up to date all that is stale below a branch. */
+  void refresh(Branch branch, long height) {
     for (int digit = 0; digit < FAN_OUT; digit++) {
       if ((branch.staleChildren & 1 << digit) == 0) {
         continue;
       }
       if (branch.loaded(digit) instanceof Branch child) {
-        refresh(child, childDepth + 1, height);
+        refresh(child, height);
       }
-      describe(branch, digit, childDepth, height);
+      describe(branch, digit, height);
     }
   }
 
   /** Notes the hash and summary of a loaded child that is up to date. An empty page goes. */
-  void describe(Branch parent, int digit, int depth, long height) {
+  void describe(Branch parent, int digit, long height) {
     Node child = Objects.requireNonNull(parent.loaded(digit));
     if (child instanceof Branch branch) {
       digest(branch.body, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
@@ -41,23 +39,45 @@ final class Hasher {
       return;
     }
     Page page = (Page) child;
-    int count = 0;
-    for (int at = 0; at < page.length; at = page.next(at)) {
-      offsets = count < offsets.length ? offsets : Arrays.copyOf(offsets, 2 * count);
-      offsets[count++] = at;
+    long summary = page.summary();
+    if (Summary.isLeaf(summary)) {
+      hashLeaf(page, 0, list(page, 0, page.length), parent.body, Branch.hashAt(digit));
+    } else {
+      refreshQuarters(page);
+      digest(page.quarters, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
     }
-    hash(page, 0, count, depth, 0, parent.body, Branch.hashAt(digit));
-    parent.note(digit, page.summary(), height);
-    if (count == 0) {
+    parent.note(digit, summary, height);
+    if (page.length == 0) {
       parent.detach(digit);
     }
   }
 
   /** The branch that a page stands for, or would if it had more entries. */
-  Branch branchOf(Page page, int depth, long height) {
-    Branch branch = page.split(depth);
-    refresh(branch, depth + 1, height);
+  Branch branchOf(Page page, long height) {
+    Branch branch = page.split();
+    refresh(branch, height);
     return branch;
+  }
+
+  private void refreshQuarters(Page page) {
+    page.quarters[0] = StateTree.BRANCH_TAG;
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      if ((page.staleQuarters & 1 << digit) != 0) {
+        int count = list(page, page.startOfQuarter(digit), page.startOfQuarter(digit + 1));
+        hash(page, 0, count, page.depth + 1, 0, page.quarters, Branch.hashAt(digit));
+      }
+    }
+    page.staleQuarters = 0;
+  }
+
+  /** Lists the offsets of a range's entries, and counts them. */
+  private int list(Page page, int start, int end) {
+    int count = 0;
+    for (int at = start; at < end; at = page.next(at)) {
+      offsets = count < offsets.length ? offsets : Arrays.copyOf(offsets, 2 * count);
+      offsets[count++] = at;
+    }
+    return count;
   }
 
   /** No branch inside a page has a large child. */
@@ -96,12 +116,7 @@ final class Hasher {
     digest(leaf, 1 + (to - from) * hashedBytes, out, outAt);
   }
 
-  private void digest(byte[] bytes, int length, byte[] out, int outAt) {
-    digest.update(bytes, 0, length);
-    try {
-      digest.digest(out, outAt, Hash.BYTES);
-    } catch (DigestException e) {
-      throw new IllegalStateException(e);
-    }
+  private static void digest(byte[] bytes, int length, byte[] out, int outAt) {
+    Hash.digest(bytes, 0, length, out, outAt);
   }
 }

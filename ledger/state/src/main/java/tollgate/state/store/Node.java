@@ -70,7 +70,7 @@ abstract sealed class Node permits Branch, Page, Payload {
         switch (type) {
           case BRANCH -> new Branch(body);
           case PAYLOAD -> new Payload(body);
-          default -> new Page(SECTIONS[type - FIRST_PAGE], body, childCount);
+          default -> Page.read(SECTIONS[type - FIRST_PAGE], body, childCount, in);
         };
     for (int i = 0; i < node.links.length; i++) {
       node.links[i] = in.getLong();
@@ -81,8 +81,9 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   /** Appends it to the log. Its children must be saved. */
   final void save(NodeLog log) {
-    ByteBuffer out = Frames.begin(4 + length + links.length * Long.BYTES);
+    ByteBuffer out = Frames.begin(4 + length + trailerBytes() + links.length * Long.BYTES);
     out.put((byte) type()).put((byte) childCount()).putChar((char) length).put(body, 0, length);
+    writeTrailer(out);
     for (int i = 0; i < childCount(); i++) {
       Invariant.check(loaded(i) == null || placeOf(i) != NOWHERE, "children are saved first");
       out.putLong(placeOf(i)).putLong(oldestPlaceOf(i));
@@ -91,6 +92,13 @@ abstract sealed class Node permits Branch, Page, Payload {
   }
 
   abstract int type();
+
+  /** The size of what it keeps beside its body. */
+  int trailerBytes() {
+    return 0;
+  }
+
+  void writeTrailer(ByteBuffer out) {}
 
   /** An unsaved twin, with the same children. */
   abstract Node copy();
@@ -101,7 +109,7 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   /** Its own memory, without its children's. */
   final int heapBytes() {
-    return OBJECT_BYTES + body.length + LINK_HEAP_BYTES * children.length;
+    return OBJECT_BYTES + body.length + trailerBytes() + LINK_HEAP_BYTES * children.length;
   }
 
   final int childCount() {

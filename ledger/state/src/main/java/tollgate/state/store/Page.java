@@ -2,9 +2,11 @@ package tollgate.state.store;
 
 import static tollgate.protocol.StateTree.FAN_OUT;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import tollgate.codec.Hash;
+import tollgate.protocol.StateTree;
 
 /**
  * A whole subtree, as its {@linkplain Entry entries} in the order of their keys. An entry is named
@@ -14,15 +16,33 @@ final class Page extends Node {
   /** A heavier page is split, unless it is one leaf. See journal/state-on-disk.md. */
   static final int WEIGHT_MAX = 4096;
 
-  final Section section;
+  private static final int ALL_QUARTERS = (1 << FAN_OUT) - 1;
 
-  Page(Section section) {
-    this(section, new byte[0], 0);
+  final Section section;
+  final int depth;
+
+  /** The hashed bytes of the branch that it stands for, so that a change hashes only a quarter. */
+  final byte[] quarters = new byte[Branch.HASHED_BYTES];
+
+  /** A bit for each of those hashes that is out of date. */
+  int staleQuarters = ALL_QUARTERS;
+
+  Page(Section section, int depth) {
+    this(section, depth, new byte[0], 0);
   }
 
-  Page(Section section, byte[] body, int childCount) {
+  private Page(Section section, int depth, byte[] body, int childCount) {
     super(body, body.length, childCount);
     this.section = section;
+    this.depth = depth;
+  }
+
+  /** Reads what {@link #writeTrailer} wrote. */
+  static Page read(Section section, byte[] body, int childCount, ByteBuffer trailer) {
+    Page page = new Page(section, Byte.toUnsignedInt(trailer.get()), body, childCount);
+    page.staleQuarters = trailer.get();
+    trailer.get(page.quarters);
+    return page;
   }
 
   /** Well below the weight at which a page splits, so that one entry cannot toggle the two. */
@@ -36,8 +56,21 @@ final class Page extends Node {
   }
 
   @Override
+  int trailerBytes() {
+    return 2 + Branch.HASHED_BYTES;
+  }
+
+  @Override
+  void writeTrailer(ByteBuffer out) {
+    out.put((byte) depth).put((byte) staleQuarters).put(quarters);
+  }
+
+  @Override
   Page copy() {
-    return withLinksCopiedTo(new Page(section, Arrays.copyOf(body, length), childCount()));
+    Page twin = new Page(section, depth, Arrays.copyOf(body, length), childCount());
+    System.arraycopy(quarters, 0, twin.quarters, 0, quarters.length);
+    twin.staleQuarters = staleQuarters;
+    return withLinksCopiedTo(twin);
   }
 
   int next(int at) {
@@ -48,14 +81,41 @@ final class Page extends Node {
 
   /** The key's entry, or if it is absent, -1 minus the offset that it would take. */
   int find(Hash key) {
-    for (int at = 0; at < length; at = next(at)) {
-      int order = Long.compareUnsigned(Words.get(body, at), key.w0());
-      order = order != 0 ? order : keyAt(at).compareTo(key);
+    int at = guess(key);
+    while (at > 0 && compare(at - Entry.PURSE_BYTES, key) >= 0) {
+      at -= Entry.PURSE_BYTES;
+    }
+    for (; at < length; at = next(at)) {
+      int order = compare(at, key);
       if (order >= 0) {
         return order == 0 ? at : -1 - at;
       }
     }
     return -1 - length;
+  }
+
+  /**
+   * Where to begin the search for a key. Keys are spread evenly and purses are all of one size, so
+   * a purse is seldom three entries away. A record can only be reached from the start.
+   */
+  int guess(Hash key) {
+    return guess(key.w0() << (2 * depth) >>> Integer.SIZE);
+  }
+
+  /** Where the entries under one child of the branch that it stands for begin. */
+  int startOfQuarter(int digit) {
+    int at = guess((long) digit << (Integer.SIZE - 2));
+    while (at > 0 && digitAt(at - Entry.PURSE_BYTES, depth) >= digit) {
+      at -= Entry.PURSE_BYTES;
+    }
+    while (at < length && digitAt(at, depth) < digit) {
+      at = next(at);
+    }
+    return at;
+  }
+
+  void noteChange(Hash key) {
+    staleQuarters |= 1 << StateTree.digit(key, depth);
   }
 
   Hash keyAt(int at) {
@@ -119,18 +179,16 @@ final class Page extends Node {
   }
 
   void insert(int at, Entry entry) {
-    splice(at, 0, entry.bytes().length);
-    System.arraycopy(entry.bytes(), 0, body, at, entry.bytes().length);
-    if (entry.payload() != null) {
-      spliceLinks(childrenBefore(at), 0, 1);
-      attach(childrenBefore(at), entry.payload());
-    }
+    put(at, 0, entry);
+  }
+
+  void replace(int at, Entry entry) {
+    unlink(at);
+    put(at, next(at) - at, entry);
   }
 
   void remove(int at) {
-    if (hasChild(at)) {
-      spliceLinks(childrenBefore(at), 1, 0);
-    }
+    unlink(at);
     splice(at, next(at) - at, 0);
   }
 
@@ -149,16 +207,16 @@ final class Page extends Node {
   }
 
   /** The page itself, or if it is too heavy, branches over pages that are not. */
-  Node fitted(int depth) {
+  Node fitted() {
     if (length <= WEIGHT_MAX / 2 && childCount() == 0) {
       return this;
     }
     long summary = summary();
-    return Summary.isLeaf(summary) || Summary.weight(summary) <= WEIGHT_MAX ? this : split(depth);
+    return Summary.isLeaf(summary) || Summary.weight(summary) <= WEIGHT_MAX ? this : split();
   }
 
   /** The same entries under a branch, whose hashes are yet to be worked out. */
-  Branch split(int depth) {
+  Branch split() {
     Branch branch = new Branch();
     branch.generation = generation;
     int start = 0;
@@ -167,13 +225,43 @@ final class Page extends Node {
       while (end < length && digitAt(end, depth) == digit) {
         end = next(end);
       }
-      Page part = new Page(section);
+      Page part = new Page(section, depth + 1);
       part.generation = generation;
       part.append(this, start, end);
-      branch.put(digit, part.fitted(depth + 1));
+      branch.put(digit, part.fitted());
       start = end;
     }
     return branch;
+  }
+
+  /** The offset of the purse that lies so many 2<sup>32</sup>nds of the way along. */
+  private int guess(long fraction) {
+    long purses = section == Section.PURSES ? length / Entry.PURSE_BYTES : 0;
+    return Entry.PURSE_BYTES * (int) (fraction * purses >>> Integer.SIZE);
+  }
+
+  private int compare(int at, Hash key) {
+    long first = Words.get(body, at);
+    if (first != key.w0()) {
+      return Long.compareUnsigned(first, key.w0());
+    }
+    Hash found = keyAt(at);
+    return found.equals(key) ? 0 : found.compareTo(key);
+  }
+
+  private void put(int at, int replacedBytes, Entry entry) {
+    splice(at, replacedBytes, entry.bytes().length);
+    System.arraycopy(entry.bytes(), 0, body, at, entry.bytes().length);
+    if (entry.payload() != null) {
+      spliceLinks(childrenBefore(at), 0, 1);
+      attach(childrenBefore(at), entry.payload());
+    }
+  }
+
+  private void unlink(int at) {
+    if (hasChild(at)) {
+      spliceLinks(childrenBefore(at), 1, 0);
+    }
   }
 
   private boolean hasChild(int at) {
@@ -196,7 +284,9 @@ final class Page extends Node {
     if (newLength > body.length) {
       body = Arrays.copyOf(body, length == 0 ? newLength : newLength + newLength / 4);
     }
-    System.arraycopy(body, at + removed, body, at + added, length - at - removed);
+    if (added != removed) {
+      System.arraycopy(body, at + removed, body, at + added, length - at - removed);
+    }
     length = newLength;
   }
 }

@@ -1,8 +1,6 @@
 package tollgate.state.store;
 
-import java.util.Arrays;
 import tollgate.codec.Decoder;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
 /**
@@ -31,7 +29,9 @@ record Part(RecordKind kind, Hash key, int number) {
   }
 
   Hash treeKey() {
-    return encode(new Encoder(HEADER_BYTES)).digest();
+    byte[] header = new byte[HEADER_BYTES];
+    writeHeader(false, header, 0);
+    return Hash.of(header, 1, HEADER_BYTES - 1);
   }
 
   Part next() {
@@ -46,13 +46,19 @@ record Part(RecordKind kind, Hash key, int number) {
   Entry entry(Hash treeKey, byte[] value) {
     int start = number * PAYLOAD_BYTES_MAX;
     int length = Math.min(PAYLOAD_BYTES_MAX, value.length - start);
-    Encoder header = encode(new Encoder(HEADER_BYTES).bool(isFollowedIn(value)));
-    byte[] blob = Arrays.copyOf(header.toArray(), HEADER_BYTES + length);
-    System.arraycopy(value, start, blob, HEADER_BYTES, length);
-    return Entry.ofPiece(treeKey, blob);
+    return Entry.ofPiece(
+        treeKey,
+        HEADER_BYTES + length,
+        (blob, at) -> {
+          writeHeader(isFollowedIn(value), blob, at);
+          System.arraycopy(value, start, blob, at + HEADER_BYTES, length);
+        });
   }
 
-  private Encoder encode(Encoder out) {
-    return out.tag(kind).hash(key).fixed64(number);
+  private void writeHeader(boolean isFollowed, byte[] to, int at) {
+    to[at] = (byte) (isFollowed ? 1 : 0);
+    to[at + 1] = (byte) kind.ordinal();
+    key.write(to, at + 2);
+    Words.set(to, at + 2 + Hash.BYTES, number);
   }
 }

@@ -8,13 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
 import tollgate.protocol.Amount;
 import tollgate.protocol.StateTree;
-import tollgate.state.store.RecordWrites.Write;
 
 /**
  * The writer's side of the store. One thread at a time may use it. Any method may have to read the
@@ -25,7 +26,7 @@ public final class Store {
   private final Cache cache;
   private final Tree tree;
   private final Cleaner cleaner;
-  private final Paths paths;
+
   private long purseTotal;
   private long height;
   private long committedChangedBytes;
@@ -43,7 +44,7 @@ public final class Store {
     this.storage = storage;
     this.cache = new Cache(storage);
     this.tree = new Tree(root, cache);
-    this.paths = new Paths(tree, cache);
+
     this.cleaner = new Cleaner(storage, tree, keepFromOffset);
     this.purseTotal = purseTotal;
   }
@@ -54,7 +55,7 @@ public final class Store {
     return new Store(storage, root, saved.keepFromOffset(), purseTotal);
   }
 
-  /** The sum of all balances, kept up from the values that the tree really held. */
+  /** The sum of all balances. */
   public long purseTotal() {
     return purseTotal;
   }
@@ -71,7 +72,7 @@ public final class Store {
 
   /** The memory that the store takes. Unlike all else here, it differs between validators. */
   public long cachedBytes() {
-    return cache.bytes;
+    return cache.bytes();
   }
 
   public long balance(Hash address) {
@@ -80,10 +81,15 @@ public final class Store {
   }
 
   public long[] balances(List<Hash> addresses) {
-    long[] balances = new long[addresses.size()];
-    Hash[] keys = purseKeys(addresses);
-    paths.forEach(
-        PURSES, keys, i -> balances[i] = balanceIn(tree.pageOf(PURSES, keys[i]), keys[i]));
+    Hash[] keys = new Hash[addresses.size()];
+    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
+    return balancesAt(keys, Workers.NONE);
+  }
+
+  /** The balance under each {@link StateTree#purseKey}. */
+  public long[] balancesAt(Hash[] keys, Workers workers) {
+    long[] balances = new long[keys.length];
+    batch(PURSES, keys).read(workers, (page, i) -> balances[i] = balanceIn(page, keys[i]));
     return balances;
   }
 
@@ -92,10 +98,13 @@ public final class Store {
     moveAt(StateTree.purseKey(address), debit, credit);
   }
 
-  /** {@link #move} for each address, faster. */
-  public void moveAll(List<Hash> addresses, long[] debits, long[] credits) {
-    Hash[] keys = purseKeys(addresses);
-    paths.forEach(PURSES, keys, i -> moveAt(keys[i], debits[i], credits[i]));
+  /** {@link #move} for each of some distinct {@link StateTree#purseKey}s. */
+  public void moveAllAt(Hash[] keys, long[] debits, long[] credits, Workers workers) {
+    batch(PURSES, keys)
+        .change(workers, height, (page, i) -> moveIn(page, keys[i], debits[i], credits[i]));
+    for (int i = 0; i < keys.length; i++) {
+      purseTotal = Math.addExact(purseTotal, credits[i] - debits[i]);
+    }
   }
 
   /** Credits any number of purses, in bounded memory and a few passes over the disk. */
@@ -136,7 +145,7 @@ public final class Store {
   public void prefetch(RecordKind kind, List<Hash> keys) {
     Hash[] treeKeys = new Hash[keys.size()];
     Arrays.setAll(treeKeys, i -> new Part(kind, keys.get(i), 0).treeKey());
-    paths.forEach(RECORDS, treeKeys, _ -> {});
+    batch(RECORDS, treeKeys).read(Workers.NONE, (_, _) -> {});
   }
 
   /** All records of a kind, in the order of their keys. It reads only the pages that have some. */
@@ -155,11 +164,27 @@ public final class Store {
     write(Write.of(new Part(kind, key, 0), null));
   }
 
-  /** {@link #put} or {@link #remove} for each key, faster. */
-  public void writeAll(RecordWrites all) {
-    Hash[] keys = new Hash[all.writes.length];
-    Arrays.setAll(keys, i -> all.writes[i].treeKey());
-    paths.forEach(RECORDS, keys, i -> write(all.writes[i]));
+  /** {@link #put} for each of some distinct keys, or {@link #remove} if it has no value. */
+  public <T> void writeAll(
+      RecordKind kind,
+      List<T> all,
+      Function<T, Hash> keyOf,
+      Function<T, byte @Nullable []> valueOf,
+      Workers workers) {
+    Write[] writes = new Write[all.size()];
+    workers.forEachSmall(
+        writes.length,
+        i ->
+            writes[i] =
+                Write.of(new Part(kind, keyOf.apply(all.get(i)), 0), valueOf.apply(all.get(i))));
+    Hash[] keys = new Hash[writes.length];
+    Arrays.setAll(keys, i -> writes[i].treeKey());
+    boolean[] wasFollowed = new boolean[writes.length];
+    batch(RECORDS, keys)
+        .change(workers, height, (page, i) -> wasFollowed[i] = writeIn(page, writes[i]));
+    for (int i = 0; i < writes.length; i++) {
+      writeRest(writes[i], wasFollowed[i]);
+    }
   }
 
   /** Dates the changes that follow, so that a peer can be sent only what it lacks. */
@@ -191,30 +216,27 @@ public final class Store {
     return tree.root();
   }
 
-  private static Hash[] purseKeys(List<Hash> addresses) {
-    Hash[] keys = new Hash[addresses.size()];
-    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
-    return keys;
+  private Batch batch(Section section, Hash[] keys) {
+    return new Batch(tree, cache, section, keys);
   }
 
   private void moveAt(Hash key, long debit, long credit) {
-    tree.change(
-        PURSES,
-        key,
-        page -> {
-          int at = page.find(key);
-          long before = at < 0 ? 0 : page.balanceAt(at);
-          Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
-          long after = Math.addExact(before - debit, credit);
-          purseTotal = Math.addExact(purseTotal, after - before);
-          if (before > 0 && after > 0) {
-            page.setBalance(at, after);
-          } else if (before > 0) {
-            page.remove(at);
-          } else if (after > 0) {
-            page.insert(-1 - at, Entry.ofPurse(key, after));
-          }
-        });
+    tree.change(PURSES, key, page -> moveIn(page, key, debit, credit));
+    purseTotal = Math.addExact(purseTotal, credit - debit);
+  }
+
+  private static void moveIn(Page page, Hash key, long debit, long credit) {
+    int at = page.find(key);
+    long before = at < 0 ? 0 : page.balanceAt(at);
+    Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
+    long after = Math.addExact(before - debit, credit);
+    if (before > 0 && after > 0) {
+      page.setBalance(at, after);
+    } else if (before > 0) {
+      page.remove(at);
+    } else if (after > 0) {
+      page.insert(-1 - at, Entry.ofPurse(key, after));
+    }
   }
 
   private byte @Nullable [] blob(Part part) {
@@ -227,21 +249,27 @@ public final class Store {
   /** Replaces one piece, and then those after it. */
   private void write(Write write) {
     boolean[] wasFollowed = {false};
-    tree.change(
-        RECORDS,
-        write.treeKey(),
-        page -> {
-          int at = page.find(write.treeKey());
-          if (at >= 0) {
-            wasFollowed[0] = page.isFollowedAt(at);
-            page.remove(at);
-          }
-          if (write.entry() != null) {
-            page.insert(at >= 0 ? at : -1 - at, write.entry());
-          }
-        });
+    tree.change(RECORDS, write.treeKey(), page -> wasFollowed[0] = writeIn(page, write));
+    writeRest(write, wasFollowed[0]);
+  }
+
+  /** Returns whether more pieces followed the one that was there. */
+  private static boolean writeIn(Page page, Write write) {
+    int at = page.find(write.treeKey());
+    boolean wasFollowed = at >= 0 && page.isFollowedAt(at);
+    if (write.entry() != null && at >= 0) {
+      page.replace(at, write.entry());
+    } else if (write.entry() != null) {
+      page.insert(-1 - at, write.entry());
+    } else if (at >= 0) {
+      page.remove(at);
+    }
+    return wasFollowed;
+  }
+
+  private void writeRest(Write write, boolean wasFollowed) {
     boolean isFollowed = write.value() != null && write.first().isFollowedIn(write.value());
-    if (isFollowed || wasFollowed[0]) {
+    if (isFollowed || wasFollowed) {
       write(Write.of(write.first().next(), isFollowed ? write.value() : null));
     }
   }

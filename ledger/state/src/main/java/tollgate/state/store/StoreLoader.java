@@ -77,7 +77,7 @@ public final class StoreLoader {
     Slot slot = chunks.get(index);
     Slot trial = new Slot(new Branch(), slot.base, slot.digit, slot.section, slot.depth);
     read(new Decoder(chunk), trial);
-    hasher.refresh(trial.parent, slot.depth, height);
+    hasher.refresh(trial.parent, height);
     if (!trial.parent.hashOf(slot.digit).equals(slot.parent.hashOf(slot.digit))) {
       throw new MalformedException("the chunk is not the one that the manifest names");
     }
@@ -95,7 +95,7 @@ public final class StoreLoader {
   /** The store, whose balances are known to add up to so much. */
   public Store finish(long purseTotal) {
     Invariant.check(isComplete(), "every chunk was added");
-    hasher.refresh(root, 0, height);
+    hasher.refresh(root, height);
     Invariant.check(root.hash().equals(stateRoot), "verified chunks rebuild their root");
     return new Store(storage, root, keepFromOffset, purseTotal);
   }
@@ -149,14 +149,14 @@ public final class StoreLoader {
   }
 
   private static void readEntries(Decoder in, Slot slot) {
-    slot.parent.put(slot.digit, Chunk.readEntries(in, slot.section, slot.depth).fitted(slot.depth));
+    slot.parent.put(slot.digit, Chunk.readEntries(in, slot.section, slot.depth).fitted());
   }
 
   /** The base's subtree in a slot, as a branch however few entries it has. */
   private Branch baseBelow(Slot slot) {
     Node node = slot.base.peek(slot.digit, storage.log());
     return node instanceof Page page
-        ? hasher.branchOf(page, slot.depth, height)
+        ? hasher.branchOf(page, height)
         : (Branch) Objects.requireNonNullElseGet(node, Branch::new);
   }
 }

@@ -5,11 +5,12 @@ import static tollgate.protocol.StateTree.digit;
 
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
-/** The writer's version of the tree. It leaves hashing for the commit. */
+/** The writer's version of the tree. Threads may change it at once, each below its own branch. */
 final class Tree {
   private static final long NO_VIEW = -1;
 
@@ -20,7 +21,7 @@ final class Tree {
 
   private final Cache cache;
   private final Descent throughCache;
-  private final Hasher hasher = new Hasher();
+  private final AtomicLong changedBytes = new AtomicLong();
 
   /** Views are closed on any thread. */
   private final ConcurrentSkipListSet<Long> viewedGenerations = new ConcurrentSkipListSet<>();
@@ -28,13 +29,12 @@ final class Tree {
   private Branch root;
   private long generation;
   private long newestViewed = NO_VIEW;
-  private long changedBytes;
 
   Tree(Branch root, Cache cache) {
     this.root = root;
     this.cache = cache;
     this.throughCache = cache::child;
-    cache.bytes = Cache.loadedBytes(root) - root.heapBytes();
+    cache.grow(Cache.loadedBytes(root) - root.heapBytes());
   }
 
   /** The page where a key belongs, under any root. */
@@ -52,7 +52,7 @@ final class Tree {
 
   /** How much has ever been left to be saved anew. */
   long changedBytes() {
-    return changedBytes;
+    return changedBytes.get();
   }
 
   @Nullable Page pageOf(Section section, Hash key) {
@@ -61,28 +61,34 @@ final class Tree {
 
   /** Lets a caller change the page where a key belongs. */
   void change(Section section, Hash key, Consumer<Page> change) {
-    Branch parent = writableRoot();
-    int slot = section.ordinal();
-    int depth = 0;
-    Node node = open(parent, slot, section);
+    change(writableRoot(), Section.ROOT_DEPTH, section, key, change);
+  }
+
+  /** The same, from a writable branch on the key's path. */
+  void change(Branch top, int topDepth, Section section, Hash key, Consumer<Page> change) {
+    Branch parent = top;
+    int depth = topDepth;
+    int slot = section.slotOf(key, depth);
+    Node node = open(parent, slot, section, ++depth);
     while (node instanceof Branch branch) {
       parent = branch;
-      slot = digit(key, depth++);
-      node = open(parent, slot, section);
+      slot = digit(key, depth);
+      node = open(parent, slot, section, ++depth);
     }
     Page page = (Page) node;
     int bytesBefore = page.loadedBytes();
     change.accept(page);
-    Node fitted = page.fitted(depth);
+    page.noteChange(key);
+    Node fitted = page.fitted();
     parent.attach(slot, fitted);
     long grownBytes = Cache.loadedBytes(fitted) - bytesBefore;
-    cache.bytes += grownBytes;
-    changedBytes += Math.max(0, grownBytes);
+    cache.grow(grownBytes);
+    countChange(grownBytes);
   }
 
   /** Hashes what has changed. */
   void commit(long height) {
-    refresh(root, 0, height);
+    refresh(root, 0, height, new Hasher());
   }
 
   /** Keeps the present nodes as they are, until what this returns is run. */
@@ -107,16 +113,17 @@ final class Tree {
     Node written = writable(child);
     if (written != child) {
       parent.attach(index, written);
-      cache.bytes += written.heapBytes() - child.heapBytes();
+      cache.grow(written.heapBytes() - child.heapBytes());
     }
     return written;
   }
 
-  private Node open(Branch parent, int slot, Section section) {
+  /** Makes the child of a writable branch writable, and its hash stale. */
+  Node open(Branch parent, int slot, Section section, int childDepth) {
     if (cache.child(parent, slot) == null) {
-      Page empty = new Page(section);
+      Page empty = new Page(section, childDepth);
       empty.generation = generation;
-      cache.bytes += empty.heapBytes();
+      cache.grow(empty.heapBytes());
       parent.attach(slot, empty);
     }
     parent.staleChildren |= 1 << slot;
@@ -124,7 +131,7 @@ final class Tree {
   }
 
   private Node writable(Node node) {
-    changedBytes += node.isSaved() ? node.length : 0;
+    countChange(node.isSaved() ? node.length : 0);
     if (node.generation > newestViewed) {
       node.place = Node.NOWHERE;
       return node;
@@ -141,29 +148,36 @@ final class Tree {
     return copy;
   }
 
-  private void refresh(Branch branch, int childDepth, long height) {
+  private void countChange(long bytes) {
+    if (bytes > 0) {
+      changedBytes.addAndGet(bytes);
+    }
+  }
+
+  /** Hashes what has changed below a writable branch. */
+  void refresh(Branch branch, int childDepth, long height, Hasher hasher) {
     for (int digit = 0; digit < FAN_OUT; digit++) {
       if ((branch.staleChildren & 1 << digit) == 0) {
         continue;
       }
       Node child = Objects.requireNonNull(branch.loaded(digit));
       if (child instanceof Branch below) {
-        refresh(below, childDepth + 1, height);
-        child = Page.shouldAbsorb(below.summary()) ? merge(below) : below;
+        refresh(below, childDepth + 1, height, hasher);
+        child = Page.shouldAbsorb(below.summary()) ? merge(below, childDepth) : below;
         branch.attach(digit, child);
       }
-      hasher.describe(branch, digit, childDepth, height);
-      cache.bytes -= branch.loaded(digit) == null ? child.heapBytes() : 0;
+      hasher.describe(branch, digit, height);
+      cache.grow(branch.loaded(digit) == null ? -child.heapBytes() : 0);
     }
   }
 
   /** One page in place of a branch. Its section does not matter if it is empty. */
-  private Page merge(Branch branch) {
+  private Page merge(Branch branch, int depth) {
     boolean hasRecords = Summary.hasRecords(branch.summary());
-    Page merged = new Page(hasRecords ? Section.RECORDS : Section.PURSES);
+    Page merged = new Page(hasRecords ? Section.RECORDS : Section.PURSES, depth);
     merged.generation = generation;
     gather(branch, merged);
-    cache.bytes += merged.loadedBytes() - Cache.loadedBytes(branch);
+    cache.grow(merged.loadedBytes() - Cache.loadedBytes(branch));
     return merged;
   }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -20,6 +23,8 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Amount;
 import tollgate.protocol.BalanceProof;
+import tollgate.protocol.StateTree;
+import tollgate.state.Schedules;
 
 class StoreTest {
   private static Hash address(int number) {
@@ -113,6 +118,48 @@ class StoreTest {
         // These addresses share 200 bits, which must not make the tree deep.
         assertThat(proof.branches().size()).isLessThan(10);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 200_000, 100_000_000})
+  void batchesUnderAnyScheduleDoWhatSingleChangesDo(long cacheBytes) {
+    Random random = new Random(cacheBytes);
+    Store single = new Store();
+    Store batched = new Store(new Storage(new MemoryLog(), cacheBytes, 256 << 10));
+    for (int round = 0; round < 16; round++) {
+      boolean isShrinking = round % 8 >= 5;
+      List<Hash> addresses =
+          random.ints(2000, 0, 3000).distinct().mapToObj(StoreTest::address).toList();
+      Hash[] keys = addresses.stream().map(StateTree::purseKey).toArray(Hash[]::new);
+      long[] debits = batched.balancesAt(keys, Schedules.any(round));
+      assertThat(debits).isEqualTo(addresses.stream().mapToLong(single::balance).toArray());
+      long[] credits = random.longs(keys.length, 0, isShrinking ? 1 : 9).toArray();
+      Map<Hash, byte[]> records = new HashMap<>();
+      for (int i = 0; i < keys.length; i++) {
+        single.move(addresses.get(i), debits[i], credits[i]);
+        if (isShrinking) {
+          single.remove(RecordKind.MACHINE, keys[i]);
+        } else {
+          records.put(keys[i], new byte[random.nextInt(i % 200 == 0 ? 70_000 : 1200)]);
+          single.put(RecordKind.MACHINE, keys[i], records.get(keys[i]));
+        }
+      }
+      Hash before = batched.commit();
+      try (StoreView view = batched.view()) {
+        batched.moveAllAt(keys, debits, credits, Schedules.any(round));
+        batched.writeAll(
+            RecordKind.MACHINE,
+            Arrays.asList(keys),
+            key -> key,
+            records::get,
+            Schedules.any(round));
+        assertThat(batched.commit()).isEqualTo(single.commit());
+        assertThat(load(view, before).isComplete()).isTrue();
+      }
+      assertThat(batched.purseTotal()).isEqualTo(single.purseTotal());
+      assertThat(batched.cachedBytes())
+          .isEqualTo(Cache.loadedBytes(batched.root()) - batched.root().heapBytes());
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tollgate.codec.Workers;
 import tollgate.host.Loop;
 
 /**
@@ -28,6 +29,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final EventLoopGroup group;
   private final EventLoop eventLoop;
   private final Map<Worker, ExecutorService> workers = new EnumMap<>(Worker.class);
+  private final WorkerPool assistants = WorkerPool.forThisMachine();
   private final Consumer<Throwable> halt;
   private final long originNanos = System.nanoTime();
   private volatile boolean stopped;
@@ -88,10 +90,8 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   @Override
-  public <T> Supplier<T> offer(Supplier<T> job) {
-    SideJob<T> side = new SideJob<>(job);
-    work(Worker.ASSIST, side, () -> {});
-    return side;
+  public Workers assistants() {
+    return assistants;
   }
 
   /** Runs a task at once. Netty would log an exception and carry on, which a validator must not. */
@@ -112,6 +112,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     stopped = true;
     // No interrupts: one would close a file under a job that is writing it.
     workers.values().forEach(ExecutorService::shutdown);
+    assistants.close();
     group.shutdownGracefully(0, CLOSE_MILLIS_MAX, TimeUnit.MILLISECONDS);
     try {
       group.awaitTermination(CLOSE_MILLIS_MAX, TimeUnit.MILLISECONDS);

@@ -14,13 +14,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.FinalCut;
 import tollgate.host.Loop;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
 import tollgate.state.Cut;
-import tollgate.state.Helper;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.epoch.Ending;
@@ -32,8 +32,8 @@ public final class Executor {
   /** Enough to keep the worker busy. A question to the ledger waits behind no more than these. */
   private static final int WITH_WORKER_MAX = 2;
 
-  /** In a smaller cut, a second thread would save under 2 ms. */
-  private static final int ASSISTED_ENTRIES_MIN = 512;
+  /** In a smaller cut, other threads would cost more CPU to wake than they save in time. */
+  private static final int ASSISTED_ENTRIES_MIN = 128;
 
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
@@ -215,11 +215,11 @@ public final class Executor {
     Ending ending = proposed.filter(_ -> previous.rules() >= Succession.RULES_MIN).orElse(null);
     Hash cutHash = ending == null ? agreed.hash() : ending.seal();
     Cut next = new Cut(agreed.height(), cutHash, agreed.timeMs(), lanes(blocks));
-    Helper helper = isLarge(blocks) ? loop::offer : Helper.NONE;
+    Workers workers = isLarge(blocks) ? loop.assistants() : Workers.NONE;
     Applied applied =
         blocks.stream().anyMatch(block -> block.switchesTo(previous.rules() + 1, next.timeMs()))
-            ? on.ledger().switchRulesAndApply(next, helper)
-            : on.ledger().apply(next, helper);
+            ? on.ledger().switchRulesAndApply(next, workers)
+            : on.ledger().apply(next, workers);
     return new Executed(
         cut.anchor(),
         blocks,

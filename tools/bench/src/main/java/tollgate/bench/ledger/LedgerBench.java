@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
 import tollgate.load.plan.Plan;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Receipt;
@@ -22,10 +23,11 @@ import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
 import tollgate.state.Rulebook;
 
-/** One run of a plan through a ledger, on the calling thread. Its first third is a warm-up. */
+/** One run of a plan through a ledger. Its first third is a warm-up. */
 public final class LedgerBench {
 
   private final Ledger ledger;
+  private final Workers workers;
   private final double genesisMs;
 
   private final List<Double> cutMs = new ArrayList<>();
@@ -56,15 +58,16 @@ public final class LedgerBench {
 
   public record Snapshot(int chunks, long bytes, double writeMs, double restoreMs) {}
 
-  private LedgerBench(Plan plan) {
+  private LedgerBench(Plan plan, Workers workers) {
+    this.workers = workers;
     long start = System.nanoTime();
     ledger = Ledger.create(Genesis.forDevelopment(plan.population().purses().count()));
     genesisMs = msSince(start);
   }
 
-  public static Report run(Plan plan, Consumer<String> progress) {
+  public static Report run(Plan plan, Workers workers, Consumer<String> progress) {
     progress.accept("making the genesis");
-    LedgerBench bench = new LedgerBench(plan);
+    LedgerBench bench = new LedgerBench(plan, workers);
     FreightCuts cuts = new FreightCuts(plan);
     int seconds = plan.schedule().seconds();
     for (int second = 0; second < seconds; second++) {
@@ -80,7 +83,7 @@ public final class LedgerBench {
 
   private void apply(Cut cut, boolean isTimed) {
     long start = System.nanoTime();
-    Applied applied = ledger.apply(cut);
+    Applied applied = ledger.apply(cut, workers);
 
     if (isTimed) {
       cutMs.add(msSince(start));

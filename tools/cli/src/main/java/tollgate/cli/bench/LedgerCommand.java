@@ -10,6 +10,7 @@ import tollgate.cli.Failure;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
+import tollgate.node.host.WorkerPool;
 import tollgate.protocol.DevelopmentPurses;
 
 @Command(
@@ -37,15 +38,21 @@ final class LedgerCommand implements Action {
   @Option(names = "--seed", paramLabel = "N", description = "Decides the workload.")
   private long seed = 1;
 
+  @Option(names = "--threads", paramLabel = "N", description = "Threads that share each cut.")
+  private int threads = 1;
+
   @Override
   public int run(Console console) {
     Failure.checkRange("--rate", rate, 1, Schedule.RATE_MAX);
     Failure.checkRange("--seconds", seconds, 1, Schedule.SECONDS_MAX);
     Failure.checkRange(
         "--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
+    Failure.checkRange("--threads", threads, 1, WorkerPool.THREADS_MAX);
     Plan plan = new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS));
-    LedgerBench.Report report = LedgerBench.run(plan, console::progress);
-    console.result(report, describe(report));
+    try (WorkerPool workers = new WorkerPool(threads)) {
+      LedgerBench.Report report = LedgerBench.run(plan, workers, console::progress);
+      console.result(report, describe(report));
+    }
     return OK;
   }
 

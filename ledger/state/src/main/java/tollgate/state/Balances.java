@@ -1,0 +1,114 @@
+package tollgate.state;
+
+import java.util.Arrays;
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.codec.Workers;
+import tollgate.machine.Purses;
+import tollgate.merge.HashIndex;
+import tollgate.protocol.Amount;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.StateTree;
+import tollgate.state.store.Store;
+
+/**
+ * The purses of one cut. Pricing, the merge and the machine all ask about the same few, so each is
+ * hashed to its key once, read once and written once.
+ */
+public final class Balances implements Purses {
+  private static final int PURSES_FOR_EACH_DEPLOYMENT = 3;
+
+  private final Store store;
+  private final Workers workers;
+  private final HashIndex purses;
+
+  // By each purse's number.
+  private Hash[] keys;
+  private long[] balances;
+
+  public Balances(Store store, Workers workers, int deployments) {
+    int expected = PURSES_FOR_EACH_DEPLOYMENT * deployments;
+    this.store = store;
+    this.workers = workers;
+    this.purses = new HashIndex(expected);
+    this.keys = new Hash[expected];
+    this.balances = new long[expected];
+  }
+
+  @Override
+  public long balance(Hash address) {
+    int known = purses.size();
+    int purse = purses.number(address);
+    readFrom(known);
+    return balances[purse];
+  }
+
+  @Override
+  public void prefetch(List<Hash> addresses) {
+    int known = purses.size();
+    addresses.forEach(purses::number);
+    readFrom(known);
+  }
+
+  long[] of(List<Hash> addresses) {
+    int known = purses.size();
+    int[] numbers = new int[addresses.size()];
+    Arrays.setAll(numbers, i -> purses.number(addresses.get(i)));
+    readFrom(known);
+    long[] found = new long[numbers.length];
+    Arrays.setAll(found, i -> balances[numbers[i]]);
+    return found;
+  }
+
+  /**
+   * Ends the cut by making its receipts' movements. Debits and credits are added up apart: a purse
+   * must cover all its debits from what it held before the cut.
+   */
+  public void move(List<Receipt> receipts) {
+    int known = purses.size();
+    int amounts = 0;
+    for (Receipt receipt : receipts) {
+      amounts += receipt.movements().credits().size() + receipt.movements().debits().size();
+    }
+    long[] debits = new long[known + amounts];
+    long[] credits = new long[known + amounts];
+    for (Receipt receipt : receipts) {
+      add(receipt.movements().debits(), debits);
+      add(receipt.movements().credits(), credits);
+    }
+    findKeysFrom(known);
+    int moved = 0;
+    for (int purse = 0; purse < purses.size(); purse++) {
+      if (debits[purse] != 0 || credits[purse] != 0) {
+        keys[moved] = keys[purse];
+        debits[moved] = debits[purse];
+        credits[moved++] = credits[purse];
+      }
+    }
+    store.moveAllAt(Arrays.copyOf(keys, moved), debits, credits, workers);
+  }
+
+  private void add(List<Amount> amounts, long[] sums) {
+    for (int i = 0; i < amounts.size(); i++) {
+      int purse = purses.number(amounts.get(i).purse());
+      sums[purse] = Math.addExact(sums[purse], amounts.get(i).tokens());
+    }
+  }
+
+  private void readFrom(int first) {
+    if (first < purses.size()) {
+      findKeysFrom(first);
+      long[] read = store.balancesAt(Arrays.copyOfRange(keys, first, purses.size()), workers);
+      System.arraycopy(read, 0, balances, first, read.length);
+    }
+  }
+
+  private void findKeysFrom(int first) {
+    if (purses.size() > keys.length) {
+      keys = Arrays.copyOf(keys, 2 * purses.size());
+      balances = Arrays.copyOf(balances, keys.length);
+    }
+    workers.forEachSmall(
+        purses.size() - first, i -> keys[first + i] = StateTree.purseKey(purses.get(first + i)));
+  }
+}

@@ -1,0 +1,129 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Need;
+import tollgate.protocol.Admitted;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Call;
+import tollgate.protocol.Verdict;
+import tollgate.protocol.Window;
+
+/** Turns a cut's entries into candidates for the merge, and drops those that are not fit for it. */
+final class Entries {
+  private final Books books;
+  private final Cut cut;
+  private final Pricing pricing;
+  private final List<Cut.Entry> entries = new ArrayList<>();
+  private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
+
+  // By each entry's position in the cut. It has either a call and its need, or a reason.
+  private final @Nullable Call[] calls;
+  private final @Nullable Need[] needs;
+  private final Dropped.@Nullable Reason[] reasons;
+
+  Entries(Books books, Cut cut, Pricing pricing) {
+    this.books = books;
+    this.cut = cut;
+    this.pricing = pricing;
+    int lastIndex = -1;
+    for (Cut.Lane lane : cut.lanes()) {
+      Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
+      lastIndex = lane.index();
+      for (Cut.Entry entry : lane.entries()) {
+        entries.add(entry);
+        if (entry.attached() != null) {
+          attached.putIfAbsent(entry.attached().hash(), entry.attached());
+        }
+      }
+    }
+    this.calls = new Call[entries.size()];
+    this.needs = new Need[entries.size()];
+    this.reasons = new Dropped.Reason[entries.size()];
+  }
+
+  /** The candidates of each lane that has any. The other entries are added to a list. */
+  List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
+    new EntryLookahead().warm(entries);
+    BitSet crowdedOut =
+        new Intake(this::program, pricing.imports()).crowdedOut(entries, cut.height());
+    workers.forEachSmall(
+        entries.size(),
+        at -> reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at));
+    findNeeds();
+    List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
+    int at = 0;
+    for (Cut.Lane lane : cut.lanes()) {
+      List<Candidate> candidates = new ArrayList<>(lane.entries().size());
+      for (int end = at + lane.entries().size(); at < end; at++) {
+        Authorized entry = entries.get(at).authorized();
+        if (calls[at] instanceof Call call && needs[at] instanceof Need need) {
+          Candidate.Origin origin = new Candidate.Origin(lane.index(), entry);
+          candidates.add(pricing.candidate(call, need, 0, cut.timeMs(), origin));
+        } else if (reasons[at] instanceof Dropped.Reason reason) {
+          dropped.add(new Dropped(lane.index(), entry, reason));
+        }
+      }
+      if (!candidates.isEmpty()) {
+        lanes.add(candidates);
+      }
+    }
+    return lanes;
+  }
+
+  /**
+   * Pricing asks for each payee's balance, and the merge for each payer's: all are read at once.
+   */
+  private void findNeeds() {
+    List<Hash> purses = new ArrayList<>(3 * calls.length);
+    for (int at = 0; at < calls.length; at++) {
+      if (calls[at] instanceof Call call) {
+        Need need = pricing.needOf(call);
+        needs[at] = need;
+        need.payees().forEach(purses::add);
+        for (Instance.Claim claim : call.instance().demand()) {
+          purses.add(claim.purse());
+        }
+      }
+    }
+    pricing.balances().prefetch(purses);
+  }
+
+  /** Makes the call of an entry, or says why not. Any thread may. */
+  private Dropped.@Nullable Reason admit(int at) {
+    Authorized authorized = entries.get(at).authorized();
+    Window window = authorized.deployment().window();
+    if (cut.timeMs() < window.fromMs()) {
+      return Dropped.Reason.EARLY;
+    }
+    if (cut.timeMs() > window.judgedUntilMs()) {
+      return Dropped.Reason.STALE;
+    }
+    VerifiedProgram program = program(authorized.deployment().programHash());
+    if (program == null) {
+      Hash id = authorized.id();
+      boolean isKnown =
+          books.judged().contains(id, window.untilMs()) || books.delayed().contains(id);
+      return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
+    }
+    if (!(Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(var admitted))) {
+      return Dropped.Reason.INVALID;
+    }
+    calls[at] = admitted.call();
+    return null;
+  }
+
+  private @Nullable VerifiedProgram program(Hash hash) {
+    VerifiedProgram kept = books.programs().find(hash);
+    return kept != null ? kept : attached.get(hash);
+  }
+}

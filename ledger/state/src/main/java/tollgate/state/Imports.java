@@ -1,0 +1,62 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.machine.Machine;
+import tollgate.machine.Publication;
+import tollgate.machine.state.Directory;
+import tollgate.protocol.Name;
+
+/** The names that one cut's deployments import, as they were before it. Each is looked up once. */
+final class Imports {
+  private static final class Label {
+    final Hash key;
+    @Nullable Publication publication;
+
+    Label(Name name) {
+      key = Directory.labelKey(name.publisher(), name.label());
+    }
+  }
+
+  private final Machine machine;
+  private final Map<Name, Label> labels = new HashMap<>();
+
+  Imports(Machine machine) {
+    this.machine = machine;
+  }
+
+  /** Overlaps the reads that some names will need. */
+  void prefetch(List<Name> names) {
+    List<Hash> keys = new ArrayList<>(names.size());
+    for (Name name : names) {
+      int known = labels.size();
+      Label label = labelOf(name);
+      if (labels.size() > known) {
+        keys.add(label.key);
+      }
+    }
+    machine.prefetch(keys, List.of());
+  }
+
+  /** The program that {@link #published} would have to load. */
+  Optional<Directory.ProgramSize> programBehind(Name name) {
+    return machine.programBehind(labelOf(name).key);
+  }
+
+  @Nullable Publication published(Name name) {
+    Label label = labelOf(name);
+    if (label.publication == null) {
+      label.publication = machine.published(label.key).orElse(null);
+    }
+    return label.publication;
+  }
+
+  private Label labelOf(Name name) {
+    return labels.computeIfAbsent(name, Label::new);
+  }
+}

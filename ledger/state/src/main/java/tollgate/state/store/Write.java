@@ -1,0 +1,13 @@
+package tollgate.state.store;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+
+/** A record's first piece, hashed. Without a value and an entry, the record is to be removed. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Write(Part first, Hash treeKey, byte @Nullable [] value, @Nullable Entry entry) {
+  static Write of(Part first, byte @Nullable [] value) {
+    Hash treeKey = first.treeKey();
+    return new Write(first, treeKey, value, value == null ? null : first.entry(treeKey, value));
+  }
+}

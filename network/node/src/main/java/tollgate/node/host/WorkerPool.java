@@ -1,0 +1,51 @@
+package tollgate.node.host;
+
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import tollgate.codec.Workers;
+
+/** Threads that share a caller's jobs. One that gets no core holds nothing up. */
+public final class WorkerPool implements Workers, AutoCloseable {
+  /** What stays on one thread leaves nothing for more to gain. */
+  public static final int THREADS_MAX = 8;
+
+  private final int helpers;
+  private final ExecutorService executor;
+
+  /** With so many threads in all, the caller's among them. The others start when first needed. */
+  public WorkerPool(int threads) {
+    helpers = threads - 1;
+    int size = Math.max(1, helpers);
+    executor =
+        new ThreadPoolExecutor(
+            size,
+            size,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(size),
+            Thread.ofPlatform().daemon().name("tollgate-assist-", 1).factory(),
+            new ThreadPoolExecutor.DiscardOldestPolicy());
+  }
+
+  /** One thread for each core that the process may use. */
+  public static WorkerPool forThisMachine() {
+    return new WorkerPool(Math.min(THREADS_MAX, Runtime.getRuntime().availableProcessors()));
+  }
+
+  @Override
+  public void forEach(int count, IntConsumer job) {
+    if (helpers == 0 || count < 2) {
+      Workers.NONE.forEach(count, job);
+    } else {
+      SharedJobs.run(count, job, executor, helpers);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}
