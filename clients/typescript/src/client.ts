@@ -13,6 +13,7 @@ import {
   type Certified,
   type ReceiptForm,
   verifyBalance,
+  verifyFullReceipt,
   verifyReceipt,
 } from "./proofs.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
@@ -33,9 +34,9 @@ export interface Options extends Timing {
   /** The indexes of the validators to try first, such as those in this region. */
   readonly prefer: readonly number[];
   /**
-   * The proof that ends a submission. `short` saves the wait for the farthest votes, but is off: it
-   * guards less against a bug that splits validators, and takes two pairings. Turn it on where the
-   * wait matters more: see journal/short-receipts.md. Every read takes only the full form.
+   * The proof that ends a submission. `short` does not wait for the farthest votes. `full` guards
+   * more against a bug that splits validators, takes one pairing for two, and can be verified by
+   * release 0.3.0: see journal/short-receipts.md. Every read takes only the full form.
    */
   readonly form: ReceiptForm;
 }
@@ -45,7 +46,7 @@ const DEFAULTS: Options = {
   patienceMs: 30_000,
   streamSilenceMs: 20_000,
   prefer: [],
-  form: "full",
+  form: "short",
 };
 
 type Read<T> = (peer: Peer, signal: AbortSignal) => Promise<T>;
@@ -259,7 +260,8 @@ export class Client {
   }
 
   #receiptOf(id: Hash, proof: Uint8Array, window?: Window): Certified<Receipt> {
-    const receipt = verifyReceipt(proof, this.#committee, window);
+    const receipt = window
+ ? verifyReceipt(proof, this.#committee, window) : verifyFullReceipt(proof, this.#committee);
     demand(receipt.id === id, "the receipt is another deployment's");
     return receipt;
   }

@@ -10,6 +10,8 @@ const VOTER_BYTES_MAX = 512;
 const FINALIZE_BALLOT = 1;
 const CHECKPOINT_BALLOT = 3;
 const REMEMBERED_MAX = 1024;
+/** From rules 4 on, a checkpoint's pairing hash begins with this. */
+const RULES_MARK = toHex(new TextEncoder().encode("tollgate rules"));
 
 const { G1, G2, shortSignatures } = bls12_381;
 
@@ -141,11 +143,13 @@ export class Committee {
   /**
    * The same in the short form: the votes of as many as two quorums share, then the cut, and a
    * quorum's finalization of it. The cut must be from `sinceMs` or later, so that old keys and an
-   * old finalization prove nothing.
+   * old finalization prove nothing. The rules must be 4 or later, since validators that a switch
+   * leaves on rules 3 go on signing.
    */
   readShortCertified(from: Decoder, sinceMs: number): Checkpoint {
     const { first, last } = readChain(from);
     const epoch = this.#at(last.height);
+    demand(last.pairingHash.startsWith(RULES_MARK), "the short form needs rules 4");
     const overlap = 2 * epoch.quorum - epoch.network.validators.length;
     epoch.readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], overlap);
     const cut = from.bytes();

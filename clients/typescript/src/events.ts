@@ -5,7 +5,7 @@ import type { Name } from "./deployment.js";
 import { Itinerary, pauseMs } from "./failover.js";
 import { Json } from "./json.js";
 import type { Peer } from "./peer.js";
-import { type Certified, verifyReceipt } from "./proofs.js";
+import { type Certified, verifyFullReceipt } from "./proofs.js";
 import type { Receipt } from "./receipt.js";
 import { Sweep } from "./sweep.js";
 import { toAddress } from "./text.js";
@@ -114,7 +114,7 @@ export class Follower {
       }
       const proof = Json.parse(data).get("proof").base64();
       const receipt = await this.committee.following(peer, signal, () =>
-        verifyReceipt(proof, this.committee),
+        verifyFullReceipt(proof, this.committee),
       );
       demand(isAbout(this.subject, receipt), "the receipt is about something else");
       demand(

@@ -31,18 +31,23 @@ export function formOf({ proof }: Certified<Receipt>): ReceiptForm {
 /**
  * The receipt in a proof. Throws unless the committee issued it. The caller checks its id.
  *
- * @param window the deployment's. Without it, a proof in the short form is refused
+ * @param window the deployment's, if it is known. A short proof from before it is then refused
  */
 export function verifyReceipt(
   proof: Uint8Array,
   committee: Committee,
-  window?: Window,
+  window: Pick<Window, "fromMs"> = { fromMs: 0 },
 ): Certified<Receipt> {
   return { ...Decoder.whole(proof, (from) => readReceipt(from, committee, window)), proof };
 }
 
-/** Reads a receipt and its proof, and throws unless the committee issued it. */
-export function readReceipt(from: Decoder, committee: Committee, window?: Window): Receipt {
+/** The same, for the full form alone. */
+export function verifyFullReceipt(proof: Uint8Array, committee: Committee): Certified<Receipt> {
+  return { ...Decoder.whole(proof, (from) => readReceipt(from, committee)), proof };
+}
+
+/** Reads a receipt, and throws unless the committee issued it. The short form takes a window. */
+export function readReceipt(from: Decoder, committee: Committee, window?: Pick<Window, "fromMs">): Receipt {
   const version = from.u8();
   const isShort = version === SHORT_VERSION && window !== undefined;
   demand(

@@ -12,6 +12,7 @@ import { base64 } from "@scure/base";
 import {
   address,
   Client,
+  Committee,
   type Data,
   Deployment,
   formatAddress,
@@ -21,6 +22,7 @@ import {
   type Options,
   Purse,
   SigningKey,
+  verifyReceipt,
 } from "../src/index.js";
 import { encodeArguments } from "../src/data.js";
 import { Devnet } from "./devnet.js";
@@ -119,12 +121,13 @@ test("a payment runs once however often it is sent, and the command line accepts
 });
 
 test("a short receipt is borne out by the full one, and the command line verifies it", async () => {
-  const client = new Client(net.network, { form: "short", patienceMs: 60_000 });
+  const client = new Client(net.network, { patienceMs: 60_000 });
   const forms = new Set<string>();
   for (let tries = 0; tries < 20 && !forms.has("short"); tries++) {
     const fate = await client.submit(transfer.call(net.network, paying(newPayee())));
     assert.ok(fate.kind === "final");
     forms.add(formOf(fate.receipt));
+    verifyReceipt(fate.receipt.proof, new Committee(net.network));
     await net.client.balance(addressOf(alice), fate.receipt.height);
     const full = await net.client.receipt(fate.receipt.id);
     assert.deepEqual({ ...fate.receipt, proof: full.proof }, full);

@@ -253,6 +253,7 @@ def read_certified(r: Reader, validators: int, is_short: bool = False) -> list[C
     signers = 2 * quorum - validators if is_short else quorum
     needs = [(_ballot(_CHECKPOINT, last.height, last.hash), _read_votes(r), signers)]
     if is_short:
+        require(last.rules >= 4, "a short receipt of rules 3")
         view = _read_view(r.sized(), last)
         needs += [(_ballot(_FINALIZE, view, last.cut), _read_votes(r), quorum)]
     for ballot, votes, least in needs:

@@ -19,7 +19,9 @@ import tollgate.protocol.ReceiptForm;
  * @param authorities a PEM file of the certificate authorities to trust, in place of the system's
  * @param only the indexes of the validators that may be used; all if it is empty
  * @param idleMs how long an idle connection is kept for the next request, up to a minute
- * @param form of the proof that ends a submission. Every read takes only the full form
+ * @param form of the proof that ends a submission. The full form waits for the farthest votes, but
+ *     guards more against a bug that splits validators, and release 0.3.0 can verify it: see
+ *     journal/short-receipts.md. Every read takes only the full form
  */
 public record Options(
     long silenceMs,
@@ -30,11 +32,6 @@ public record Options(
     List<Integer> only,
     long idleMs,
     ReceiptForm form) {
-  /**
-   * The short form is off. It saved about 30 ms at the median and 55 at the p99 on 300 validators.
-   * But it guards less against a bug that splits validators, and has had no independent review.
-   * Turn it on where the wait matters more than that guard: see journal/short-receipts.md.
-   */
   public static final Options DEFAULT =
       new Options(
           700,
@@ -44,7 +41,7 @@ public record Options(
           Optional.empty(),
           List.of(),
           Transport.IDLE_MS_MAX,
-          ReceiptForm.FULL);
+          ReceiptForm.SHORT);
 
   public Options withSilenceMs(long value) {
     return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form);

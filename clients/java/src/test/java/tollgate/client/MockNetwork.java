@@ -194,7 +194,16 @@ final class MockNetwork implements AutoCloseable {
       long height, Hash cut, long timeMs, Hash state, Hash receipts, int voters) {
     Checkpoint checkpoint =
         new Checkpoint(
-            height, Hash.ZERO, cut, timeMs, state, receipts, 1, Hash.ZERO, new Supply(0, 0, 0, 0));
+                height,
+                Hash.ZERO,
+                cut,
+                timeMs,
+                state,
+                receipts,
+                1,
+                Hash.ZERO,
+                new Supply(0, 0, 0, 0))
+            .under(Finality.RULES_MIN);
     return new CertifiedCheckpoint(List.of(checkpoint), votes(checkpoint.ballot(), voters));
   }
 

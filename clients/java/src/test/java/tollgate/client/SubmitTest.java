@@ -160,7 +160,7 @@ class SubmitTest {
 
   @Test
   void aShortReceiptNeedsItsSignersItsFinalizationAndACutInsideTheWindow() {
-    reopen(PATIENT.withForm(ReceiptForm.SHORT).withPatienceMs(30_000));
+    reopen(PATIENT.withPatienceMs(30_000));
     Deployment deployment = deployment();
     long fromMs = deployment.window().fromMs();
     network.get(0).onSubmit = gives(each -> network.shortReceipt(each.id(), fromMs + 1, 1, 3));
@@ -176,6 +176,7 @@ class SubmitTest {
 
   @Test
   void aShortReceiptIsNotTakenUnasked() {
+    reopen(PATIENT.withForm(ReceiptForm.FULL));
     network.get(0).onSubmit =
         gives(each -> network.shortReceipt(each.id(), each.window().fromMs(), 2, 3));
     assertThat(receiptOf(submit()).form()).isEqualTo(ReceiptForm.FULL);

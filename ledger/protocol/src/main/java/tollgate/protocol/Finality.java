@@ -25,6 +25,9 @@ import tollgate.crypto.Votes;
  *   <li>Forking also takes the network's help, where signing does not. So the proof holds the cut
  *       itself, whose time the quorum vouches for, and a client refuses a cut from before its
  *       deployment's window. Old keys and an old finalization then prove nothing.
+ *   <li>Release 0.3.0 cannot see a switch of rules, and goes on to sign what the old rules give. Up
+ *       to n - q sound validators may be left behind so. The form therefore needs a checkpoint of
+ *       {@link #RULES_MIN} or later, whose signers stop at rules that they lack.
  * </ol>
  *
  * <h2>What is weaker</h2>
@@ -39,6 +42,8 @@ import tollgate.crypto.Votes;
 public record Finality(Bytes cut, Votes votes) {
   /** Room for a cut of the most blocks that one may name. */
   public static final int CUT_BYTES_MAX = 128 << 10;
+
+  public static final int RULES_MIN = 4;
 
   private static final int CUT_VERSION = 1;
 
@@ -64,7 +69,8 @@ public record Finality(Bytes cut, Votes votes) {
   /** Whether the votes say that the very cut of this checkpoint is final. They are not verified. */
   boolean isOf(Checkpoint checkpoint) {
     Head head = headOf(cut);
-    return head.height == checkpoint.height()
+    return checkpoint.rules() >= RULES_MIN
+        && head.height == checkpoint.height()
         && head.timeMs == checkpoint.timeMs()
         && votes.ballot().equals(new Ballot(Ballot.Kind.FINALIZE, head.view, checkpoint.cutHash()))
         && Hash.of(cut.array()).equals(checkpoint.cutHash());

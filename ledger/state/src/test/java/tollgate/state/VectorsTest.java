@@ -257,15 +257,28 @@ class VectorsTest {
     addShort("an old cut's votes beside a new cut", false, 0, 2, old, swapped);
     Bytes higher = cut(2, TIME_MS);
     addShort("a cut of another height", false, 0, 2, higher, finality(higher, FINALIZE, 3));
+    addShort("a result of rules 3", false, 0, 2, cut, finality(cut, FINALIZE, 3), 3);
   }
 
   private void addShort(
       String what, boolean isValid, int index, int signers, Bytes cut, Finality finality) {
+    addShort(what, isValid, index, signers, cut, finality, Finality.RULES_MIN);
+  }
+
+  private void addShort(
+      String what,
+      boolean isValid,
+      int index,
+      int signers,
+      Bytes cut,
+      Finality finality,
+      int rules) {
     ReceiptTree tree = ReceiptTree.of(Hash.ZERO, receipts());
     Supply supply = new Supply(1, 1, 0, 0);
     Hash cutHash = Hash.of(cut.array());
     Checkpoint checkpoint =
-        new Checkpoint(1, Hash.ZERO, cutHash, TIME_MS, PROGRAM, tree.root(), 7, Hash.ZERO, supply);
+        new Checkpoint(1, Hash.ZERO, cutHash, TIME_MS, PROGRAM, tree.root(), 7, Hash.ZERO, supply)
+            .under(rules);
     CertifiedReceipt proof =
         new CertifiedReceipt(
             receipts().get(index), tree.path(index), certified(signers, checkpoint), finality);

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.consensus.Fork;
 import tollgate.crypto.Ballot;
+import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -39,10 +40,7 @@ final class ForkWatch {
   private final History history;
   private final Consumer<Fork> onFork;
   private final NavigableMap<Long, Ours> recent = new TreeMap<>();
-
-  /** Short certificates that clients hold on our word, until a full one bears them out. */
-  private final NavigableMap<Long, Votes> served = new TreeMap<>();
-
+  private final ServedCertificates served;
   private final List<Allowance> allowances;
   private long askedHeight = -1;
   private int roundsLeft;
@@ -53,12 +51,18 @@ final class ForkWatch {
     this.peers = peers;
     this.history = history;
     this.onFork = onFork;
+    served = new ServedCertificates(host);
     long now = host.loop().nowMicros();
     int rate = LOOKUPS_PER_PEER_PER_SECOND;
     allowances =
         Stream.generate(() -> new Allowance(rate, 2 * rate, now))
             .limit(peers.committee().size())
             .toList();
+  }
+
+  void start() {
+    served.open();
+    crossCheck();
   }
 
   /** The newest certificate that we agree with. */
@@ -80,7 +84,7 @@ final class ForkWatch {
   }
 
   void onServed(Votes shortCertificate) {
-    served.put(shortCertificate.ballot().number(), shortCertificate);
+    served.add(shortCertificate);
   }
 
   /** Takes a full certificate that consensus has verified. */
@@ -89,9 +93,17 @@ final class ForkWatch {
     onClaim(self, votes);
   }
 
-  /** Takes what a peer shows as a checkpoint's certificate, full or short. */
+  /**
+   * Takes what a peer shows as a checkpoint's certificate. A short one counts only in its own
+   * epoch, or a third of some retired committee's keys could stop every later one.
+   */
   void onClaim(int peer, Votes theirs) {
     long height = theirs.ballot().number();
+    Committee voters = peers.committee().at(height);
+    if (voters.domain().epoch() < peers.committee().domain().epoch()
+        && theirs.count() < voters.quorum()) {
+      return;
+    }
     Ours ours = recent.get(height);
     boolean isDoubtful =
         ours == null
@@ -119,8 +131,9 @@ final class ForkWatch {
   }
 
   void tick() {
-    // After a drift, the heights that we served come back by way of history.
-    for (long height : List.copyOf(served.keySet())) {
+    served.saveOverdue();
+    // After a drift or a restart, the heights that we served may come back by way of history.
+    for (long height : served.heights()) {
       if (history.coverage().spanAt(height).isPresent()) {
         lookUp(height, stored -> checkServed(height, stored));
       }
@@ -146,10 +159,7 @@ final class ForkWatch {
   }
 
   private void checkServed(long height, Ours certified) {
-    Votes ours = served.remove(height);
-    if (ours != null) {
-      compare(ours, certified);
-    }
+    served.remove(height).ifPresent(ours -> compare(ours, certified));
   }
 
   private void lookUp(long height, Consumer<Ours> onFound) {

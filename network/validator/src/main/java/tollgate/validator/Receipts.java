@@ -1,15 +1,18 @@
 package tollgate.validator;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tollgate.codec.Hash;
+import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Receipt;
@@ -31,18 +34,30 @@ public final class Receipts {
   private static final Unavailable FILLING =
       new Unavailable(Unavailable.Reason.BEHIND, Phase.FILLING.meaning());
 
+  /** How long a read waits for the full certificate of a short receipt that was given before it. */
+  private static final long HOLD_MICROS = 1_000_000;
+
+  private record Held(long height, Runnable read) {}
+
+  private final Loop loop;
   private final History history;
   private final Supplier<Phase> phase;
   private final Predicate<Hash> isInMempool;
   private final Predicate<Hash> isUncertified;
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> fullWaiters = new HashMap<>();
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
+  private final Queue<Held> held = new ArrayDeque<>();
+
+  /** Of the last short receipt, until that height is certified. Otherwise 0. */
+  private long shortHeight;
 
   Receipts(
+      Loop loop,
       History history,
       Supplier<Phase> phase,
       Predicate<Hash> isInMempool,
       Predicate<Hash> isUncertified) {
+    this.loop = loop;
     this.history = history;
     this.phase = phase;
     this.isInMempool = isInMempool;
@@ -66,8 +81,16 @@ public final class Receipts {
   }
 
   public void find(Hash id, Consumer<Answer<Trail>> answer) {
-    boolean isPending = isInMempool.test(id) || isUncertified.test(id);
-    ask(lookups -> trailOf(id, isPending, lookups), Receipts::standsAlone, answer);
+    Runnable read =
+        () -> {
+          boolean isPending = isInMempool.test(id) || isUncertified.test(id);
+          ask(lookups -> trailOf(id, isPending, lookups), Receipts::standsAlone, answer);
+        };
+    if (isUncertified.test(id)) {
+      afterShortReceipts(read);
+    } else {
+      read.run();
+    }
   }
 
   /** The answer is empty if the height is pruned, or not yet certified. */
@@ -92,7 +115,8 @@ public final class Receipts {
                 && (order == Order.OLDEST_FIRST
                     ? !cursor.equals(Cursor.START)
                     : page.next() != null || reachesBeginning(page, subject));
-    ask(lookups -> lookups.about(subject, cursor, order, limit), standsAlone, answer);
+    afterShortReceipts(
+        () -> ask(lookups -> lookups.about(subject, cursor, order, limit), standsAlone, answer));
   }
 
   /** Passes on the door's answer, but never calls lost a receipt that may be on its way here. */
@@ -111,6 +135,7 @@ public final class Receipts {
         deliverIfFinal(cut.receipt(i));
       }
     }
+    stopHoldingFor(cut.record().height());
   }
 
   /**
@@ -141,7 +166,29 @@ public final class Receipts {
       deliver(proof, shortWaiters);
       if (proof.form() == ReceiptForm.FULL) {
         deliver(proof, fullWaiters);
+      } else {
+        shortHeight = Math.max(shortHeight, proof.receipt().height());
       }
+    }
+  }
+
+  /** Whoever was given a short receipt here must find it here, as they would a full one. */
+  private void afterShortReceipts(Runnable read) {
+    long height = shortHeight;
+    if (height == 0) {
+      read.run();
+    } else {
+      held.add(new Held(height, read));
+      loop.after(HOLD_MICROS, () -> stopHoldingFor(height));
+    }
+  }
+
+  private void stopHoldingFor(long height) {
+    if (shortHeight <= height) {
+      shortHeight = 0;
+    }
+    while (!held.isEmpty() && held.element().height <= height) {
+      held.remove().read.run();
     }
   }
 

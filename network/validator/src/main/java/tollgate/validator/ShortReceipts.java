@@ -76,7 +76,10 @@ final class ShortReceipts {
 
   private boolean tryToProve(List<Executed> cuts) {
     Executed last = cuts.getLast();
-    Votes finalization = finalizations.get(last.checkpoint().cutHash());
+    Votes finalization =
+        last.checkpoint().rules() < Finality.RULES_MIN
+            ? null
+            : finalizations.get(last.checkpoint().cutHash());
     Optional<Votes> votes =
         finalization == null
             ? Optional.empty()

@@ -113,7 +113,7 @@ public final class Validator implements Network.Receiver {
     freshness = new Freshness(loop);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
     receipts =
-        new Receipts(keeper.history, this::phase, lane::isPending, certifier::hasUncertified);
+        new Receipts(loop, keeper.history, this::phase, lane::isPending, certifier::hasUncertified);
     shortReceipts =
         new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
     reads = new StateReads(loop, executor, freshness, this::phase);
@@ -138,7 +138,7 @@ public final class Validator implements Network.Receiver {
       return;
     }
     EpochDisk.clearBefore(host.disk(), committee);
-    forkWatch.crossCheck();
+    forkWatch.start();
     recovery.start();
     keeper.history.open();
     host.loop().after(TICK_MICROS, this::tick);

@@ -20,6 +20,10 @@ public final class Console {
     this.json = json;
   }
 
+  public boolean isJson() {
+    return json;
+  }
+
   /** News of long work. It always goes to standard error. */
   public void progress(String line) {
     err.println(printable(line));

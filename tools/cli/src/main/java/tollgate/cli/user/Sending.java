@@ -1,15 +1,20 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
+import tollgate.client.Options;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Shapes;
 
 /** The last step of every command that sends a deployment. */
@@ -26,6 +31,23 @@ final class Sending {
       names = "--dry-run",
       description = "Show what would happen now, by one validator's word, and change nothing.")
   boolean isDryRun;
+
+  @Option(
+      names = "--receipts",
+      paramLabel = "FORM",
+      description =
+          "The form of proof to wait for: short, or full. Default: full only with --json.")
+  @Nullable ReceiptForm form;
+
+  /**
+   * JSON holds the proof, for others to verify. They know no window, and may have release 0.3.0, so
+   * there the full form is worth its wait.
+   */
+  Target open(Console console) {
+    ReceiptForm usual = console.isJson() ? ReceiptForm.FULL : Options.DEFAULT.form();
+    target.form = Objects.requireNonNullElse(form, usual);
+    return target;
+  }
 
   int send(Deployment deployment, Console console) throws IOException {
     if (isDryRun) {
@@ -59,8 +81,14 @@ final class Sending {
   }
 
   private static String certified(CertifiedReceipt proof) {
-    String votes = "by " + proof.certified().votes().count() + " validators, and verified here";
-    return "\n" + ReceiptText.row("certified", votes);
+    int signers = proof.certified().votes().count();
+    Finality finality = proof.finality();
+    String votes =
+        finality == null
+            ? "by %d validators".formatted(signers)
+            : "final by %d validators, its result by %d"
+                .formatted(finality.votes().count(), signers);
+    return "\n" + ReceiptText.row("certified", votes + ", and verified here");
   }
 
   private static int exitCode(Receipt receipt) {

@@ -19,7 +19,7 @@ final class SubmitCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    try (var _ = sending.target) {
+    try (var _ = sending.open(console)) {
       return sending.send(DeploymentFile.read(file), console);
     }
   }

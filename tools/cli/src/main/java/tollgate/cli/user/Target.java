@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.client.Options;
+import tollgate.protocol.ReceiptForm;
 import tollgate.schema.NetworkFile;
 
 /** The options that say which network a command is for, and how to reach it. */
@@ -33,6 +34,8 @@ final class Target implements AutoCloseable {
 
   @Option(names = "--ca", paramLabel = "PEM", description = "The authorities to trust for https.")
   @Nullable Path authorities;
+
+  ReceiptForm form = Options.DEFAULT.form();
 
   private @Nullable NetworkFile network;
   private @Nullable Session session;
@@ -88,6 +91,7 @@ final class Target implements AutoCloseable {
     }
     Options options =
         Options.DEFAULT
+            .withForm(form)
             .withRebuffsMax(REBUFFS_MAX)
             .withPatienceMs(Math.round(timeoutSeconds * 1000));
     if (validator != null) {

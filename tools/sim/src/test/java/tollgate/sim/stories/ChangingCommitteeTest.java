@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.consensus.Message;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
@@ -155,6 +160,36 @@ final class ChangingCommitteeTest {
     rig.at(0).start(recovery);
     rig.awaitEpoch(1);
     assertThat(rig.handovers.getFirst().next().isRecovery()).isTrue();
+    rig.audit();
+  }
+
+  /** Two of four signers make a short certificate, and these two keys have left. */
+  @Test
+  void retiredKeysShortOfAQuorumCannotStopALaterEpoch() {
+    EpochRig rig = new EpochRig(6, 4);
+    Committee founders = rig.committee();
+    for (List<Integer> keys : List.of(List.of(4, 1, 2, 3), List.of(4, 5, 2, 3))) {
+      int epoch = rig.handovers.size() + 1;
+      rig.propose(3, rig.change(keys));
+      rig.await("the handover", () -> rig.handovers.size() == epoch);
+      rig.members().stream().filter(machine -> !machine.isUp()).forEach(Machine::join);
+      rig.awaitEpoch(epoch);
+    }
+    Ballot other = Ballot.checkpoint(rig.handovers.getFirst().last().height(), Hash.ofText("x"));
+    List<Bytes> signatures =
+        Stream.of(0, 1)
+            .map(key -> FakeSignatures.signer(key).vote(other.statement(founders.domain())))
+            .toList();
+    Votes forged =
+        new Votes(
+            other,
+            BitSet.valueOf(new long[] {0b11}),
+            founders.scheme().add(signatures).orElseThrow());
+    assertThat(rig.committee().certifiesShort(forged)).isTrue();
+
+    rig.at(3).validator().onFrame(2, new Message.Vote(forged).toFrame());
+    rig.world.runFor(SECOND);
+    assertThat(rig.at(3).validator().phase()).isEqualTo(Phase.READY);
     rig.audit();
   }
 

@@ -32,14 +32,16 @@ import tollgate.protocol.Genesis;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Window;
 import tollgate.sim.world.Cluster;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 
 /**
- * A network whose committee changes, with users who pay all the time. Machine {@code i} has key
- * {@code i}, and moves between epochs as a node does. One height with two results fails the test.
+ * A network whose committee changes, with users who pay all the time, half of whom take short
+ * receipts. Machine {@code i} has key {@code i}, and moves between epochs as a node does. One
+ * height with two results fails the test.
  */
 final class EpochRig {
   static final long SECOND = Cluster.SECOND;
@@ -171,7 +173,9 @@ final class EpochRig {
                   payment.toBytes(),
                   admission -> {
                     if (admission instanceof Admission.Admitted) {
-                      validator.receipts().await(payment.id(), this::keep);
+                      ReceiptForm form =
+                          payment.id().w1() < 0 ? ReceiptForm.FULL : ReceiptForm.SHORT;
+                      validator.receipts().await(payment.id(), form, this::keep);
                     }
                   }));
     }

@@ -59,7 +59,11 @@ final class Rig {
 
   /** With the round trips of four regions. */
   static Rig worldwide(long seed, int size) {
-    return new Rig(new Cluster(seed, size, true, GENESIS, SETTINGS));
+    return worldwide(seed, size, SETTINGS);
+  }
+
+  static Rig worldwide(long seed, int size, Settings settings) {
+    return new Rig(new Cluster(seed, size, true, GENESIS, settings));
   }
 
   private Rig(Cluster cluster) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Message;
@@ -20,9 +21,20 @@ import tollgate.host.fake.FakeLinks;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.ReceiptForm;
+import tollgate.rules3.Rules3;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
+import tollgate.state.Rulebook;
+import tollgate.state.Rules4;
 import tollgate.validator.Phase;
+import tollgate.validator.Receipts;
+import tollgate.validator.Settings;
+import tollgate.validator.Trail;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.history.Cursor;
+import tollgate.validator.history.Order;
+import tollgate.validator.history.Page;
+import tollgate.validator.history.Subject;
 import tollgate.validator.metrics.Count;
 
 /** Each payment is awaited in both forms. Member {@code i} is in region {@code i % 4}. */
@@ -126,7 +138,7 @@ class ShortReceiptsTest {
             (peer, frame) -> {
               Votes own = checkpointVotesIn(frame);
               if (peer == 1 && own != null && own.count() == 1) {
-                List.of(5, 6).forEach(liar -> second(rig, liar, own.ballot()));
+                List.of(5, 6).forEach(liar -> second(rig, liar, own.ballot(), List.of(0)));
               }
               return List.of(frame);
             });
@@ -137,6 +149,94 @@ class ShortReceiptsTest {
 
     assertThat(waits).allMatch(Wait::wasShort);
     assertThat(rig.members()).allMatch(member -> rig.at(member).phase() == Phase.FORKED);
+  }
+
+  /** Only a restart ends such a split, so the contradiction always comes after one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSplitThatIsHealedByRestartsIsAForkOnlyIfTheWrongSideServed(boolean hasWrongSideServed) {
+    Rig rig = Rig.worldwide(7, 7);
+    List<Integer> drifted = List.of(0, 1, 2);
+    drifted.forEach(member -> rig.member(member).tamper());
+    assertThat(pay(rig, 4, hasWrongSideServed ? drifted : List.of(3, 4))).allMatch(Wait::wasShort);
+    rig.members().forEach(member -> rig.member(member).losePower());
+    rig.members().forEach(rig::start);
+    rig.world.runFor(30 * SECOND);
+
+    assertThat(rig.members().mapToObj(member -> rig.at(member).phase()))
+        .containsOnly(hasWrongSideServed ? Phase.FORKED : Phase.READY);
+    assertThat(rig.members())
+        .allMatch(member -> rig.files(member, "short-").isEmpty() || hasWrongSideServed);
+  }
+
+  /** As many as may fail drift alike or sign whatever the drifted do, under any other lie too. */
+  @ParameterizedTest
+  @EnumSource(Lie.class)
+  void driftsAndLiarsWithinTheLimitGiveNoWrongReceiptAndStopNoOne(Lie lie) {
+    Rig rig = Rig.worldwide(8 + lie.ordinal(), 13);
+    List<Integer> liars = List.of(4, 9);
+    liars.forEach(liar -> Liar.turn(rig.cluster, rig.member(liar), lie));
+    for (int drifted : List.of(0, 1)) {
+      rig.member(drifted).tamper();
+      rig.member(drifted)
+          .corrupt(
+              (peer, frame) -> {
+                Votes own = checkpointVotesIn(frame);
+                if (own != null && own.count() == 1) {
+                  liars.forEach(liar -> second(rig, liar, own.ballot(), List.of(0, 1, peer)));
+                }
+                return List.of(frame);
+              });
+    }
+    List<Wait> waits = pay(rig, 40, List.of(0, 1, 2, 3));
+    rig.world.runFor(15 * SECOND);
+
+    assertThat(List.of(0, 1)).allMatch(member -> rig.count(member, Count.DRIFTS) == 1);
+    assertThat(List.of(0, 1, 2, 3)).allMatch(member -> rig.at(member).isReady());
+    assertThat(waits).anyMatch(Wait::wasShort);
+    for (Wait wait : waits.stream().filter(Wait::wasShort).toList()) {
+      CertifiedReceipt full = rig.receipt(5, wait.payment.id());
+      assertThat(wait.proofs.getFirst().certified().checkpoint())
+          .isEqualTo(full.certified().checkpoint());
+    }
+  }
+
+  @Test
+  void whoeverIsGivenAShortReceiptFindsItThereAtOnceByIdAndInHistory() {
+    Rig rig = Rig.worldwide(9, 24);
+    Deployment payment = rig.payment();
+    rig.submit(3, payment);
+    Receipts receipts = rig.at(3).receipts();
+    CertifiedReceipt proof =
+        rig.result(answer -> receipts.await(payment.id(), ReceiptForm.SHORT, answer));
+    List<Answer<Page>> pages = new ArrayList<>();
+    receipts.about(
+        Subject.deployment(payment.id()), Cursor.START, Order.OLDEST_FIRST, 5, pages::add);
+    Trail trail = rig.given(answer -> receipts.find(payment.id(), answer));
+    Page page = rig.given(answer -> answer.accept(pages.getFirst()));
+
+    assertThat(proof.form()).isEqualTo(ReceiptForm.SHORT);
+    assertThat(trail.receipts()).map(CertifiedReceipt::receipt).containsExactly(proof.receipt());
+    assertThat(page.items()).map(item -> item.receipt().receipt()).containsExactly(proof.receipt());
+  }
+
+  @Test
+  void theFormComesWithRulesFourAndTheSwitchLosesNoAnswer() {
+    Settings old = Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD));
+    Settings upgraded = old.withRulebook(Rulebook.of(Rules3.STANDARD, Rules4.STANDARD));
+    Rig rig = Rig.worldwide(10, 7, old);
+    for (int member = 0; member < 6; member++) {
+      rig.member(member).restartWith(upgraded);
+      rig.awaitReady(member);
+    }
+    List<Wait> waits = pay(rig, 20, List.of(0, 1, 2, 3));
+    rig.member(6).restartWith(upgraded);
+    waits.addAll(pay(rig, 100, List.of(0, 1, 2, 3)));
+
+    assertBorneOut(rig, waits);
+    assertThat(waits.stream().filter(Wait::wasShort))
+        .hasSizeGreaterThan(20)
+        .allMatch(wait -> wait.proofs.getFirst().certified().chain().getLast().rules() == 4);
   }
 
   /** Keeps full certificates from member 0, and all other checkpoint votes. Returns the cure. */
@@ -159,10 +259,12 @@ class ShortReceiptsTest {
             });
   }
 
-  private static void second(Rig rig, int liar, Ballot ballot) {
+  private static void second(Rig rig, int liar, Ballot ballot, List<Integer> hearers) {
     Bytes signature = FakeSignatures.signer(liar).vote(ballot.statement(rig.committee.domain()));
     Message vote = new Message.Vote(Votes.single(ballot, liar, signature));
-    rig.cluster.links().networkOf(liar).send(0, vote.toFrame());
+    hearers.stream()
+        .filter(hearer -> hearer != liar)
+        .forEach(hearer -> rig.cluster.links().networkOf(liar).send(hearer, vote.toFrame()));
   }
 
   private static @Nullable Votes checkpointVotesIn(byte[] frame) {
