@@ -261,7 +261,8 @@ export class Client {
 
   #receiptOf(id: Hash, proof: Uint8Array, window?: Window): Certified<Receipt> {
     const receipt = window
- ? verifyReceipt(proof, this.#committee, window) : verifyFullReceipt(proof, this.#committee);
+      ? verifyReceipt(proof, this.#committee, window)
+      : verifyFullReceipt(proof, this.#committee);
     demand(receipt.id === id, "the receipt is another deployment's");
     return receipt;
   }

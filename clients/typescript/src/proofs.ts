@@ -36,7 +36,7 @@ export function formOf({ proof }: Certified<Receipt>): ReceiptForm {
 export function verifyReceipt(
   proof: Uint8Array,
   committee: Committee,
-  window: Pick<Window, "fromMs"> = { fromMs: 0 },
+  window: Window = { fromMs: 0, untilMs: Infinity },
 ): Certified<Receipt> {
   return { ...Decoder.whole(proof, (from) => readReceipt(from, committee, window)), proof };
 }
@@ -47,7 +47,7 @@ export function verifyFullReceipt(proof: Uint8Array, committee: Committee): Cert
 }
 
 /** Reads a receipt, and throws unless the committee issued it. The short form takes a window. */
-export function readReceipt(from: Decoder, committee: Committee, window?: Pick<Window, "fromMs">): Receipt {
+export function readReceipt(from: Decoder, committee: Committee, window?: Window): Receipt {
   const version = from.u8();
   const isShort = version === SHORT_VERSION && window !== undefined;
   demand(
