@@ -53,7 +53,7 @@ Four faults were found at the limit's edge or beside it. Each was first shown by
 | Rules 3 could be certified in the short form | A validator that a switch leaves on 0.3.0 drifts, and signs the old rules' result for a real final cut. The switch may leave 99 so, by design, and then 3 liars could have served a wrong receipt | The form needs a checkpoint of rules 4, in all three verifiers. Later releases stop at rules that they lack |
 | A third of a retired committee's keys could stop any later epoch | Any member could show their signatures on a false old checkpoint, and everyone took it for a fork. Before short receipts that took a quorum of retired keys | A peer's short certificate counts only in its own epoch |
 | A split that restarts healed left no trace | Three of seven drift alike and serve short receipts. Only restarts end that, and a restart forgot what was served. So the promised stop never came in the one case that has no liar | Overdue short certificates go to disk |
-| A client did not find its own receipt | Asked at once, the validator that had just given it said `pending`, and left it out of the purse's history. With the full form it never did | Those reads wait for the full certificate, for 1 s at most |
+| A client did not find its own receipt | Asked at once, the validator that had just given it said `pending`, and left it out of the purse's history. With the full form it never did | Those reads wait for the certificate of what has run, as balances do, for 1 s at most. Waiting only at the validator that had served failed a test of the TypeScript client, which asks others |
 
 | The design asks | Tried | Result |
 |---|---|---|

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.execution.Certifier;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
@@ -34,7 +36,7 @@ public final class Receipts {
   private static final Unavailable FILLING =
       new Unavailable(Unavailable.Reason.BEHIND, Phase.FILLING.meaning());
 
-  /** How long a read waits for the full certificate of a short receipt that was given before it. */
+  /** How long a read waits for the certificate of what had run when it was asked. */
   private static final long HOLD_MICROS = 1_000_000;
 
   private record Held(long height, Runnable read) {}
@@ -43,25 +45,22 @@ public final class Receipts {
   private final History history;
   private final Supplier<Phase> phase;
   private final Predicate<Hash> isInMempool;
-  private final Predicate<Hash> isUncertified;
+  private final Certifier certifier;
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> fullWaiters = new HashMap<>();
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
   private final Queue<Held> held = new ArrayDeque<>();
-
-  /** Of the last short receipt, until that height is certified. Otherwise 0. */
-  private long shortHeight;
 
   Receipts(
       Loop loop,
       History history,
       Supplier<Phase> phase,
       Predicate<Hash> isInMempool,
-      Predicate<Hash> isUncertified) {
+      Certifier certifier) {
     this.loop = loop;
     this.history = history;
     this.phase = phase;
     this.isInMempool = isInMempool;
-    this.isUncertified = isUncertified;
+    this.certifier = certifier;
   }
 
   /** Calls back with an id's final receipt, past or future. The caller cancels when it gives up. */
@@ -81,16 +80,12 @@ public final class Receipts {
   }
 
   public void find(Hash id, Consumer<Answer<Trail>> answer) {
-    Runnable read =
+    onceCertifiedIf(
+        certifier.hasUncertified(id),
         () -> {
-          boolean isPending = isInMempool.test(id) || isUncertified.test(id);
+          boolean isPending = isInMempool.test(id) || certifier.hasUncertified(id);
           ask(lookups -> trailOf(id, isPending, lookups), Receipts::standsAlone, answer);
-        };
-    if (isUncertified.test(id)) {
-      afterShortReceipts(read);
-    } else {
-      read.run();
-    }
+        });
   }
 
   /** The answer is empty if the height is pruned, or not yet certified. */
@@ -115,7 +110,8 @@ public final class Receipts {
                 && (order == Order.OLDEST_FIRST
                     ? !cursor.equals(Cursor.START)
                     : page.next() != null || reachesBeginning(page, subject));
-    afterShortReceipts(
+    onceCertifiedIf(
+        cursor.equals(Cursor.START) || cursor.equals(Cursor.END),
         () -> ask(lookups -> lookups.about(subject, cursor, order, limit), standsAlone, answer));
   }
 
@@ -142,7 +138,7 @@ public final class Receipts {
    * A receipt that awaits its certificate will come unasked, and a vain search reads every index.
    */
   void searchHistoryFor(Hash id) {
-    if (isAwaited(id) && !isUncertified.test(id)) {
+    if (isAwaited(id) && !certifier.hasUncertified(id)) {
       history.ask(
           lookups -> lookups.receiptsOf(id),
           found -> {
@@ -166,27 +162,22 @@ public final class Receipts {
       deliver(proof, shortWaiters);
       if (proof.form() == ReceiptForm.FULL) {
         deliver(proof, fullWaiters);
-      } else {
-        shortHeight = Math.max(shortHeight, proof.receipt().height());
       }
     }
   }
 
-  /** Whoever was given a short receipt here must find it here, as they would a full one. */
-  private void afterShortReceipts(Runnable read) {
-    long height = shortHeight;
-    if (height == 0) {
+  /** A client may hold a short receipt from any cut that has run, and must find it here too. */
+  private void onceCertifiedIf(boolean mayLack, Runnable read) {
+    OptionalLong newest = mayLack ? certifier.newestUncertified() : OptionalLong.empty();
+    if (newest.isEmpty()) {
       read.run();
     } else {
-      held.add(new Held(height, read));
-      loop.after(HOLD_MICROS, () -> stopHoldingFor(height));
+      held.add(new Held(newest.getAsLong(), read));
+      loop.after(HOLD_MICROS, () -> stopHoldingFor(newest.getAsLong()));
     }
   }
 
   private void stopHoldingFor(long height) {
-    if (shortHeight <= height) {
-      shortHeight = 0;
-    }
     while (!held.isEmpty() && held.element().height <= height) {
       held.remove().read.run();
     }

@@ -112,8 +112,7 @@ public final class Validator implements Network.Receiver {
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
     freshness = new Freshness(loop);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
-    receipts =
-        new Receipts(loop, keeper.history, this::phase, lane::isPending, certifier::hasUncertified);
+    receipts = new Receipts(loop, keeper.history, this::phase, lane::isPending, certifier);
     shortReceipts =
         new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
     reads = new StateReads(loop, executor, freshness, this::phase);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -69,6 +70,13 @@ public final class Certifier {
   public boolean hasUncertified(Hash id) {
     return uncertified.stream()
         .anyMatch(cut -> idsByHeight.computeIfAbsent(cut.height(), _ -> idsOf(cut)).contains(id));
+  }
+
+  /** The height of the last cut that has run here, if it awaits a certificate. */
+  public OptionalLong newestUncertified() {
+    return uncertified.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(certifiedHeight + uncertified.size());
   }
 
   /** The first cuts that have run here and await a certificate. */

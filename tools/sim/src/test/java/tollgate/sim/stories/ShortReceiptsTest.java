@@ -201,17 +201,17 @@ class ShortReceiptsTest {
     }
   }
 
-  @Test
-  void whoeverIsGivenAShortReceiptFindsItThereAtOnceByIdAndInHistory() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 0, 7})
+  void whoeverIsGivenAShortReceiptFindsItAtOnceByIdAndInHistory(int asked) {
     Rig rig = Rig.worldwide(9, 24);
     Deployment payment = rig.payment();
     rig.submit(3, payment);
-    Receipts receipts = rig.at(3).receipts();
+    Receipts receipts = rig.at(asked).receipts();
     CertifiedReceipt proof =
-        rig.result(answer -> receipts.await(payment.id(), ReceiptForm.SHORT, answer));
+        rig.result(answer -> rig.at(3).receipts().await(payment.id(), ReceiptForm.SHORT, answer));
     List<Answer<Page>> pages = new ArrayList<>();
-    receipts.about(
-        Subject.deployment(payment.id()), Cursor.START, Order.OLDEST_FIRST, 5, pages::add);
+    receipts.about(Subject.deployment(payment.id()), Cursor.END, Order.NEWEST_FIRST, 5, pages::add);
     Trail trail = rig.given(answer -> receipts.find(payment.id(), answer));
     Page page = rig.given(answer -> answer.accept(pages.getFirst()));
 
