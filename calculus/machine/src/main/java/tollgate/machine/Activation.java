@@ -51,12 +51,12 @@ final class Activation implements Patterns.Slots {
   private Value[] frame;
   private final List<Parties.LookUp> lookUps = new ArrayList<>(0);
   private @Nullable Hash caller;
+  private @Nullable Caller served;
   private Proc term = Proc.NIL;
   private long steps;
   private long promised;
   private long namesMade;
   private long madeBytes;
-  private long pooledRuns;
   private int at = Position.NONE;
 
   private Activation(Cut cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
@@ -113,6 +113,30 @@ final class Activation implements Patterns.Slots {
     return caller;
   }
 
+  /** The value of a term that stands for the caller of a published receive around this body. */
+  Value outerCaller(Value asProved) {
+    Caller outer = served();
+    if (outer == null) {
+      return asProved; // It was parked under rules 3, which kept no caller.
+    }
+    caller = outer.address();
+    return Value.of(caller);
+  }
+
+  /** Whose call it serves, in a program where that matters to a later body. */
+  @Nullable Caller served() {
+    if (served == null && author.code().flow().followsCallers()) {
+      served = Callers.served(work, cut.meter());
+    }
+    return served;
+  }
+
+  /** What a body that runs later keeps: its captures, and whom it serves. */
+  Rope withServed(Rope captures) {
+    Caller outer = served();
+    return outer == null ? captures : outer.keptAfter(captures);
+  }
+
   /** Whether it asked who was calling, and that was not its own deployer. */
   boolean wasCalledByStranger() {
     return caller != null && !caller.equals(author.deployer());
@@ -139,10 +163,6 @@ final class Activation implements Patterns.Slots {
 
   /** Takes so many tokens out of a stack: from a {@link Pool}, those of the party they are for. */
   Stack.Halves takeShare(Stack stack, long amount) {
-    pooledRuns += stack.runCount();
-    if (pooledRuns > Pool.RUNS_MAX) {
-      return stack.split(amount);
-    }
     Account account = run.account();
     List<Hash> purses = account == null ? List.of() : account.purses();
     Meter meter = cut.meter();

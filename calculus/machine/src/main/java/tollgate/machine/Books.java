@@ -13,6 +13,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Account;
@@ -155,6 +156,11 @@ final class Books {
 
   void fault(Fault fault, Author author, int at) {
     note(report(), Notice.Kind.FAULT, fault, author.code().program().hash(), at);
+  }
+
+  void declined(Effect.Decline left, Author author) {
+    Notice.Kind kind = left.term() instanceof Proc.Send ? Notice.Kind.BOUNCE : Notice.Kind.DROP;
+    note(report(), kind, left.why(), author.code().program().hash(), left.at());
   }
 
   /** Tells a message's sender that it bounced, and where in which program it went wrong. */

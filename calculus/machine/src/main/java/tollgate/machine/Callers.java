@@ -1,9 +1,13 @@
 package tollgate.machine;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
+import tollgate.machine.flow.Flow;
 import tollgate.machine.flow.Origin;
+import tollgate.machine.flow.Site;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Directory;
@@ -20,6 +24,9 @@ import tollgate.machine.value.Value;
  * Decides whom {@code caller()} names. A message speaks for its sender only if the sender's code
  * chose the name that it goes to. A receive that asks for its caller takes no other message, so no
  * program ever sees a borrowed identity, or a made-up one.
+ *
+ * <p>Inside a program the caller goes along with the call: what an activation parks, and what it
+ * sends to the program's private names, is for the {@link Caller} that it serves.
  */
 final class Callers {
   static final String NOT_MEANT =
@@ -28,8 +35,79 @@ final class Callers {
 
   private Callers() {}
 
+  /** Who a message is from. */
+  static Message.Sender sender(Effect.Send send, Activation activation) {
+    Author author = activation.author();
+    boolean isMeant =
+        isMeant(send.term(), send.port(), author, activation.cut().state().directory());
+    Caller served = activation.served();
+    Caller caller = served != null && staysInTheCall(send, author) ? served : Caller.of(author);
+    return new Message.Sender(
+        author.serial(),
+        caller.signer(),
+        author.code().program().hash(),
+        send.term().at(),
+        caller.company(),
+        isMeant && caller.isKnown());
+  }
+
+  /** Whether a bind may take a message, as far as its sender goes. */
+  static boolean admits(Continuation continuation, int bind, Message message) {
+    return message.sender().isMeant()
+        || !continuation.site().asksCaller()
+        || !isCalling(continuation, bind);
+  }
+
+  /** Whose call an activation serves, if anyone's. */
+  static @Nullable Caller served(Task.Work work, Meter meter) {
+    if (work instanceof Task.Start start) {
+      return switch (start.site()) {
+        case Proc.Fund fund -> Caller.after(fund.body(), start.frame());
+        case Expr.Quote quote -> Caller.after(quote.body(), start.frame());
+        default -> null;
+      };
+    }
+    Task.Firing firing = (Task.Firing) work;
+    Continuation continuation = firing.continuation();
+    Caller parkedFor = Caller.after(continuation.receive().body(), continuation.values());
+    Site site = continuation.site();
+    boolean isContract = continuation.receive().persistent();
+    boolean goesOn = !site.isPublished() && (site.isInPublished() || !isContract);
+    if (firing.messages().isEmpty() || (goesOn && (parkedFor != null || site.isInPublished()))) {
+      return parkedFor;
+    }
+    Message call = callIn(firing);
+    boolean isReply =
+        !isContract
+            && !site.isPublished()
+            && !call.sender().isMeant()
+            && call.sender().author() != continuation.author().serial();
+    if (isReply) {
+      return null;
+    }
+    return site.asksCaller()
+        ? new Caller(of(firing, meter), null, true)
+        : callerOf(call, continuation.author());
+  }
+
+  /** The caller of a firing, going by its messages alone. */
+  static Hash of(Task.Firing firing, Meter meter) {
+    Continuation continuation = firing.continuation();
+    if (firing.messages().isEmpty()) {
+      return continuation.author().deployer();
+    }
+    Caller caller = callerOf(callIn(firing), continuation.author());
+    // Both signed, so a company's call is its first signer's where only that signer is expected.
+    Hash company = caller.company();
+    return company == null
+            || (expects(continuation, caller.signer(), meter)
+                && !expects(continuation, company, meter))
+        ? caller.signer()
+        : company;
+  }
+
   /** Whether a send goes to a name that its author chose, and not to one that it was handed. */
-  static boolean isMeant(Proc.Send send, Port port, Author author, Directory directory) {
+  private static boolean isMeant(Proc.Send send, Port port, Author author, Directory directory) {
     return switch (author.code().flow().originOfName(send)) {
       case Origin.Chosen _ -> true;
       case Origin.Handed _ -> false;
@@ -42,33 +120,44 @@ final class Callers {
     };
   }
 
-  /** Whether a bind may take a message, as far as its sender goes. */
-  static boolean admits(Continuation continuation, int bind, Message message) {
-    return message.sender().isMeant()
-        || !continuation.site().asksCaller()
-        || !isCalling(continuation, bind);
+  /** A send on a published name is a new call, but for a contract's send on its own. */
+  private static boolean staysInTheCall(Effect.Send send, Author author) {
+    Flow flow = author.code().flow();
+    return send.port().owner() == author.serial()
+        && (send.port().published() == null
+            ? !flow.sendsState(send.term())
+            : flow.isRecursion(send.term()));
   }
 
-  /** The caller of a firing. In a join, another's call counts before the program's own messages. */
-  static Hash of(Task.Firing firing, Meter meter) {
+  /** In a join, another deployment's call counts first, and the program's own state last. */
+  private static Message callIn(Task.Firing firing) {
     Continuation continuation = firing.continuation();
     Author author = continuation.author();
-    Message.Sender caller = null;
-    for (int bind = 0; bind < firing.messages().size(); bind++) {
-      if (isCalling(continuation, bind) && (caller == null || caller.author() == author.serial())) {
-        caller = firing.messages().get(bind).sender();
+    List<Message> messages = firing.messages();
+    Message call = messages.getFirst();
+    int best = -1;
+    for (int bind = 0; bind < messages.size(); bind++) {
+      Message.Sender sender = messages.get(bind).sender();
+      boolean isForAnother = !sender.isMeant() || !sender.deployer().equals(author.deployer());
+      int rank = sender.author() != author.serial() ? 2 : isForAnother ? 1 : 0;
+      if (rank > best && isCalling(continuation, bind)) {
+        best = rank;
+        call = messages.get(bind);
       }
     }
-    if (caller == null) {
-      return author.deployer();
+    return call;
+  }
+
+  /** A program speaks for its callers only to itself, even if it lets others listen. */
+  private static Caller callerOf(Message message, Author receiver) {
+    Message.Sender sender = message.sender();
+    Name name = message.port().anchor();
+    if (name != null
+        && sender.author() != receiver.serial()
+        && sender.author() == name.owner().serial()) {
+      return new Caller(name.owner().deployer(), name.owner().company(), sender.isMeant());
     }
-    // Both signed, so a company's call is its first signer's where only that signer is expected.
-    Hash company = caller.company();
-    return company == null
-            || (expects(continuation, caller.deployer(), meter)
-                && !expects(continuation, company, meter))
-        ? caller.deployer()
-        : company;
+    return new Caller(sender.deployer(), sender.company(), sender.isMeant());
   }
 
   /** A join is called on its published names, or on any of them if it has none. */

@@ -7,6 +7,7 @@ import tollgate.kernel.Proc;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Port;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -64,6 +65,11 @@ sealed interface Effect {
 
   /** A new activation, whose hand is the fuel and then the funds. */
   record Start(Author author, Node site, Rope captures, long fuel, Stack funds) implements Effect {}
+
+  /**
+   * The notice that a send, a receive or a {@code *x} was left out for its {@link Prices price}.
+   */
+  record Decline(Proc term, int at, Fault why) implements Effect {}
 
   record Deposit(Stack stack, Hash purse) implements Effect {}
 

@@ -5,6 +5,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Steps;
+import tollgate.machine.flow.Flow;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.state.Term;
@@ -24,15 +25,24 @@ final class Evaluator {
 
   private final Activation activation;
   private final Author author;
+  private final Flow flow;
   private final Patterns patterns;
 
   Evaluator(Activation activation, Patterns patterns) {
     this.activation = activation;
     this.author = activation.author();
+    this.flow = author.code().flow();
     this.patterns = patterns;
   }
 
   Value evaluate(Expr expr) {
+    if (flow.standsForOuterCaller(expr)) {
+      return activation.outerCaller(compute(expr));
+    }
+    return compute(expr);
+  }
+
+  private Value compute(Expr expr) {
     return switch (expr) {
       case Expr.Var variable -> activation.take(variable.slot());
       case Expr.Const constant -> author.code().constant(constant.value());
@@ -104,7 +114,7 @@ final class Evaluator {
     return switch (op) {
       case STACK_EMPTY -> Stack.EMPTY;
       case STACK_COUNT -> new Value.Int(x[0].tokens());
-      case STACK_JOIN -> ((Stack) x[0]).join((Stack) x[1]);
+      case STACK_JOIN -> join((Stack) x[0], (Stack) x[1]);
       case STACK_REHOME -> rehome((Stack) x[0], Operands.address(x[1]));
       case STDOUT -> SystemName.STDOUT;
       case STDERR -> SystemName.STDERR;
@@ -125,6 +135,12 @@ final class Evaluator {
       }
       default -> activation.cut().primitives().apply(op, x);
     };
+  }
+
+  private Stack join(Stack first, Stack second) {
+    return flow.hasPools()
+        ? Lots.join(first, second, activation.cut().meter())
+        : first.join(second);
   }
 
   private Stack rehome(Stack stack, Hash home) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import tollgate.codec.Hash;
+import tollgate.kernel.Proc;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.State;
 import tollgate.machine.value.Author;
@@ -35,8 +36,12 @@ final class Exits {
 
   /** Notes a receive that is gone without having run to its end. */
   void noteLost(Continuation continuation) {
-    if (continuation.site().mayRetire()) {
-      lost.put(continuation.author().serial(), continuation.author());
+    noteLost(continuation.receive(), continuation.author());
+  }
+
+  void noteLost(Proc.Receive receive, Author author) {
+    if (author.code().flow().site(receive).mayRetire()) {
+      lost.put(author.serial(), author);
     }
   }
 

@@ -1,9 +1,11 @@
 package tollgate.machine;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Pattern;
@@ -15,6 +17,7 @@ import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.primitive.Sorts;
+import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
@@ -36,6 +39,7 @@ final class Interpreter {
   private final Cut cut;
   private final Patterns patterns;
   private final Evaluator evaluator;
+  private int openAttempts;
 
   Interpreter(Activation activation) {
     this.activation = activation;
@@ -81,14 +85,26 @@ final class Interpreter {
     activation.step(receive.at(), Steps.COMMUNICATE);
     for (int i = 0; i < firing.messages().size(); i++) {
       List<Pattern> fields = receive.binds().get(i).patterns();
+      Message message = firing.messages().get(i);
       for (int field = 0; field < fields.size(); field++) {
-        bind(fields.get(field), firing.messages().get(i).values().get(field));
+        bind(fields.get(field), received(message.values().get(field), message.sender()));
       }
     }
     Proc.Deadline deadline = receive.deadline();
     return deadline != null && firing.messages().isEmpty()
         ? deadline.otherwise()
         : receive.body().proc();
+  }
+
+  /** A payment that may go into a pool is its sender's, whatever homes its tokens have. */
+  private Value received(Value value, Message.Sender sender) {
+    if (value instanceof Stack payment
+        && sender.author() != author.serial()
+        && author.code().flow().hasPools()) {
+      Hash owner = Objects.requireNonNullElse(sender.company(), sender.deployer());
+      return Lots.ownedBy(owner, payment, cut.meter());
+    }
+    return value;
   }
 
   private void run(Proc proc) {
@@ -133,11 +149,16 @@ final class Interpreter {
     Value time = send.timeMs() == null ? null : evaluator.evaluate(send.timeMs());
     activation.step(send.at(), Steps.SEND);
     Port port = Ports.forSend(channel, send.shape(), activation);
+    String shortfall = Prices.ofSend(send.shape(), port.shape(), fields);
+    if (shortfall != null) {
+      decline(send, send.at(), shortfall, Rope.of(fields));
+      return;
+    }
     for (int i = 0; i < fields.length; i++) {
       Sort assumed = send.shape().fields().get(i);
       Sort real = port.shape().fields().get(i);
       Sorts.check(assumed, fields[i], i);
-      if (assumed == Sort.Basic.ANY && real != Sort.Basic.ANY) {
+      if (real != Sort.Basic.ANY && !real.equals(assumed)) {
         Sorts.check(real, fields[i], i);
       }
     }
@@ -158,9 +179,26 @@ final class Interpreter {
     for (int i = 0; i < channels.length; i++) {
       ports[i] = Ports.forReceive(channels[i], binds.get(i).shape(), activation);
     }
-    Rope captures = activation.capture(receive.body().captures());
+    Rope captures = activation.withServed(activation.capture(receive.body().captures()));
+    for (int i = 0; i < ports.length; i++) {
+      String shortfall = Prices.ofReceive(binds.get(i).shape(), ports[i].shape());
+      if (shortfall != null) {
+        decline(receive, receive.at(), shortfall, captures);
+        return;
+      }
+    }
     long reserve = amount(receive.reserve(), capture -> captures.get(capture).size());
     activation.add(new Effect.Park(receive, List.of(ports), captures, reserve, timeOf(time)));
+  }
+
+  /** Leaves out a term whose price is not met. Under {@code try} the author has said what to do. */
+  private void decline(Proc term, int at, String shortfall, Rope values) {
+    Fault why = new Fault(Fault.Reason.WRONG_TYPE, shortfall);
+    if (openAttempts > 0) {
+      throw why;
+    }
+    Stack.among(values).forEach(activation::drop);
+    activation.add(new Effect.Decline(term, at, why));
   }
 
   /** A time in the past becomes the run's present, so that no timer can jump the queue. */
@@ -237,13 +275,15 @@ final class Interpreter {
       return fund.otherwise();
     }
     Stack funds = (Stack) activation.take(fund.stack());
-    activation.add(new Effect.Start(author, fund, activation.capture(slots), 0, funds));
+    Rope captures = activation.withServed(activation.capture(slots));
+    activation.add(new Effect.Start(author, fund, captures, 0, funds));
     return Proc.NIL;
   }
 
   private Proc attempt(Proc.Try attempt) {
     activation.step(attempt.at(), Steps.BRANCH);
     Activation.Mark mark = activation.mark();
+    openAttempts++;
     try {
       run(attempt.attempt());
       return Proc.NIL;
@@ -254,6 +294,8 @@ final class Interpreter {
       cut.meter().charge(FAULT_TICKS);
       activation.reset(mark);
       return attempt.otherwise();
+    } finally {
+      openAttempts--;
     }
   }
 
@@ -267,13 +309,15 @@ final class Interpreter {
     if (closure == null) {
       throw new Fault(Fault.Reason.WRONG_TYPE, "a piece taken from a process cannot be run");
     }
-    long cost = closure.quote().cost();
-    if (cost > eval.cost()) {
-      String detail = "the process costs " + cost + ", but " + eval.cost() + " was reserved";
-      throw new Fault(Fault.Reason.WRONG_TYPE, detail);
+    String shortfall = Prices.ofCode(code, eval.cost());
+    if (shortfall != null) {
+      decline(eval, eval.at(), shortfall, Rope.EMPTY);
+      return;
     }
-    activation.add(
-        new Effect.Start(closure.author(), closure.quote(), closure.captures(), cost, Stack.EMPTY));
+    boolean isOwn = closure.author().serial() == author.serial();
+    Rope captures = isOwn ? activation.withServed(closure.captures()) : closure.captures();
+    Expr.Quote quote = closure.quote();
+    activation.add(new Effect.Start(closure.author(), quote, captures, quote.cost(), Stack.EMPTY));
   }
 
   private void emit(Proc.Emit emit) {

@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import tollgate.kernel.Proc;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Made;
@@ -104,6 +105,14 @@ final class Leftovers {
       if (activation.isBoundToRetire() && (isOwnRun || !continuation.site().mayBeRetried())) {
         retire(author, activation.run());
       }
+    }
+  }
+
+  /** A receive that was never parked may have been its program's way to retire. */
+  void noteDeclined(Proc term, Author author, Run run) {
+    if (term instanceof Proc.Receive receive) {
+      exits.noteFault(author, run.deployment());
+      exits.noteLost(receive, author);
     }
   }
 

@@ -1,8 +1,7 @@
 package tollgate.machine;
 
-import java.util.ArrayList;
-import java.util.List;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Linear;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.machine.state.Port;
@@ -14,7 +13,8 @@ import tollgate.machine.value.Value;
 
 /**
  * The type test on a channel. A proof assumes a shape for each send and receive, and holds beside
- * other programs only because the name's own shape is compared with it here.
+ * other programs only because the name's own shape is compared with it: the fields here, and the
+ * toll in {@link Prices}.
  */
 final class Ports {
   /** Hashing an open name, before its bytes. */
@@ -27,28 +27,16 @@ final class Ports {
       throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be sent on");
     }
     Port port = find(Bundle.open(channel), assumed, activation);
-    Shape real = port.shape();
-    if (!real.allowsSend(assumed) && !real.allowsSend(narrowed(assumed, real))) {
-      String detail =
-          assumed.toll().covers(real.toll())
-              ? "this name takes other fields"
-              : "this name takes a higher toll than the "
-                  + assumed.toll().constant()
-                  + " tokens offered";
-      throw new Fault(Fault.Reason.WRONG_TYPE, detail);
+    for (int i = 0; i < assumed.arity(); i++) {
+      if (isStack(assumed, i) != isStack(port.shape(), i)) {
+        throw new Fault(Fault.Reason.WRONG_TYPE, "this name takes other fields");
+      }
     }
     return port;
   }
 
-  /** A field that a sender knew nothing of may have any sort but a stack. Its value is tested. */
-  private static Shape narrowed(Shape assumed, Shape real) {
-    List<Sort> fields = new ArrayList<>(assumed.fields());
-    for (int i = 0; i < fields.size(); i++) {
-      if (fields.get(i) == Sort.Basic.ANY && real.fields().get(i) != Sort.Basic.STACK) {
-        fields.set(i, real.fields().get(i));
-      }
-    }
-    return new Shape(fields, assumed.toll());
+  private static boolean isStack(Shape shape, int field) {
+    return shape.fields().get(field) == Sort.Basic.STACK;
   }
 
   static Port forReceive(Value channel, Shape assumed, Activation activation) {
@@ -56,8 +44,8 @@ final class Ports {
       throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be received on");
     }
     Port port = find(Bundle.open(channel), assumed, activation);
-    if (!port.shape().allowsReceive(assumed)) {
-      throw new Fault(Fault.Reason.WRONG_TYPE, "this name brings other fields or a lower toll");
+    if (!port.shape().allowsReceive(new Shape(assumed.fields(), Linear.ZERO))) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, "this name brings other fields");
     }
     return port;
   }

@@ -102,6 +102,10 @@ final class Publisher {
         var work = new Task.Start(start.author(), start.site(), start.captures(), hand, 0);
         cut.queues().add(run, start.author().serial(), work);
       }
+      case Effect.Decline left -> {
+        books.declined(left, author);
+        leftovers.noteDeclined(left.term(), author, run);
+      }
       case Effect.Deposit deposit -> books.deposit(deposit.stack(), deposit.purse());
       case Effect.Drop drop -> books.sendHome(drop.stack());
       case Effect.Rehome rehome -> books.rehome(rehome.stack(), rehome.home());
@@ -118,19 +122,12 @@ final class Publisher {
 
   private void send(Effect.Send send, Stack toll, Activation activation) {
     Run run = activation.run();
-    Author author = activation.author();
     Message message =
         new Message(
             state.takeSerial(),
             run.serial(),
             run.deployment(),
-            new Message.Sender(
-                author.serial(),
-                author.deployer(),
-                author.code().program().hash(),
-                send.term().at(),
-                author.company(),
-                Callers.isMeant(send.term(), send.port(), author, state.directory())),
+            Callers.sender(send, activation),
             send.port(),
             send.fields(),
             toll,

@@ -10,6 +10,45 @@ import tollgate.machine.value.Fault;
 
 /** The ways to lose money that a {@link Scenario} cannot tell: they need a URI, or a crowd. */
 class MoneyTest {
+  private static final String BANK =
+      """
+      new payIn, take, shut, state in {
+        publish payIn | publish take | publish shut | state!({}, ()) |
+        contract payIn(@money: Stack) = {
+          for (@owed, @pot <- state) {
+            state!(owed.set(caller(), owed.getOrElse(caller(), 0) + count(money)), join(pot, money))
+          }
+        } |
+        contract take(@n: Nat) = {
+          for (@owed, @pot <- state) {
+            let @left <- owed.get(caller()) - n in
+            split pot at n into mine, rest {
+              deposit(mine, "%s".hexToBytes()) | state!(owed.set(caller(), left), rest)
+            } else { Nil }
+          }
+        } |
+        contract shut() = { retire() }
+      }
+      """
+          .formatted(World.address("cash"));
+
+  /** So many tokens from each of two purses, in turn. */
+  private static final String MIXED_PAYMENT =
+      """
+      purse left, right
+      import payIn
+      new mix in {
+        mix!(%1$d, draw(left, %1$d), draw(right, %1$d), ()) |
+        contract mix(@n, @a, @b, @mixed) = {
+          if (n > 0) {
+            split a at 1 into x, as_ { split b at 1 into y, bs {
+              mix!(n - 1, as_, bs, join(mixed, join(x, y)))
+            } else { Nil } } else { Nil }
+          } else { payIn!(mixed) }
+        }
+      }
+      """;
+
   private final World world = new World().restartingAfterEachCut();
 
   @Test
@@ -82,37 +121,39 @@ class MoneyTest {
   }
 
   @Test
-  void aPoolThatAStrangerHasLengthenedCanStillBeSplit() {
-    run(
-        "bank",
-        """
-        new payIn, pay, pot in {
-          publish payIn | publish pay | pot!(()) |
-          contract payIn(@s: Stack) = { for (@all <- pot) { pot!(join(all, s)) } } |
-          contract pay() = {
-            for (@all <- pot) { split all at 1 into one, rest { deposit(one, caller()) | pot!(rest) } else { Nil } }
-          }
-        }
-        """);
-    run(
-        "vandal",
-        """
-        purse wallet
-        import payIn
-        new mix in {
-          mix!(50000, draw(payer, 50000), draw(wallet, 50000), ()) |
-          contract mix(@n, @a, @b, @mixed) = {
-            if (n > 0) {
-              split a at 1 into x, as_ { split b at 1 into y, bs {
-                mix!(n - 1, as_, bs, join(mixed, join(x, y)))
-              } else { Nil } } else { Nil }
-            } else { payIn!(mixed) }
-          }
-        }
-        """);
-    assertThat(world.balance("vandal.wallet")).isEqualTo(-50_000);
+  void howeverLongAStrangerMakesAPoolEachPartyTakesOutItsOwn() {
+    run("bank", BANK);
+    List<String> savers = List.of("ann", "bob", "cy", "dee", "eve", "fay");
+    savers.subList(0, 3).forEach(this::save);
+    for (int i = 0; i < 10; i++) {
+      run("vandal", MIXED_PAYMENT.formatted(5_000));
+    }
+    savers.subList(3, 6).forEach(this::save);
+    assertThat(world.balance("vandal.left")).isEqualTo(-50_000);
 
-    assertThat(world.noticesOf(run("ann", "import pay\npay!()"))).isEmpty();
+    for (String party : List.of("bob", "eve", "vandal")) {
+      assertThat(world.noticesOf(run(party, "import take\ntake!(600)"))).isEmpty();
+    }
+    run("bank", "import shut\nshut!()");
+
+    assertThat(savers.stream().map(saver -> world.balance(saver + ".wallet")))
+        .containsExactly(0L, -600L, 0L, 0L, -600L, 0L);
+    assertThat(world.balance("vandal.left") + world.balance("vandal.right")).isEqualTo(-600);
+    assertThat(world.balance("cash")).isEqualTo(1_800);
+  }
+
+  @Test
+  void aPaymentThatIsTooLongForAPoolGoesHome() {
+    run("bank", BANK);
+    assertThat(world.noticesOf(run("vandal", MIXED_PAYMENT.formatted(8_192)))).isEmpty();
+    assertThat(world.noticesOf(run("vandal", MIXED_PAYMENT.formatted(8_193))))
+        .extracting(Notice::reason)
+        .containsOnly(Fault.Reason.SIZE_LIMIT);
+    assertThat(world.balance("vandal.left")).isEqualTo(-8_192);
+  }
+
+  private void save(String saver) {
+    run(saver, "purse wallet\nimport payIn\npayIn!(draw(wallet, 1000))");
   }
 
   private static String lookUp(String uri, String use) {

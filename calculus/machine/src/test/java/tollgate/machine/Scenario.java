@@ -1,13 +1,20 @@
 package tollgate.machine;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
 
 /**
  * Plays a story written as text, and writes it out again with what happened.
@@ -17,6 +24,8 @@ import tollgate.codec.Hash;
  * <ul>
  *   <li>{@code deploy NAME}, then a program that NAME signs, for the next cut. {@code $x} in it is
  *       the address of x, and its purse {@code p} is {@code NAME.p}.
+ *   <li>{@code deploy NAME FILE} alone, for a program in {@code built/}, which release 0.3.0 proved
+ *       from the source beside it.
  *   <li>{@code run [at TIME]}, then what happens in cuts from then until nothing is carried.
  *   <li>{@code purses}, then how each purse but the fuel payers' has changed.
  *   <li>{@code left}, then what is still parked.
@@ -44,6 +53,10 @@ final class Scenario {
       List<String> words = List.of(heading.split(" "));
       if (!heading.startsWith("===")) {
         told.append(section);
+      } else if (words.get(1).equals("deploy") && words.size() > 3) {
+        names.put(World.address(words.get(2)), "$" + words.get(2));
+        names.put(world.deploy(words.get(2), built(words.get(3))), words.get(2));
+        told.append(section);
       } else if (words.get(1).equals("deploy")) {
         deploy(words.get(2), section.substring(heading.length() + 1));
         told.append(section);
@@ -64,6 +77,16 @@ final class Scenario {
     String program =
         ADDRESS.matcher(source).replaceAll(found -> '"' + show(found.group(1)) + "\".hexToBytes()");
     names.put(world.deploy(signer, program), signer);
+  }
+
+  private static VerifiedProgram built(String name) {
+    try {
+      Path file = ScenarioTest.RESOURCES.resolve("built").resolve(name + ".hex");
+      return (VerifiedProgram)
+          Checker.check(HexFormat.of().parseHex(Files.readString(file).strip()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private String show(String purse) {

@@ -30,6 +30,7 @@ import tollgate.prover.flow.CallerFaults;
 import tollgate.prover.flow.CertainFaults;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.LostCallers;
+import tollgate.prover.flow.PooledRefunds;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Sorts;
@@ -88,7 +89,8 @@ final class Search {
     Found found = findWithBoxesIfNeeded();
     if (!options.allowsFaults()) {
       Tolls.Solution solution = found.solution();
-      LostCallers.check(found.flow());
+      LostCallers.check(found.flow(), found.routes());
+      PooledRefunds.check(found.flow(), found.routes());
       CertainFaults.check(found.flow(), found.routes(), solution::shape);
       CallerFaults.check(found.flow(), found.routes(), solution::shape);
       found.routes().strangers().check(solution::shape, solution::cost);

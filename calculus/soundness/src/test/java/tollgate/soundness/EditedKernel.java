@@ -16,18 +16,19 @@ import javax.tools.ToolProvider;
  * Loads a copy of the kernel that is compiled from edited source, so the real one has no switch.
  */
 final class EditedKernel extends ClassLoader {
-  private static final Path SOURCES =
-      Path.of(System.getProperty("tollgate.root"), "calculus/kernel/src/main/java/tollgate/kernel");
+  private static final Path SOURCES = Path.of(System.getProperty("tollgate.root"), "calculus");
 
   private final Path compiled;
   private String prefix = "";
   private String entry = "";
 
-  /** Edits a file of the kernel, where a space stands for any white space, and compiles it. */
+  /** Edits and compiles a file such as {@code kernel/Shape.java}. A space is any white space. */
   EditedKernel(String file, String sound, String weak, Path scratch) throws IOException {
     super(EditedKernel.class.getClassLoader());
     compiled = scratch;
-    String source = Files.readString(SOURCES.resolve(file));
+    String source =
+        Files.readString(
+            SOURCES.resolve(file.replaceFirst("^\\w+", "$0/src/main/java/tollgate/$0")));
     String rule =
         Arrays.stream(sound.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s+"));
     String edited = source.replaceAll(rule, Matcher.quoteReplacement(weak));

@@ -34,6 +34,7 @@ final class Run {
 
   private long hand;
   private long burnt;
+  private int openAttempts;
 
   Run(Reference world, List<Object> frame, long hand, List<Object> brought) {
     this.world = world;
@@ -101,14 +102,20 @@ final class Run {
       case Proc.Eval p -> {
         burn(Steps.EVAL);
         if (value(p.code()) instanceof Code code) {
-          require(code.cost() <= p.cost());
-          start(code.proc(), code.captures(), pay(code.cost()));
+          if (code.cost() <= p.cost()) {
+            start(code.proc(), code.captures(), pay(code.cost()));
+          } else {
+            decline(List.of());
+          }
         }
       }
       case Proc.Fund p -> fund(p);
       case Proc.Try p -> {
         burn(Steps.BRANCH);
-        if (!attempt(p.attempt())) {
+        openAttempts++;
+        boolean succeeded = attempt(p.attempt());
+        openAttempts--;
+        if (!succeeded) {
           run(p.otherwise());
         }
       }
@@ -138,9 +145,15 @@ final class Run {
       as(Long.class, value(send.timeMs()));
     }
     Place place = world.place(channel, send.shape());
-    require(isAtLeast(send.shape().toll(), place.shape.toll()) && fits(send.shape(), place.shape));
+    require(fits(send.shape(), place.shape));
     for (int i = 0; i < fields.size(); i++) {
       require(Values.hasSort(fields.get(i), send.shape().fields().get(i)));
+    }
+    if (!isAtLeast(send.shape().toll(), place.shape.toll())
+        && Values.evaluate(send.shape().toll(), fields)
+            < Values.evaluate(place.shape.toll(), fields)) {
+      decline(fields);
+      return;
     }
     long toll = pay(Values.evaluate(place.shape.toll(), fields));
     if (channel == Values.STDOUT) {
@@ -155,12 +168,13 @@ final class Run {
   private void receive(Proc.Receive receive) {
     burn(Steps.PARK);
     List<Place> places = new ArrayList<>();
+    boolean isPaidFor = true;
     for (Proc.Bind bind : receive.binds()) {
       Object channel = value(bind.channel());
       Place place = world.place(channel, bind.shape());
       require(channel != Values.STDOUT && !(channel instanceof Values.SendOnly));
-      require(
-          isAtLeast(place.shape.toll(), bind.shape().toll()) && fits(place.shape, bind.shape()));
+      require(fits(place.shape, bind.shape()));
+      isPaidFor &= isAtLeast(place.shape.toll(), bind.shape().toll());
       places.add(place);
       // A lone contract takes every message, in any order. It counts as a negative receive.
       boolean takesAll = receive.persistent() && receive.binds().size() == 1;
@@ -172,8 +186,18 @@ final class Run {
       world.isDeterminate = false;
     }
     List<Object> captures = capture(receive.body());
+    if (!isPaidFor) {
+      decline(captures);
+      return;
+    }
     long reserve = pay(Values.evaluate(receive.reserve(), captures));
     effects.add(() -> world.parked.add(new Parked(receive, places, captures, reserve)));
+  }
+
+  /** Leaves out a term whose price is not met, and sends its stacks home. */
+  private void decline(List<Object> values) {
+    require(openAttempts == 0);
+    unmoved.addAll(values);
   }
 
   private void match(Proc.Match match) {

@@ -10,8 +10,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.soundness.Judge.Objection;
@@ -27,7 +27,10 @@ class WeakeningTest {
       throws Exception {
     Function<byte[], Optional<Objection>> weak =
         new EditedKernel(
-                "check/" + weakening.className + ".java", weakening.sound, weakening.weak, scratch)
+                "kernel/check/" + weakening.className + ".java",
+                weakening.sound,
+                weakening.weak,
+                scratch)
             .create(Judge.class, "tollgate.kernel.check.");
     Optional<Scenario> broken =
         Exploits.of(weakening)
@@ -49,10 +52,16 @@ class WeakeningTest {
 
   /** The type test is the one rule that the machine applies, so this runs a copy of the machine. */
   @ParameterizedTest
-  @ValueSource(strings = {"assumed.toll.covers(toll) &&", "toll.covers(assumed.toll) &&"})
-  void aWeakerTypeTestLetsAHandRunDry(String rule, @TempDir Path scratch) throws Exception {
+  @CsvSource({
+    "toll > offered, false",
+    "real.toll().covers(assumed.toll()), true",
+    "closure.quote().cost() <= offered, true"
+  })
+  void aWeakerTypeTestLetsAHandRunDry(String rule, String weak, @TempDir Path scratch)
+      throws Exception {
     LongPredicate runsDry =
-        new EditedKernel("Shape.java", rule, "", scratch).create(RunsDry.class, "tollgate.");
+        new EditedKernel("machine/Prices.java", rule, weak, scratch)
+            .create(RunsDry.class, "tollgate.");
     assertThat(LongStream.range(0, SEEDS_MAX).anyMatch(runsDry)).isTrue();
   }
 

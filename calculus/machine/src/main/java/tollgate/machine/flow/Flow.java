@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.Set;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
@@ -14,13 +15,22 @@ public final class Flow {
   final IdentityHashMap<Proc.Send, Variable> channels = new IdentityHashMap<>();
   final Set<Proc> boundToRetire = Collections.newSetFromMap(new IdentityHashMap<>());
   final Set<Proc.Split> givingRest = Collections.newSetFromMap(new IdentityHashMap<>());
+  final Set<Expr> outerCallers = Collections.newSetFromMap(new IdentityHashMap<>(0));
+  final IdentityHashMap<Proc.Send, Site> recursions = new IdentityHashMap<>(0);
+  final LateJoins lateJoins;
   boolean quotesRetirement;
+  boolean asksPrivately;
+  boolean joinsStacks;
+  boolean splitsStacks;
 
-  private Flow() {}
+  private Flow(String source) {
+    lateJoins = new LateJoins(source);
+  }
 
   public static Flow of(Program program) {
-    Flow flow = new Flow();
+    Flow flow = new Flow(program.source());
     Tracer.trace(program, flow);
+    flow.recursions.values().removeIf(site -> !site.asksCaller);
     return flow;
   }
 
@@ -33,6 +43,30 @@ public final class Flow {
     return Objects.requireNonNull(channels.get(send), "not a send of this program").origin();
   }
 
+  /** Whether a send puts the program's state in place, and so is no call. */
+  public boolean sendsState(Proc.Send send) {
+    Lock lock = Objects.requireNonNull(channels.get(send), "not a send of this program").lock;
+    return lock != null && lock.holdsState();
+  }
+
+  /** Whether a receive on a published name, which asks for its caller, sends on that name. */
+  public boolean isRecursion(Proc.Send send) {
+    return recursions.containsKey(send);
+  }
+
+  /** Whether any body needs a caller that its own messages would not show. */
+  public boolean followsCallers() {
+    return asksPrivately || !outerCallers.isEmpty() || !recursions.isEmpty();
+  }
+
+  /**
+   * Whether a term was written as {@code caller()} inside a published receive, and release 0.3.0
+   * gave it another receive's.
+   */
+  public boolean standsForOuterCaller(Expr expr) {
+    return !outerCallers.isEmpty() && outerCallers.contains(expr);
+  }
+
   /** Whether an activation that has come to this term retires on every path that has no fault. */
   public boolean isBoundToRetire(Proc proc) {
     return boundToRetire.contains(proc);
@@ -41,6 +75,11 @@ public final class Flow {
   /** Whether a quote can retire the program, so that a way to do so may lie in any value. */
   public boolean quotesRetirement() {
     return quotesRetirement;
+  }
+
+  /** Whether it could join several parties' tokens, and split them again. */
+  public boolean hasPools() {
+    return joinsStacks && splitsStacks;
   }
 
   /** Whether a split keeps its part and gives away the rest. Most do the opposite. */

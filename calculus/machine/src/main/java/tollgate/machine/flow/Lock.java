@@ -20,6 +20,8 @@ public final class Lock {
   private final Set<Site> senders = new HashSet<>();
   private final Set<Integer> arities = new HashSet<>();
   private boolean hasTimer;
+  private boolean isStocked;
+  private boolean hasContract;
   private @Nullable Set<Site> refillers;
 
   Lock(Variable name, Site maker) {
@@ -39,6 +41,17 @@ public final class Lock {
     senders.add(sender);
     arities.add(arity);
     hasTimer |= isTimer;
+    isStocked |= !isTimer && (sender == maker || sender.isInsideReceiveOn(name));
+  }
+
+  /** Notes a contract that listens on it alone. */
+  void noteContract() {
+    hasContract = true;
+  }
+
+  /** Whether its maker fills it, or a taker puts a message back, and no contract answers on it. */
+  boolean holdsState() {
+    return isStocked && !hasContract;
   }
 
   /** Whether all that is sent on it is known, is of one kind, and arrives at once. */

@@ -17,16 +17,35 @@ public final class Site {
   boolean mayRetire;
   boolean isContract;
   boolean hasFields;
+  int at;
+
+  /** The nearest receive on a published name, this one included, with no quote in between. */
+  @Nullable Site called;
+
+  /** Whether it is a join whose published name is not its first, and that reads no caller. */
+  boolean isLateJoin;
+
   private final @Nullable Site outer;
 
   Site(@Nullable Site outer, List<Variable> captures) {
     this.outer = outer;
     this.captures = captures;
+    this.called = outer == null ? null : outer.called;
   }
 
   /** Whether it uses {@code caller()}. */
   public boolean asksCaller() {
     return asksCaller;
+  }
+
+  /** Whether it is a receive on a published name. */
+  public boolean isPublished() {
+    return called == this;
+  }
+
+  /** Whether it is such a receive, or stands in one. */
+  public boolean isInPublished() {
+    return called != null;
   }
 
   /** What it compares its caller with: its captures, literals, and {@code deployer()}. */
@@ -61,6 +80,14 @@ public final class Site {
   public @Nullable Lock lockOf(int bind) {
     Lock lock = channels.get(bind).lock;
     return lock != null && lock.isInSight() ? lock : null;
+  }
+
+  boolean isInsideReceiveOn(Variable name) {
+    Site site = this;
+    while (site != null && !site.channels.contains(name)) {
+      site = site.outer;
+    }
+    return site != null;
   }
 
   Site outer() {

@@ -20,6 +20,11 @@ final class Tracer {
   /** The terms walked so far, but for those that are known to be bound to retire. */
   private final List<Proc> walked = new ArrayList<>();
 
+  /** The term whose operands are being read, and how often they have used a caller. */
+  private Proc statement = Proc.NIL;
+
+  private int callerUses;
+
   private Tracer(Flow flow, @Nullable Site outer, List<Variable> captures) {
     this.flow = flow;
     this.site = new Site(outer, captures);
@@ -32,6 +37,10 @@ final class Tracer {
     while (header.size() < program.header().slots()) {
       header.add(new Variable(null));
     }
+    int end = program.header().firstDrawSlot() - program.header().opens().size();
+    header
+        .subList(end - program.header().publications().size(), end)
+        .forEach(name -> name.isPublished = true);
     new Tracer(flow, null, header).walk(program.body());
   }
 
@@ -39,6 +48,8 @@ final class Tracer {
   private boolean walk(Proc proc) {
     int first = walked.size();
     walked.add(proc);
+    statement = proc;
+    callerUses = 0;
     boolean retires =
         switch (proc) {
           case Proc.Par par -> walkAll(par.parts()) > 0;
@@ -85,6 +96,9 @@ final class Tracer {
 
   private boolean match(Proc.Match match) {
     Variable target = evaluate(match.target());
+    if (target.callerOf != null && match.target() instanceof Expr.Var) {
+      target = callerOf(target.callerOf);
+    }
     boolean allRetire = true;
     boolean isExhaustive = false;
     for (Proc.Case option : match.cases()) {
@@ -97,6 +111,7 @@ final class Tracer {
   }
 
   private boolean split(Proc.Split split) {
+    flow.splitsStacks = true;
     Variable whole = evaluate(split.stack());
     value(split.amount());
     Variable part = pieceOf(whole);
@@ -140,6 +155,9 @@ final class Tracer {
         site.refilled.set(bind);
       }
     }
+    if (channel.isPublished && site.called != null && site.called.channels.contains(channel)) {
+      flow.recursions.put(send, site.called);
+    }
     int arity = send.arguments().size();
     if (channel.lock != null) {
       channel.lock.noteSend(site, arity, send.timeMs() != null);
@@ -164,6 +182,17 @@ final class Tracer {
       for (int i = 0; i < arity; i++) {
         inner.bind(bind.patterns().get(i), pieceOf(channel.field(arity, i)));
       }
+    }
+    List<Variable> channels = inner.site.channels;
+    if (channels.stream().anyMatch(it -> it.isPublished)) {
+      inner.site.called = inner.site;
+      inner.site.isLateJoin = !channels.getFirst().isPublished;
+      inner.site.at = receive.at();
+    }
+    if (receive.persistent()
+        && channels.size() == 1
+        && channels.getFirst().lock instanceof Lock lock) {
+      lock.noteContract();
     }
     finish(inner, receive.body().proc());
     Proc.Deadline deadline = receive.deadline();
@@ -222,7 +251,7 @@ final class Tracer {
 
   private Variable evaluate(Expr expr) {
     if (expr instanceof Expr.Var variable) {
-      return frame.get(variable.slot());
+      return use(variable, false);
     }
     Variable result = new Variable(expr);
     switch (expr) {
@@ -230,6 +259,7 @@ final class Tracer {
       case Expr.Matches matches -> evaluate(matches.target()).flowsInto(result);
       case Expr.Quote quote -> {
         Tracer inner = enter(quote.body());
+        inner.site.called = null;
         for (Variable captured : inner.site.captures) {
           // A pattern can take the captures of a quoted send out again.
           captured.passOn();
@@ -242,18 +272,56 @@ final class Tracer {
     return result;
   }
 
+  private Variable use(Expr.Var term, boolean isTwin) {
+    Variable used = frame.get(term.slot());
+    Site join = site.called;
+    if (used.callerOf == null
+        || used.definition == null
+        || join == null
+        || !flow.lateJoins.meansCallerOf(join, used, statement, callerUses++, isTwin)) {
+      return used;
+    }
+    join.asksCaller = true;
+    flow.outerCallers.add(term);
+    return callerOf(join);
+  }
+
+  private static Variable callerOf(Site asking) {
+    Variable caller = new Variable(null);
+    caller.callerOf = asking;
+    caller.mayComeFrom(new Origin.Handed());
+    return caller;
+  }
+
+  private static boolean isComparedWithItself(Expr.Apply apply) {
+    return (apply.op() == Op.EQUAL || apply.op() == Op.NOT_EQUAL)
+        && apply.operands().getFirst() instanceof Expr.Var first
+        && first.equals(apply.operands().getLast());
+  }
+
   private void apply(Expr.Apply apply, Variable result) {
     List<Variable> operands = new ArrayList<>(apply.operands().size());
     for (Expr operand : apply.operands()) {
-      operands.add(apply.op() == Op.STACK_COUNT ? evaluate(operand) : value(operand));
+      if (operands.size() == 1 && isComparedWithItself(apply)) {
+        operands.add(use((Expr.Var) operand, true));
+      } else {
+        operands.add(apply.op() == Op.STACK_COUNT ? evaluate(operand) : value(operand));
+      }
       operands.getLast().flowsInto(result);
     }
     switch (apply.op()) {
       case CALLER -> {
-        site.asksCaller = true;
-        result.callerOf = site;
+        Site asking = site.called == null ? site : site.called;
+        asking.asksCaller = true;
+        site.isLateJoin = false;
+        flow.asksPrivately |= site.called == null && !site.channels.isEmpty();
+        if (asking != site) {
+          flow.outerCallers.add(apply);
+        }
+        result.callerOf = asking;
         result.mayComeFrom(new Origin.Handed());
       }
+      case STACK_JOIN -> flow.joinsStacks = true;
       case LOOKUP ->
           result.mayComeFrom(
               operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))

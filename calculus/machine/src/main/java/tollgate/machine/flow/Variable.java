@@ -22,6 +22,7 @@ final class Variable {
   @Nullable Lock lock;
 
   boolean isDeposited;
+  boolean isPublished;
 
   private final List<Variable> dependents = new ArrayList<>(0);
   private Origin origin = new Origin.Chosen();

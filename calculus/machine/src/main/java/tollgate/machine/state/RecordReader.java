@@ -296,7 +296,10 @@ final class RecordReader {
       case BUNDLE -> new Bundle(value(), in.bool(), in.bool());
       case PROCESS -> isOfRules3() ? next(Quoted.class) : quoted();
       case OPAQUE -> new Quoted.Opaque(hash(), index(), index(), rope());
-      case STACK -> new Stack(rope());
+      case STACK -> {
+        Stack stack = new Stack(rope());
+        yield isOfRules3() && stack.runCount() > Stack.UNORDERED_RUNS_MAX ? stack.byOwner() : stack;
+      }
       case TOKENS -> {
         Hash source = hash();
         Hash home = hash();

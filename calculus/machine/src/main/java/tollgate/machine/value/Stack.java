@@ -1,6 +1,7 @@
 package tollgate.machine.value;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -9,6 +10,9 @@ import tollgate.kernel.Limits;
 /** Tokens, as a run-length list of {@link Tokens}. Joining and splitting take logarithmic time. */
 public final class Stack implements Value {
   public static final Stack EMPTY = new Stack(Rope.EMPTY);
+
+  /** A pool of more runs is kept {@link #byOwner}. */
+  public static final int UNORDERED_RUNS_MAX = 4096;
 
   /**
    * Tokens that are all alike.
@@ -116,6 +120,14 @@ public final class Stack implements Value {
     }
     Rope merged = after.runs().splice(0, 1, next.withCount(last.count + next.count));
     return new Stack(runs().slice(0, runCount() - 1).concat(merged));
+  }
+
+  /** The same tokens in the order of their owners, and each one's oldest first. */
+  public Stack byOwner() {
+    List<Value> runs = new ArrayList<>(runCount());
+    runs().forEach(runs::add);
+    runs.sort(Comparator.comparing(run -> ((Tokens) run).owner()));
+    return new Stack(Rope.of(runs));
   }
 
   /** Splits off the first so many tokens, which it must hold. */

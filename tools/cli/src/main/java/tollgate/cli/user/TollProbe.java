@@ -12,8 +12,9 @@ import tollgate.prover.Inspection;
  * name which it finds on an open name, or of one that it hands to a stranger.
  */
 final class TollProbe {
-  /** How the machine words the faults of paying too little. */
-  private static final List<String> UNDERPAID = List.of("higher toll", "was reserved");
+  /** How the machine words an offer that is too low, under rules 4 and under rules 3. */
+  private static final List<String> UNDERPAID =
+      List.of("and the offer is", "higher toll", "was reserved");
 
   private TollProbe() {}
 
@@ -27,7 +28,8 @@ final class TollProbe {
             fault.program().equals(program.hash())
                 ? "line " + fault.line()
                 : "the program that it calls";
-        throw Failure.of("toll-unknown", "a dry run faults in " + place + ": " + fault.message())
+        throw Failure.of(
+                "toll-unknown", "a dry run falls short in " + place + ": " + fault.message())
             .explained(
                 "Nothing was sent. State what you offer where the name or the code is received, as in `till: Name<200>` or `@job: Proc<200>`, and listen for answers with a `for`. To send it all the same, add --allow-faults.");
       }

@@ -1,0 +1,136 @@
+package tollgate.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import tollgate.codec.Hash;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
+import tollgate.machine.value.Stack.Tokens;
+import tollgate.machine.value.Value;
+
+/**
+ * Keeps each party's tokens easy to find, in a program that both joins and splits stacks. A payment
+ * belongs to whoever sent it, and a long stack is in the order of its owners. So however long
+ * strangers make a pool, a party's lot is found by bisection.
+ */
+final class Lots {
+  /** The runs from one index up to another, which have one owner. */
+  record Lot(int from, int to, Hash home, Hash owner, long count) {}
+
+  private static final int PAYMENT_RUNS_MAX = 16_384;
+
+  /** How many of a long stack's owners a split looks at, beside those that it names. */
+  private static final int OWNERS_MAX = 512;
+
+  /** Two stacks that both have more owners are only put end to end. No map of books has as many. */
+  private static final int MERGED_OWNERS_MAX = 2048;
+
+  /** A long stack is read from its records each time. */
+  private static final int RUN_TICKS = 24;
+
+  private static final int SPLICE_TICKS = 64;
+
+  private Lots() {}
+
+  /** The same tokens with the same homes, as one party's. */
+  static Stack ownedBy(Hash owner, Stack payment, Meter meter) {
+    if (payment.runCount() > PAYMENT_RUNS_MAX) {
+      String detail = "a pool takes a stack of at most " + PAYMENT_RUNS_MAX + " payments";
+      throw new Fault(Fault.Reason.SIZE_LIMIT, detail + ": `rehome` it first");
+    }
+    meter.charge((long) RUN_TICKS * payment.runCount());
+    List<Value> runs = new ArrayList<>(payment.runCount());
+    for (Value value : payment.runs()) {
+      Tokens run = (Tokens) value;
+      runs.add(new Tokens(run.source(), run.home(), owner, run.count()));
+    }
+    return new Stack(Rope.of(runs));
+  }
+
+  static Stack join(Stack first, Stack second, Meter meter) {
+    if (first.runCount() + second.runCount() <= Stack.UNORDERED_RUNS_MAX) {
+      return first.join(second);
+    }
+    boolean isFirstLonger = first.runCount() >= second.runCount();
+    Stack merged = ordered(isFirstLonger ? first : second, meter);
+    Stack added = ordered(isFirstLonger ? second : first, meter);
+    List<Lot> lots = firstLots(added, MERGED_OWNERS_MAX, meter);
+    if (!lots.isEmpty() && lots.getLast().to() < added.runCount()) {
+      return first.join(second);
+    }
+    for (Lot lot : lots) {
+      meter.charge(SPLICE_TICKS);
+      int place = firstPast(merged, 0, lot.owner(), true, meter);
+      Rope runs = merged.runs();
+      Rope before = runs.slice(0, place).concat(added.runs().slice(lot.from(), lot.to()));
+      merged = new Stack(before.concat(runs.slice(place, runs.size())));
+    }
+    return merged;
+  }
+
+  /** In order: each run of a short stack, or a long one's first lots and those of some parties. */
+  static List<Lot> of(Stack stack, Set<Hash> parties, Meter meter) {
+    List<Lot> lots = new ArrayList<>();
+    if (stack.runCount() <= Stack.UNORDERED_RUNS_MAX) {
+      meter.charge((long) RUN_TICKS * stack.runCount());
+      for (Value value : stack.runs()) {
+        Tokens run = (Tokens) value;
+        lots.add(new Lot(lots.size(), lots.size() + 1, run.home(), run.owner(), run.count()));
+      }
+      return lots;
+    }
+    lots.addAll(firstLots(stack, OWNERS_MAX, meter));
+    for (Hash party : new TreeSet<>(parties)) {
+      int from = firstPast(stack, lots.getLast().to(), party, false, meter);
+      if (from < stack.runCount() && stack.run(from).owner().equals(party)) {
+        lots.add(lotAt(stack, from, meter));
+      }
+    }
+    return lots;
+  }
+
+  private static Stack ordered(Stack stack, Meter meter) {
+    if (stack.runCount() > Stack.UNORDERED_RUNS_MAX) {
+      return stack;
+    }
+    meter.charge(2L * RUN_TICKS * stack.runCount());
+    return stack.byOwner();
+  }
+
+  private static List<Lot> firstLots(Stack ordered, int countMax, Meter meter) {
+    List<Lot> lots = new ArrayList<>();
+    for (int from = 0; from < ordered.runCount() && lots.size() < countMax; ) {
+      lots.add(lotAt(ordered, from, meter));
+      from = lots.getLast().to();
+    }
+    return lots;
+  }
+
+  private static Lot lotAt(Stack ordered, int from, Meter meter) {
+    Hash owner = ordered.run(from).owner();
+    int to = firstPast(ordered, from + 1, owner, true, meter);
+    meter.charge(SPLICE_TICKS);
+    return new Lot(from, to, owner, owner, ordered.runs().slice(from, to).tokens());
+  }
+
+  /** Gallops from an index, so that a near answer loads few records. */
+  private static int firstPast(Stack ordered, int from, Hash owner, boolean pastOwn, Meter meter) {
+    int low = from;
+    int high = ordered.runCount();
+    for (long stride = 1; low < high; stride = Math.min(2 * stride, high)) {
+      meter.charge(RUN_TICKS);
+      int probe = (int) Math.min(low + stride - 1, (low + high) >>> 1);
+      int order = ordered.run(probe).owner().compareTo(owner);
+      if (order < 0 || (pastOwn && order == 0)) {
+        low = probe + 1;
+      } else {
+        high = probe;
+      }
+    }
+    return low;
+  }
+}

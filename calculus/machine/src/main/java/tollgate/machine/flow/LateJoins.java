@@ -1,0 +1,59 @@
+package tollgate.machine.flow;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
+import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
+
+/**
+ * Finds the variables that stand for a join's own caller in a program built by release 0.3.0. That
+ * prover overlooked a published name after a join's first bind, so {@code caller()} there became
+ * the variable that holds the caller of the contract around it.
+ */
+final class LateJoins {
+  private final String source;
+  private @Nullable Mentions mentions;
+
+  LateJoins(String source) {
+    this.source = source;
+  }
+
+  /**
+   * Whether a use of a variable was written as {@code caller()} inside a join.
+   *
+   * @param index how often the statement has used the variable before
+   * @param isTwin whether it is compared with itself
+   */
+  boolean meansCallerOf(Site join, Variable used, Proc statement, int index, boolean isTwin) {
+    if (!join.isLateJoin
+        || used.callerOf == join
+        || !(used.definition instanceof Expr.Apply(int firstAt, Op op, _) && op == Op.CALLER)) {
+      return false;
+    }
+    // Its position is that of the first `caller()`, so no `let` before the join can have named it.
+    if (firstAt > join.at) {
+      return true;
+    }
+    if (source.isEmpty()) {
+      return isTwin;
+    }
+    if (mentions == null) {
+      mentions = new Mentions(source);
+    }
+    return mentions.origin(positionOf(statement), index, firstAt) > join.at;
+  }
+
+  private static int positionOf(Proc statement) {
+    return switch (statement) {
+      case Proc.Send it -> it.at();
+      case Proc.Receive it -> it.at();
+      case Proc.If it -> it.at();
+      case Proc.Match it -> it.at();
+      case Proc.Split it -> it.at();
+      case Proc.Deposit it -> it.at();
+      case Proc.Emit it -> it.at();
+      default -> Position.NONE;
+    };
+  }
+}
