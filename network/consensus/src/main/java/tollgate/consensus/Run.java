@@ -32,6 +32,7 @@ final class Run implements Recovery.Progress {
   private final Lanes lanes;
   private final Librarian librarian;
   private final Recovery recovery;
+  private final Skimmer skimmer;
   private final Vigil vigil;
   private final Placement placement;
   private final ClockWatch clockWatch;
@@ -58,6 +59,7 @@ final class Run implements Recovery.Progress {
     boolean isIntact = voteLog.wasIntact() && chain.tip().cut().view() >= archive.newestView();
     long nonce = host.random().nextLong(Long.MIN_VALUE, Message.Ask.POLL.nonce());
     recovery = new Recovery(context, certificates, voteLog, isIntact, nonce);
+    skimmer = new Skimmer(context, certificates);
     VoteRecord record = new VoteRecord(context.self(), chain.tip().cut().view(), votes);
     vigil = new Vigil(context, application, order, archive, recovery, record);
     placement = new Placement(context);
@@ -85,6 +87,14 @@ final class Run implements Recovery.Progress {
   }
 
   void onMessage(int peer, Message message) {
+    if (recovery.mayVote()) {
+      route(peer, message);
+    } else {
+      skimmer.skim(message).ifPresent(left -> route(peer, left));
+    }
+  }
+
+  private void route(int peer, Message message) {
     switch (message) {
       case Message.Vote vote -> agreement.onVotes(peer, vote.votes());
       case Message.Proposal proposal -> agreement.onProposal(peer, proposal);
@@ -274,6 +284,7 @@ final class Run implements Recovery.Progress {
   }
 
   private void onCertified(Certificate certificate) {
+    skimmer.onCertificate(certificate.ballot());
     if (certificate.ballot().kind() == Ballot.Kind.CHECKPOINT) {
       context.pace().onCertified(certificate.ballot().number());
       application.onCheckpoint(certificate);
