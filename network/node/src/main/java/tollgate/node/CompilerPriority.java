@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
 /**
@@ -28,13 +29,23 @@ final class CompilerPriority {
 
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final int PRIO_PROCESS = 0;
+  private static final int CALLING_THREAD = 0;
 
   private CompilerPriority() {}
 
   /** A validator's options start all of its compiler threads with the JVM. */
   static void lower() {
+    lower(CompilerPriority::compilerThreads);
+  }
+
+  /** For a thread that only gives the compiler work, and must not outrun it. */
+  static void lowerOwn() {
+    lower(() -> List.of(CALLING_THREAD));
+  }
+
+  private static void lower(Callable<List<Integer>> threads) {
     try {
-      for (int thread : compilerThreads()) {
+      for (int thread : threads.call()) {
         // The only refusal is to raise it, for a process that was started even lower.
         int _ = (int) setpriority().invokeExact(PRIO_PROCESS, thread, NICENESS);
       }

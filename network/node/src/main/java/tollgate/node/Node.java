@@ -44,6 +44,7 @@ import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
+import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 
@@ -52,7 +53,6 @@ final class Node {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final long STOP_SECONDS_MAX = 5;
   private static final long MARK_MICROS = 1_000_000;
-  private static final long SERVING_POLL_MICROS = 100_000;
 
   private final DataFolder data;
   private final ThreadLoop loop;
@@ -140,17 +140,9 @@ final class Node {
     }
   }
 
-  /** Runs a task on the loop, once the validator has first been open to clients. */
-  void whenServing(Runnable task) {
-    loop.after(
-        SERVING_POLL_MICROS,
-        () -> {
-          if (api.phase().whyClosed().isEmpty()) {
-            task.run();
-          } else {
-            whenServing(task);
-          }
-        });
+  /** Any thread may ask. */
+  Phase phase() {
+    return api.phase();
   }
 
   /** Returns once the validator should move to a later epoch. */

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import tollgate.codec.MalformedException;
@@ -46,13 +45,9 @@ public final class NodeMain {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "shutdown"));
     HeapTrim.start();
-    VectorWarmUp.start();
-    // Loading and catching up are over sooner with optimised code, and no client waits on them.
-    CountDownLatch hasServed = new CountDownLatch(1);
-    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(hasServed));
+    WarmUp.start(() -> Objects.requireNonNull(running.get()).phase());
     while (true) {
       Node node = Objects.requireNonNull(running.get());
-      node.whenServing(hasServed::countDown);
       node.awaitEndOfEpoch();
       turn.acquire();
       try {
@@ -61,15 +56,6 @@ public final class NodeMain {
         halt(e);
       }
       turn.release();
-    }
-  }
-
-  private static void warmUp(CountDownLatch hasServed) {
-    try {
-      hasServed.await();
-      CompilerPriority.lower();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 

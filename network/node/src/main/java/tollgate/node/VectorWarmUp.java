@@ -23,21 +23,16 @@ final class VectorWarmUp {
 
   private VectorWarmUp() {}
 
-  /** Call it as the validator starts to load, while the compiler still has its full priority. */
-  static void start() {
-    if (!Boolean.getBoolean(OFF_PROPERTY)) {
-      Thread.ofPlatform().name("vector-warm-up").daemon().start(VectorWarmUp::run);
+  /** Takes the calling thread for up to two minutes. */
+  static void run() throws InterruptedException {
+    if (Boolean.getBoolean(OFF_PROPERTY)) {
+      return;
     }
-  }
-
-  private static void run() {
     try {
       loadModule();
       race(new Signatures.Trial());
     } catch (ReflectiveOperationException e) {
       LOG.log(Level.WARNING, "signatures are verified one by one, without the Vector API: " + e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
   }
 
