@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.machine.value.Growth;
 
 /**
@@ -8,7 +9,17 @@ import tollgate.machine.value.Growth;
  *
  * @param tokensForProgram the part of {@code tokens} that is held while its program is stored
  * @param growth that of its code with its arguments and imports
+ * @param keptId its id, if that must be kept for long. Its tokens are part of {@code tokens}
  */
-public record Deposit(long units, long tokens, long tokensForProgram, Growth growth) {
-  public static final Deposit NONE = new Deposit(0, 0, 0, Growth.NONE);
+public record Deposit(
+    long units, long tokens, long tokensForProgram, Growth growth, @Nullable KeptId keptId) {
+  public static final Deposit NONE = new Deposit(0, 0, 0, Growth.NONE, null);
+
+  public Deposit keeping(KeptId id) {
+    return new Deposit(units, tokens + id.tokens(), tokensForProgram, growth, id);
+  }
+
+  long tokensForTerms() {
+    return tokens - tokensForProgram - (keptId == null ? 0 : keptId.tokens());
+  }
 }

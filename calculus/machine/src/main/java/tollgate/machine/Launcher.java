@@ -44,7 +44,10 @@ final class Launcher {
     cut.books().debit(demand);
     Hash payer = instance.purses().getFirst();
     cut.placeholders().begin(author, Stack.of(id, payer, deposit.tokensForProgram()));
-    cut.deposits().begin(run, Stack.of(id, payer, deposit.tokens() - deposit.tokensForProgram()));
+    cut.deposits().begin(run, Stack.of(id, payer, deposit.tokensForTerms()));
+    if (deposit.keptId() != null) {
+      cut.placeholders().keep(deposit.keptId());
+    }
 
     Stack hand = Stack.of(id, payer, instance.fuel());
     Rope frame = rootFrame(deployment, author);

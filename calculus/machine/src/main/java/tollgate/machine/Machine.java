@@ -62,17 +62,27 @@ public final class Machine {
     }
   }
 
-  /** Runs a cut: the timers that are due, the deployments in order, and then carried work. */
-  public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
+  /**
+   * Runs a cut: the timers that are due, the deployments in order, and then carried work.
+   *
+   * @param refused the ids to keep of those that were refused. Each has an empty progress
+   */
+  public Outcome run(
+      long height, long timeMs, List<Accepted> accepted, List<KeptId> refused, Purses purses) {
     beginCut();
     Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
+    for (KeptId kept : refused) {
+      cut.books().turnTo(kept.id());
+      cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
+      cut.placeholders().keep(kept);
+    }
     Scheduler scheduler = new Scheduler(cut, budget);
     scheduler.run(accepted);
     cut.deposits().carry();
     state.commit();
     prefetch(List.of(), cut.books().heldChanged());
     cut.placeholders().settlePrograms();
-    scheduler.refundPrograms(accepted.size());
+    scheduler.refund(accepted.size());
     cut.placeholders().closePurses(this::held);
     state.commit();
     return close(cut, scheduler.pacing());
@@ -135,6 +145,11 @@ public final class Machine {
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */
   public boolean hasRetired(Hash deployment) {
     return state.directory().hasRetired(deployment);
+  }
+
+  /** Whether it has this {@link KeptId}. */
+  public boolean keepsId(Hash id, long untilMs) {
+    return state.directory().placeholder(Term.Placeholder.Subject.id(id, untilMs)) != null;
   }
 
   /** The shape of each arity of an open name that something waits on, in ascending order. */

@@ -49,7 +49,7 @@ public record Need(Instance instance, Profile profile, Growth growth, List<Hash>
     for (Hash payee : payees) {
       units += isNew.test(payee) ? 1 : 0;
     }
-    return new Deposit(units, tariff.tokensFor(units), tariff.tokensFor(forProgram), all);
+    return new Deposit(units, tariff.tokensFor(units), tariff.tokensFor(forProgram), all, null);
   }
 
   /** Whether the ledger takes it with so many bytes in use. What is open must be able to finish. */

@@ -13,7 +13,9 @@ import tollgate.machine.value.Author;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Weight;
 
-/** Keeps a {@link Placeholder}, and so a deposit, for each stored program and each opened purse. */
+/**
+ * Keeps a {@link Placeholder}, and so a deposit, for each stored program, opened purse and kept id.
+ */
 final class Placeholders {
   private record Started(Author author, Stack deposit) {}
 
@@ -35,6 +37,13 @@ final class Placeholders {
   /** Sets the deposit for a program aside until it is known whether the program stays. */
   void begin(Author author, Stack deposit) {
     started.add(new Started(author, deposit));
+  }
+
+  /** Keeps an id, whose deposit has been debited. */
+  void keep(KeptId kept) {
+    Subject subject = Subject.id(kept.id(), kept.untilMs());
+    Stack deposit = Stack.of(kept.id(), kept.payer(), kept.tokens());
+    deposits.add(new Placeholder(state.takeSerial(), subject, KeptId.UNITS), deposit);
   }
 
   /** The addresses that an activation is about to pay, and that have no purse. */
@@ -76,9 +85,10 @@ final class Placeholders {
     }
   }
 
-  /** Sends home the deposit of a program that is no longer stored, if there is one. */
-  boolean refundReleased() {
-    Subject released = state.directory().takeReleased();
+  /** Refunds a program that is no longer stored or else an id past its time, if there is one. */
+  boolean refundNext(long timeMs) {
+    Subject program = state.directory().takeReleased();
+    Subject released = program != null ? program : state.directory().idKeptUntilBefore(timeMs);
     if (released != null) {
       remove(released);
     }

@@ -16,7 +16,7 @@ final class Scheduler {
   private static final int COLLECTOR_TICKS = 512;
   private static final int COLLECTOR_SHARES_MIN = 16;
 
-  /** So many programs are refunded in a cut whatever timers have used, and more in a full one. */
+  /** So many are refunded in a cut whatever timers have used, and more in a full one. */
   private static final int REFUNDS_MIN = 16;
 
   private static final int DEPLOYMENTS_PER_REFUND = 16;
@@ -73,12 +73,12 @@ final class Scheduler {
     collectGarbage(accepted.size());
   }
 
-  /** Refunds programs that have gone. One dropped term can release thousands, so it is paced. */
-  void refundPrograms(int deployments) {
+  /** Refunds programs and ids that have gone. Thousands can go at once, so it is paced. */
+  void refund(int deployments) {
     int sure = REFUNDS_MIN + deployments / DEPLOYMENTS_PER_REFUND;
     for (int count = 0; count < sure || timerWork.ticks() > 0; count++) {
       long start = slice.pacedTicks();
-      if (!cut.placeholders().refundReleased()) {
+      if (!cut.placeholders().refundNext(cut.timeMs())) {
         return;
       }
       timerWork.spend(count < sure ? 0 : Math.max(1, slice.pacedTicks() - start));

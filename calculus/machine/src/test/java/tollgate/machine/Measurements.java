@@ -64,7 +64,7 @@ final class Measurements {
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      Outcome outcome = world.machine.run(cut + 2, cut + 100, bids, World.PURSES);
+      Outcome outcome = world.machine.run(cut + 2, cut + 100, bids, List.of(), World.PURSES);
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
       changes += outcome.changes().size();

@@ -149,7 +149,7 @@ final class World {
 
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), PURSES);
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), List.of(), PURSES);
     pending.clear();
     Encoder seen =
         new Encoder()

@@ -102,7 +102,8 @@ final class Exchange {
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted), _ -> Long.MAX_VALUE / 2);
+    Outcome outcome =
+        machine.run(++height, timeMs, List.copyOf(accepted), List.of(), _ -> Long.MAX_VALUE / 2);
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

@@ -5,10 +5,14 @@ import tollgate.codec.Encoder;
 
 /**
  * The cut times, in milliseconds since 1970 and both included, at which a deployment may be
- * accepted. It is short because validators remember each id for as long.
+ * accepted. Validators remember its id until then: for nothing if that is soon, and otherwise
+ * against a refundable deposit.
  */
 public record Window(long fromMs, long untilMs) {
-  public static final long LENGTH_MS_MAX = 10 * 60_000;
+  public static final long LENGTH_MS_MAX = 30 * 24 * 60 * 60_000L;
+
+  /** How long an id is remembered with no deposit. Rules 3 take no longer window. */
+  public static final long BRIEF_MS_MAX = 10 * 60_000;
 
   /** How far a cut's time may be behind a client's clock without the client noticing. */
   public static final long CLOCK_SLACK_MS = 10_000;
@@ -25,12 +29,21 @@ public record Window(long fromMs, long untilMs) {
     Require.that(
         fromMs >= 0 && fromMs <= untilMs && untilMs <= TIME_MS_MAX,
         "a validity window runs forward, between times in milliseconds since 1970");
-    Require.that(untilMs - fromMs <= LENGTH_MS_MAX, "a validity window lasts at most 10 minutes");
+    Require.that(untilMs - fromMs <= LENGTH_MS_MAX, "a validity window lasts at most 30 days");
   }
 
   /** A window that is already open, even at validators whose clocks are a little behind. */
   public static Window starting(long nowMs, long lifetimeMs) {
     return new Window(Math.max(0, nowMs - CLOCK_SLACK_MS), nowMs + lifetimeMs);
+  }
+
+  public boolean isLong() {
+    return untilMs - fromMs > BRIEF_MS_MAX;
+  }
+
+  /** Whether it takes a deposit to remember an id that is judged at this time. */
+  public boolean takesDepositAt(long timeMs) {
+    return untilMs - Math.max(timeMs, fromMs) > BRIEF_MS_MAX;
   }
 
   /** The last cut time at which a copy that arrives is judged. */

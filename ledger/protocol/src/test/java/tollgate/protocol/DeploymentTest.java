@@ -139,7 +139,7 @@ class DeploymentTest {
         .forEach(_ -> full.importing(new Import(Hash.ZERO, "x".repeat(128), Hash.ZERO)));
     assertThat(Deployment.read(Deployment.unsigned(full.build()).toBytes()).orThrow().intent())
         .isEqualTo(full.build());
-    assertThat(new Window(5, 5 + Window.LENGTH_MS_MAX).judgedUntilMs()).isEqualTo(610_005);
+    assertThat(new Window(5, 5 + Window.LENGTH_MS_MAX).judgedUntilMs()).isEqualTo(2_592_010_005L);
 
     List<Runnable> pastAnEdge =
         List.of(

@@ -109,10 +109,11 @@ final class CutRun {
     return lanes;
   }
 
-  /** Release 0.3.0 cannot read its program, and so leaves it out of the cut. */
+  /** Release 0.3.0 cannot read its window or its program, and so leaves it out of the cut. */
   private boolean isTooNew(Cut.Entry entry) {
-    return entry.attached() != null
-        && entry.attached().version() > books.rules().programVersionMax();
+    return entry.authorized().deployment().window().isLong()
+        || (entry.attached() != null
+            && entry.attached().version() > books.rules().programVersionMax());
   }
 
   /** Adds the entry to the candidates, or says why not. */

@@ -1,6 +1,7 @@
 package tollgate.rules3;
 
 import tollgate.kernel.ProgramCodec;
+import tollgate.protocol.Window;
 import tollgate.rules3.machine.Budget;
 import tollgate.state.Commons;
 import tollgate.state.Engine;
@@ -22,6 +23,11 @@ public record Rules3(Budget budget, long fromMs) implements Rules {
   @Override
   public int version() {
     return 3;
+  }
+
+  @Override
+  public long windowMsMax() {
+    return Window.BRIEF_MS_MAX;
   }
 
   @Override

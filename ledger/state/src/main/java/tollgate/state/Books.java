@@ -21,6 +21,7 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -71,6 +72,15 @@ record Books(
   @Override
   public Receipt dryRun(Checkpoint last, Call call) {
     return new DryRun(this, last).of(call);
+  }
+
+  @Override
+  public boolean keepsId(Hash id, Window window) {
+    return window.isLong() && machine.keepsId(id, window.judgedUntilMs());
+  }
+
+  boolean isJudged(Hash id, Window window) {
+    return judged.contains(id, window.untilMs()) || keepsId(id, window);
   }
 
   @Override

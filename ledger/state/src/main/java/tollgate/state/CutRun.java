@@ -2,6 +2,7 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.machine.Accepted;
+import tollgate.machine.KeptId;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
@@ -17,6 +19,7 @@ import tollgate.merge.Ruling;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
+import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
 import tollgate.state.store.RecordKind;
 
@@ -34,6 +37,7 @@ final class CutRun {
   private final List<Accepted> accepted = new ArrayList<>();
   private final Map<Hash, Candidate> started;
   private final List<Receipt> refusals = new ArrayList<>();
+  private final Map<Hash, KeptId> refusedIds = new LinkedHashMap<>();
 
   CutRun(Books books, Checkpoint previous, Cut cut, Workers workers) {
     int entries = Math.min(cut.entryCount(), Intake.WEIGHT_MAX);
@@ -41,7 +45,7 @@ final class CutRun {
     this.cut = cut;
     this.previous = previous;
     this.workers = workers;
-    this.pricing = new Pricing(books, new Balances(books.store(), workers, entries));
+    this.pricing = new Pricing(books, new Balances(books.store(), workers, entries), cut.timeMs());
     this.writer = new Receipts(cut.height(), cut.timeMs());
     this.started = HashMap.newHashMap(entries);
   }
@@ -56,10 +60,13 @@ final class CutRun {
             cut.height());
     List<Ruling> rulings =
         Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
+    Remainders remainders = new Remainders(order, rulings, pricing.balances());
     for (int position = 0; position < order.size(); position++) {
-      enact(rulings.get(position), order.get(position), position);
+      enact(rulings.get(position), order.get(position), position, remainders);
     }
-    Outcome outcome = books.machine().run(cut.height(), cut.timeMs(), accepted, pricing.balances());
+    List<KeptId> refused = List.copyOf(refusedIds.values());
+    Outcome outcome =
+        books.machine().run(cut.height(), cut.timeMs(), accepted, refused, pricing.balances());
 
     List<Receipt> receipts = receipts(outcome.progress());
     ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);
@@ -83,7 +90,7 @@ final class CutRun {
         || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs();
   }
 
-  private void enact(Ruling ruling, Candidate candidate, int position) {
+  private void enact(Ruling ruling, Candidate candidate, int position, Remainders remainders) {
     Candidate.Origin origin = candidate.origin();
     if (ruling != Ruling.Plain.DUPLICATE && ruling != Ruling.Plain.CROWDED_OUT) {
       books.programs().noteUse(candidate.call().program(), cut.timeMs());
@@ -95,10 +102,7 @@ final class CutRun {
         accepted.add(candidate.accepted(candidate.id(), pricing.imports()));
         started.put(candidate.id(), candidate);
       }
-      case Ruling.Refuse refuse -> {
-        markJudged(candidate);
-        refusals.add(writer.refused(candidate, refuse.refusal()));
-      }
+      case Ruling.Refuse refuse -> refuse(candidate, refuse.refusal(), remainders);
       case Ruling.Plain.DELAY -> {
         if (origin != null) {
           books.delayed().add(candidate, cut.height(), position);
@@ -115,8 +119,27 @@ final class CutRun {
     }
   }
 
+  /** No id is kept for long for nothing. If its payer cannot put that up, it is not judged. */
+  private void refuse(Candidate candidate, Refusal refusal, Remainders remainders) {
+    KeptId kept = candidate.deposit().keptId();
+    Candidate.Origin origin = candidate.origin();
+    if (kept == null || remainders.take(kept.payer(), kept.tokens())) {
+      markJudged(candidate);
+      refusals.add(writer.refused(candidate, refusal));
+      if (kept != null) {
+        refusedIds.put(kept.id(), kept);
+      }
+    } else if (origin == null) {
+      books.delayed().remove(candidate.id());
+    } else {
+      dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.UNFUNDED));
+    }
+  }
+
   private void markJudged(Candidate candidate) {
-    books.judged().add(candidate.id(), candidate.untilMs());
+    if (candidate.deposit().keptId() == null) {
+      books.judged().add(candidate.id(), candidate.untilMs());
+    }
     if (candidate.origin() == null) {
       books.delayed().remove(candidate.id());
     }
@@ -128,6 +151,9 @@ final class CutRun {
     List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
     int unreported = accepted.size();
     for (Receipt receipt : drafts) {
+      if (refusedIds.containsKey(receipt.id())) {
+        continue;
+      }
       boolean isFirst =
           receipt.status() != Receipt.Status.FOLLOW_UP && !books.carried().contains(receipt.id());
       unreported -= isFirst ? 1 : 0;

@@ -39,7 +39,7 @@ final class CutStanding implements Standing<Candidate> {
 
   @Override
   public boolean isJudged(Candidate candidate) {
-    return books.judged().contains(candidate.id(), candidate.untilMs());
+    return books.isJudged(candidate.id(), candidate.call().intent().window());
   }
 
   @Override

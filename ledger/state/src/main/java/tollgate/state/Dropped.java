@@ -18,6 +18,8 @@ public record Dropped(int lane, Authorized entry, Reason reason) {
     EARLY,
     /** The cut was full, or it must wait for the ledger and too many do. It may come again. */
     CROWDED_OUT,
+    /** It would be refused, and its payer lacks the deposit for its id. It may come again. */
+    UNFUNDED,
     /** Its window closed so long ago that it may have been judged and forgotten. */
     STALE
   }

@@ -25,7 +25,7 @@ final class DryRun {
   }
 
   Receipt of(Call call) {
-    Pricing pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1));
+    Pricing pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1), timeMs);
     Candidate impatient =
         pricing.candidate(
             call, pricing.needOf(call), 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
@@ -50,8 +50,7 @@ final class DryRun {
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */
   private Hash unusedId(Call call) {
     Window window = call.intent().window();
-    boolean mayHaveRun =
-        timeMs > window.untilMs() || books.judged().contains(call.id(), window.untilMs());
+    boolean mayHaveRun = timeMs > window.untilMs() || books.isJudged(call.id(), window);
     return mayHaveRun ? new Encoder().text("dry run").hash(call.id()).digest() : call.id();
   }
 }

@@ -15,6 +15,7 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
 
 /** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
 public interface Engine {
@@ -43,6 +44,11 @@ public interface Engine {
   Census census();
 
   long keptBytes();
+
+  /** Whether it keeps an id that {@link JudgedIds} does not. Rules 3 have no window so long. */
+  default boolean keepsId(Hash id, Window window) {
+    return false;
+  }
 
   /** Rules 3 shows none. */
   default Optional<Contents> contents(Name name, Contents.Query query) {

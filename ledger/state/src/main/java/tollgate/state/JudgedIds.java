@@ -14,7 +14,8 @@ import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /**
- * The ids that have been accepted or refused, for as long as a copy could still be judged.
+ * The ids that have been accepted or refused, for as long as a copy could still be judged. One that
+ * was judged long before its window closes is a {@link tollgate.machine.KeptId} instead.
  *
  * <p>An id covers its window, so each id has one shelf: that of the time when its window closes. A
  * shelf is thrown away whole, and only once any copy of its ids would be dropped as stale. What a
@@ -23,7 +24,7 @@ import tollgate.state.store.Store;
 public final class JudgedIds {
   static final long SHELF_MS = 4096;
 
-  // More than the longest window and its grace can span.
+  // More than a brief window and its grace can span.
   private static final int RING_SIZE = 256;
 
   private final Store store;

@@ -15,6 +15,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
+import tollgate.machine.KeptId;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -24,6 +25,7 @@ import tollgate.protocol.Genesis;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
+import tollgate.protocol.Window;
 import tollgate.state.store.DamagedStateException;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
@@ -145,14 +147,22 @@ public final class Ledger {
     }
   }
 
-  /** Whether the id was accepted or refused. It is forgotten soon after its window closes. */
+  /** Whether the id was accepted or refused, if its window is soon to close or has just done so. */
   public boolean isJudged(Hash id) {
     return commons.judged().contains(id);
   }
 
-  /** The same, but quicker, since its window says where to look. */
+  /** Whether it was accepted or refused. That is forgotten soon after its window closes. */
   public boolean isJudged(Deployment deployment) {
-    return commons.judged().contains(deployment.id(), deployment.window().untilMs());
+    return commons.judged().contains(deployment.id(), deployment.window().untilMs())
+        || engine().keepsId(deployment.id(), deployment.window());
+  }
+
+  /** What it would now take to have an id with this window remembered. */
+  public long idDeposit(Window window) {
+    return window.takesDepositAt(checkpoint.timeMs())
+        ? storageUse.map(use -> use.tariff().tokensFor(KeptId.UNITS)).orElse(0L)
+        : 0;
   }
 
   public boolean isDelayed(Hash id) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Deposit;
+import tollgate.machine.KeptId;
 import tollgate.machine.Need;
 import tollgate.machine.Publication;
 import tollgate.machine.value.Growth;
@@ -13,6 +14,7 @@ import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Window;
 
 /** Works out deposits, and what fits, from the state before one cut. */
 final class Pricing {
@@ -21,14 +23,15 @@ final class Pricing {
   private final Imports imports;
   private final Tariff tariff;
   private final long usedBytes;
+  private final long timeMs;
 
-  Pricing(Books books, Balances balances) {
+  Pricing(Books books, Balances balances, long timeMs) {
     this.books = books;
+    this.timeMs = timeMs;
     this.balances = balances;
     this.imports = new Imports(books.machine());
     this.tariff = books.machine().tariff();
-    // What is lent past the limit costs its borrowers little, so it must not crowd out those who
-    // pay.
+    // What is lent past the limit is cheap, so it must not crowd out those who pay.
     long unpaidBytes = books.machine().usage().unpaidUnits() * Tariff.UNIT_BYTES;
     this.usedBytes = books.keptBytes() - Math.max(0, unpaidBytes - tariff.unpaidBytesMax());
   }
@@ -56,6 +59,13 @@ final class Pricing {
       }
     }
     Deposit deposit = need.deposit(tariff, growths, payee -> balances.balance(payee) == 0);
+    Window window = call.intent().window();
+    if (window.takesDepositAt(timeMs)) {
+      long tokens = tariff.tokensFor(KeptId.UNITS);
+      deposit =
+          deposit.keeping(
+              new KeptId(call.id(), window.judgedUntilMs(), call.parties().payer(), tokens));
+    }
     List<Amount> demand = call.demand();
     if (deposit.tokens() > 0) {
       demand = new ArrayList<>(demand);

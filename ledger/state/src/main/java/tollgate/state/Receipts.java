@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import tollgate.codec.Hash;
+import tollgate.machine.KeptId;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
@@ -29,7 +30,9 @@ record Receipts(long height, long timeMs) {
           .map(reason -> reason.name().toLowerCase(Locale.ROOT).replace('_', '-'))
           .toList();
 
+  /** It moves nothing, but for the deposit for an id that must be kept for long. */
   Receipt refused(Candidate candidate, Refusal refusal) {
+    KeptId kept = candidate.deposit().keptId();
     Call call = candidate.call();
     Effects effects = new Effects(List.of(), List.of(), List.of(), List.of(), call.names());
     return new Receipt(
@@ -41,8 +44,10 @@ record Receipts(long height, long timeMs) {
         call.bound(),
         0,
         candidate.surcharge(),
-        Charge.NONE,
-        Movements.NONE,
+        kept == null ? Charge.NONE : new Charge(0, kept.tokens(), 0, 0),
+        kept == null
+            ? Movements.NONE
+            : new Movements(List.of(new Amount(kept.payer(), kept.tokens())), List.of(), 0),
         effects,
         refusal);
   }

@@ -3,6 +3,7 @@ package tollgate.state;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Verdict;
+import tollgate.protocol.Window;
 import tollgate.state.store.Store;
 
 /**
@@ -14,6 +15,19 @@ public interface Rules {
 
   /** The newest version of a program's bytes that these rules run. A newer one is invalid. */
   int programVersionMax();
+
+  /** The longest validity window that these rules take. A longer one is invalid. */
+  long windowMsMax();
+
+  default Verdict<Window> admit(Window window) {
+    if (window.untilMs() - window.fromMs() <= windowMsMax()) {
+      return new Verdict.Valid<>(window);
+    }
+    String detail =
+        "under this network's rules %d a validity window lasts at most %d minutes"
+            .formatted(version(), windowMsMax() / 60_000);
+    return new Invalid.Malformed(detail).verdict();
+  }
 
   /**
    * Programs are checked by the newest checker, before the rules of their cut are known. This is

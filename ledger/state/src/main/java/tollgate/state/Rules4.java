@@ -7,6 +7,7 @@ import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.state.Migration;
+import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -27,6 +28,11 @@ public record Rules4(Budget budget, Tariff tariff) implements Rules {
   @Override
   public int programVersionMax() {
     return ProgramCodec.NONLINEAR_VERSION;
+  }
+
+  @Override
+  public long windowMsMax() {
+    return Window.LENGTH_MS_MAX;
   }
 
   @Override

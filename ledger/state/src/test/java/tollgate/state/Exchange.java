@@ -58,6 +58,7 @@ final class Exchange {
   final Ledger ledger;
   final List<Receipt> receipts = new ArrayList<>();
   long nowMs = 1_000_000;
+  long lifetimeMs = LIFETIME_MS;
 
   private final Rulebook rulebook;
   private final Map<Hash, Receipt> answers = new HashMap<>();
@@ -131,7 +132,7 @@ final class Exchange {
   Cut.Entry deploy(int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
     Intent.Builder builder =
         Intent.builder(
-            NEThasCarriedWork, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++);
+            NEThasCarriedWork, program.hash(), Window.starting(nowMs, lifetimeMs), nonce++);
     builder.signer(key(user).publicKey()).purse(main(user));
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     return attach(Deployment.unsigned(more.apply(builder).build()).signedBy(key(user)), program);

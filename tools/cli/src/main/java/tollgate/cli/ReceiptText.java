@@ -42,7 +42,8 @@ public final class ReceiptText {
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
       lines.add(row("why", refusal.message() + " (" + refusal.code() + ")"));
-      lines.add(row("charge", "nothing: it never ran"));
+      String held = ". " + count(receipt.charge().held()) + " is held until its window closes";
+      lines.add(row("charge", "nothing: it never ran" + (receipt.charge().held() > 0 ? held : "")));
     } else if (receipt.status() == Receipt.Status.FOLLOW_UP) {
       lines.add(row("reductions", count(receipt.reductions())));
     } else {

@@ -87,6 +87,14 @@ public final class Directory {
     return Term.Placeholder.Subject.program(first.key().a());
   }
 
+  /** The first id that need not be kept until a time. */
+  public Term.Placeholder.@Nullable Subject idKeptUntilBefore(long timeMs) {
+    Table.Entry first = pager.table(Pager.KEPT_IDS).first(Part.SOLE.first(), 0);
+    return first == null || first.key().a() >= timeMs
+        ? null
+        : ((Term.Placeholder) ((Stored) first.value()).term).subject();
+  }
+
   private Table.@Nullable Entry firstReleased() {
     return pager.table(Pager.RELEASED).first(Part.KEPT.first(), 0);
   }

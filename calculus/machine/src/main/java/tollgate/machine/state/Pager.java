@@ -25,6 +25,7 @@ final class Pager {
   static final long RETIREMENTS = -3;
   static final long SUSPECTS = -4;
   static final long RELEASED = -5;
+  static final long KEPT_IDS = -6;
 
   static final String TOO_MUCH = "one activation may not read so much of the state";
 

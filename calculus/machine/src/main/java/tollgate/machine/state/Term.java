@@ -140,7 +140,9 @@ public sealed interface Term
       PROGRAM,
       PURSE,
       /** Deposits of rules 3, which go home in the next cut. */
-      OWED
+      OWED,
+      /** The id of a deployment with a long window. */
+      ID
     }
 
     /** A program goes by the serial of its deployment, and a purse by its address. */
@@ -149,6 +151,11 @@ public sealed interface Term
 
       public static Subject program(long author) {
         return new Subject(Kind.PROGRAM, new Hash(0, 0, 0, author));
+      }
+
+      /** Ids go by when they can be forgotten, and then by their first 24 bytes. */
+      public static Subject id(Hash id, long untilMs) {
+        return new Subject(Kind.ID, new Hash(untilMs, id.w0(), id.w1(), id.w2()));
       }
 
       public static Subject purse(Hash address) {

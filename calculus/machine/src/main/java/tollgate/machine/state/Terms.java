@@ -3,6 +3,7 @@ package tollgate.machine.state;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
@@ -69,7 +70,7 @@ final class Terms {
   }
 
   @Nullable Placeholder placeholder(Placeholder.Subject subject) {
-    return tableOf(subject).get(Part.SOLE.first()) instanceof Stored stored
+    return tableOf(subject).get(keyOf(subject)) instanceof Stored stored
         ? (Placeholder) stored.term
         : null;
   }
@@ -83,7 +84,15 @@ final class Terms {
       case PROGRAM -> pager.table(subject.id().w3());
       case PURSE -> pager.table(Family.PURSE.key(subject.id()));
       case OWED -> pager.table(Pager.SUSPECTS);
+      case ID -> pager.table(Pager.KEPT_IDS);
     };
+  }
+
+  private static TableKey keyOf(Placeholder.Subject subject) {
+    Hash id = subject.id();
+    return subject.kind() == Placeholder.Kind.ID
+        ? Part.SOLE.at(id.w0(), id.w1(), id.w2(), id.w3())
+        : Part.SOLE.first();
   }
 
   private static TableKey keyOf(Term term) {
@@ -91,7 +100,7 @@ final class Terms {
       case Message _, Continuation _, Term.Timer _ -> Part.OWNED.at(term.serial());
       case Task _ -> Part.TASK.at(term.serial());
       case Term.Retired _ -> Part.RETIRED.first();
-      case Placeholder _ -> Part.SOLE.first();
+      case Placeholder it -> keyOf(it.subject());
       default -> Part.KEPT.at(term.serial());
     };
   }

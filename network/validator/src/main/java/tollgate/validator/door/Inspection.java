@@ -27,8 +27,17 @@ sealed interface Inspection {
 
   record Answered(Submission submission, Admission admission) implements Inspection {}
 
-  /** The ledger has not judged it, and this is what it knows of its payer and program. */
-  record Fresh(Submission submission, long balance, Optional<VerifiedProgram> known, Rules rules)
+  /**
+   * The ledger has not judged it, and this is what it knows of its payer and program.
+   *
+   * @param idDeposit what its payer must have for it to be judged at all
+   */
+  record Fresh(
+      Submission submission,
+      long balance,
+      long idDeposit,
+      Optional<VerifiedProgram> known,
+      Rules rules)
       implements Inspection {}
 
   record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
@@ -46,6 +55,7 @@ sealed interface Inspection {
     return new Fresh(
         submission,
         ledger.balance(submission.payer()),
+        ledger.idDeposit(deployment.window()),
         ledger.program(deployment.programHash()),
         ledger.rules());
   }
@@ -76,7 +86,10 @@ sealed interface Inspection {
   private static Inspection screen(Fresh fresh, Predicate<Hash> hasRunLately) {
     Submission submission = fresh.submission();
     if (fresh.balance() == 0 && !hasRunLately.test(submission.payer())) {
-      return shortOfFunds(submission, 0);
+      return shortOfFunds(submission, 0, "the fuel");
+    }
+    if (fresh.balance() < fresh.idDeposit()) {
+      return shortOfFunds(submission, fresh.balance(), "the deposit that its long window takes");
     }
     if (fresh.known().isEmpty() && submission.deployment().programBytes().isEmpty()) {
       return new Answered(submission, new Admission.NotAdmitted(PROGRAM_NEEDED));
@@ -92,7 +105,7 @@ sealed interface Inspection {
           new Answered(submission, new Admission.Rejected(reason));
       case Verdict.Valid<Pending>(Pending pending) ->
           pending.fuel > fresh.balance() && !hasRunLately.test(submission.payer())
-              ? shortOfFunds(submission, fresh.balance())
+              ? shortOfFunds(submission, fresh.balance(), "the fuel")
               : new Passed(submission, fresh.balance(), pending);
     };
   }
@@ -110,16 +123,17 @@ sealed interface Inspection {
       Submission submission, Entry entry, Optional<VerifiedProgram> known, Rules rules) {
     VerifiedProgram program = entry.attached() != null ? entry.attached() : known.orElseThrow();
     return rules
-        .admit(program)
+        .admit(submission.deployment().window())
+        .then(_ -> rules.admit(program))
         .then(_ -> Admitted.check(entry.authorized(), program))
         .then(
             admitted ->
                 new Verdict.Valid<>(new Pending(admitted, program, submission.submittedMicros())));
   }
 
-  private static Inspection shortOfFunds(Submission submission, long balance) {
+  private static Inspection shortOfFunds(Submission submission, long balance, String purpose) {
     String message =
-        "purse " + submission.payer() + " holds " + balance + " here, too little for the fuel";
+        "purse " + submission.payer() + " holds " + balance + " here, too little for " + purpose;
     return new Answered(
         submission,
         new Admission.NotAdmitted(new Unavailable(Unavailable.Reason.SHORT_OF_FUNDS, message)));

@@ -143,7 +143,7 @@ public final class Trial {
 
   private static Intent intent(VerifiedProgram program, List<Data> arguments, int user, int nonce) {
     return Intent.builder(
-            DOMAIN, program.hash(), Window.starting(0, Window.LENGTH_MS_MAX / 2), nonce)
+            DOMAIN, program.hash(), Window.starting(0, Window.BRIEF_MS_MAX / 2), nonce)
         .arguments(arguments)
         .signer(KEYS.get(user).publicKey())
         .purse(Purse.of(KEYS.get(user).publicKey()))

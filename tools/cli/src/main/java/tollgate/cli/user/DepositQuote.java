@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import tollgate.cli.Failure;
+import tollgate.client.ValidatorApi;
 import tollgate.kernel.Tariff;
+import tollgate.machine.KeptId;
 import tollgate.machine.Need;
 import tollgate.machine.value.Code;
 import tollgate.protocol.Call;
@@ -30,7 +32,8 @@ final class DepositQuote {
     Need need = Need.of(call.instance(), new Code(call.program()).profile());
     Optional<Tariff> tariff = target.network().tariff();
     if (tariff.isPresent() && call.intent().imports().isEmpty()) {
-      return Optional.of(need.deposit(tariff.get(), List.of(), _ -> true).tokens());
+      long forId = deployment.window().isLong() ? tariff.get().tokensFor(KeptId.UNITS) : 0;
+      return Optional.of(need.deposit(tariff.get(), List.of(), _ -> true).tokens() + forId);
     }
     try {
       Receipt foretold =
@@ -41,6 +44,18 @@ final class DepositQuote {
           : Optional.of(foretold.surcharge().deposit() + forPayees);
     } catch (Failure unanswered) {
       return Optional.empty();
+    }
+  }
+
+  /** Whether the network is known to take deposits, and so long windows. Rules 3 do not. */
+  static boolean areTaken(Target target) throws IOException {
+    try {
+      return target.network().tariff().isPresent()
+          || Session.await(target.session().client().read(ValidatorApi::status), WAIT_MS)
+              .storage()
+              .isPresent();
+    } catch (Failure unanswered) {
+      return false;
     }
   }
 

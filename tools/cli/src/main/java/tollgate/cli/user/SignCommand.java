@@ -32,7 +32,7 @@ final class SignCommand implements Action {
     Instant until = Instant.ofEpochMilli(deployment.intent().window().untilMs());
     if (!keys.isEmpty() && Instant.now().isAfter(until)) {
       throw Failure.of("expired", "its window closed at " + until + ", so it was not signed")
-          .explained("Write another with --out. For more time to sign, add --valid-from.");
+          .explained("Write another with --out. For more time to sign, add --valid-for.");
     }
     for (String key : keys) {
       deployment = deployment.signedBy(References.key(key));

@@ -2,8 +2,6 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,14 +61,29 @@ final class Signing {
   @Option(
       names = "--valid-from",
       paramLabel = "TIME",
-      description = "With --out: when its ten minutes start, such as 2027-03-01T09:00Z.")
+      description = "With --out: when it becomes valid, such as 2027-03-01T09:00Z.")
   @Nullable String validFrom;
+
+  @Option(
+      names = "--valid-for",
+      paramLabel = "DURATION",
+      description = {
+        "With --out: how long it stays valid, such as 90m, 12h or 3d. At most 30d.",
+        "Default: 7d from now if a signer is awaited, and otherwise 10m."
+      })
+  @Nullable String validFor;
 
   /** The keys at hand, those who will sign later, and the purses by the program's names. */
   record Party(List<SigningKey> keys, List<PublicKey> coSigners, Map<String, Purse> purses) {
     Hash caller() {
       return Purse.of(keys.isEmpty() ? coSigners.getFirst() : keys.getFirst().publicKey())
           .address();
+    }
+
+    boolean awaitsSigners() {
+      List<PublicKey> atHand = keys.stream().map(SigningKey::publicKey).toList();
+      return !atHand.containsAll(coSigners)
+          || purses.values().stream().anyMatch(it -> it.policy().signersMissing(atHand) > 0);
     }
   }
 
@@ -99,7 +112,7 @@ final class Signing {
   }
 
   Draft draft(VerifiedProgram program, Party party) throws IOException {
-    Draft draft = new Draft(sending.target.network().domain(), program).window(window());
+    Draft draft = new Draft(sending.target.network().domain(), program).window(window(party));
     party.keys().forEach(draft::signedBy);
     party.coSigners().forEach(draft::coSigner);
     party.purses().forEach(draft::purse);
@@ -149,20 +162,23 @@ final class Signing {
     return DevelopmentPurses.key(0);
   }
 
-  private Window window() {
-    if (out == null ? validFrom != null : sending.isDryRun) {
-      throw Failure.usage("--valid-from needs --out, and --dry-run does not go with it");
+  private Window window(Party party) throws IOException {
+    if (out == null ? validFrom != null || validFor != null : sending.isDryRun) {
+      throw Failure.usage(
+          "--valid-from and --valid-for need --out, and --dry-run does not go with it");
     }
-    if (validFrom == null) {
-      long longestMs = Window.LENGTH_MS_MAX - Window.CLOCK_SLACK_MS;
-      return Window.starting(
-          System.currentTimeMillis(), out == null ? Draft.LIFETIME_MS : longestMs);
+    if (out == null) {
+      return Window.starting(System.currentTimeMillis(), Draft.LIFETIME_MS);
     }
-    try {
-      long fromMs = OffsetDateTime.parse(validFrom).toInstant().toEpochMilli();
-      return new Window(fromMs, fromMs + Window.LENGTH_MS_MAX);
-    } catch (DateTimeParseException | ArithmeticException e) {
-      throw Failure.usage("--valid-from takes a time with its zone, such as 2027-03-01T09:00Z");
+    long fromMs =
+        validFrom == null
+            ? System.currentTimeMillis() - Window.CLOCK_SLACK_MS
+            : Validity.timeMs(validFrom);
+    if (validFor != null) {
+      return new Window(fromMs, fromMs + Validity.lengthMs(validFor));
     }
+    boolean isLong =
+        validFrom == null && party.awaitsSigners() && DepositQuote.areTaken(sending.target);
+    return new Window(fromMs, fromMs + (isLong ? Validity.CO_SIGNING_MS : Window.BRIEF_MS_MAX));
   }
 }

@@ -274,6 +274,11 @@ class SwitchingRulesTest {
   /** The same rules under the next number. */
   private record Rules5() implements Rules {
     @Override
+    public long windowMsMax() {
+      return Rules4.STANDARD.windowMsMax();
+    }
+
+    @Override
     public int version() {
       return 5;
     }
