@@ -186,7 +186,7 @@ def _parser() -> argparse.ArgumentParser:
     begin = commands.add_parser("begin", help="note that a fault is now wholly in force")
     begin.set_defaults(run=run_begin)
     begin.add_argument("name", help="of the fault, for the report")
-    begin.add_argument("victims", nargs="+", help="regions, hosts, or numbers such as 7 or 0-23")
+    begin.add_argument("victims", nargs="*", help="regions, hosts, or numbers such as 7 or 0-23")
     begin.add_argument("--dead", action="store_true", help="they are not just paused or cut off")
     end = commands.add_parser("end", help="note that the last fault is about to be undone")
     end.set_defaults(run=run_end)

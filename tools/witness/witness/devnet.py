@@ -77,8 +77,8 @@ class Devnet:
         (self.folder / "card.json").write_text(json.dumps(card))
         (self.folder / "change.json").unlink(missing_ok=True)
         self._committee("propose", "--add", self.folder / "card.json", "--out")
-        for each in range(len(self.releases)):
-            self._committee("approve", "--key", self._own(each) / "validator.key")
+        keys = (self._own(each) / "validator.key" for each in range(len(self.releases)))
+        self._committee("approve", *(f"--key={key}" for key in keys))
 
     def submit_move(self) -> None:
         self._committee("submit")

@@ -133,21 +133,27 @@ final class CommitteeCommand {
     @Parameters(paramLabel = "CHANGE", description = "The file, which gains the approval.")
     Path file;
 
-    @Option(names = "--key", required = true, paramLabel = "F", description = "A validator's key.")
-    Path keyFile;
+    @Option(
+        names = "--key",
+        required = true,
+        paramLabel = "F",
+        description = "A validator's key. Repeat it for each that you run.")
+    List<Path> keyFiles = new ArrayList<>();
 
     @Override
     void act(Console console) throws IOException {
       NetworkFile network = target.network();
       CommitteeChange change = ChangeFile.read(file);
       Committee committee = checked(change, network);
-      ValidatorKey key = ValidatorKeyFile.read(keyFile);
-      if (committee.indexOf(key.identity()).isEmpty()) {
-        throw Failure.of("not-a-member", keyFile + " is not the key of a present validator");
+      for (Path keyFile : keyFiles) {
+        ValidatorKey key = ValidatorKeyFile.read(keyFile);
+        if (committee.indexOf(key.identity()).isEmpty()) {
+          throw Failure.of("not-a-member", keyFile + " is not the key of a present validator");
+        }
+        change = change.approvedBy(key, committee);
       }
-      CommitteeChange approved = change.approvedBy(key, committee);
-      TextFile.replace(file, ChangeFile.toText(approved));
-      describe(approved, network, committee, console);
+      TextFile.replace(file, ChangeFile.toText(change));
+      describe(change, network, committee, console);
     }
   }
 
