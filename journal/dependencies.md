@@ -71,3 +71,19 @@ network and deployment files were not synced at all, and a deployment that gaine
 | blst's rules | `core_verify` checks that key and signature are in their groups, and refuses a key at infinity. Decoding checks the curve and the length, and `add` no more, which is enough because every sum is verified |
 | The provider's rules | It throws an unchecked exception for a message over 1 MiB. A program's value has at most 64 KiB, and that size and the empty message verify |
 | Native memory | blst keeps its points in Java arrays, and the provider frees a key when it is given the next. Resident memory moved by at most 2 MiB over 3 million additions, a third of them malformed, 60,000 votes, 20,000 pairings and 1.2 million Ed25519 checks |
+
+## What 0.4.0 newly relies on
+
+Read against the source of JDK 25, beside [an earlier reading](fault-tests.md#read-against-what-it-relies-on). One mismatch was found.
+
+**A liar could keep a validator from hearing of a handover.** One that stands still asks random peers' APIs, four at a time, with a timeout of 2 s. But `URLConnection` times each read and
+not the answer, so a peer that dripped bytes could hold all four for months. The question now ends after 10 s, by an interrupt, which closes a virtual thread's socket. Any unchecked
+exception from parsing that answer would also have halted the process, and now counts as no news.
+
+| Relied on | Checked |
+|---|---|
+| `DoubleVector.fma` | It is defined lane by lane as `Math.fma`, with one rounding, on every processor. Without the instruction it is exact and slow, and loses the race against the library |
+| Loading the Vector API late | Each way that the internal call can fail is a reflective exception, which leaves signatures to the library |
+| `setpriority` for one thread | On Linux a thread's id, or 0, names that thread alone. The warming thread starts no other, so none inherits its priority |
+| The pool of helpers | It drops the oldest waiting task when full. The caller takes every job that no helper has begun, so none is lost |
+| Virtual threads and files | An interrupt closes a `FileChannel`. Only the thread that reads that socket is interrupted |

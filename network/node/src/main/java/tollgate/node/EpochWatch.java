@@ -1,19 +1,15 @@
 package tollgate.node;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.System.Logger.Level;
-import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.URLConnection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
 import tollgate.node.config.NodeFiles;
-import tollgate.protocol.Handover;
-import tollgate.schema.MediaType;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Validator;
 import tollgate.validator.epoch.Succession;
@@ -27,9 +23,8 @@ final class EpochWatch {
   private static final long TICK_MICROS = 100_000;
   private static final long STILL_MICROS = 2_000_000;
   private static final long ASK_MICROS = 500_000;
-  private static final int TIMEOUT_MS = 2_000;
+  private static final Duration ANSWER_TIME_MAX = Duration.ofSeconds(10);
   private static final int ASKING_MAX = 4;
-  private static final int ANSWER_BYTES_MAX = 8 << 20;
 
   private final Loop loop;
   private final Validator validator;
@@ -113,24 +108,12 @@ final class EpochWatch {
       NetworkFile told = known.following(NetworkFile.read(files.config().network()).handovers());
       List<NetworkFile.Seat> seats = told.validators();
       URI api = seats.get(ThreadLocalRandom.current().nextInt(seats.size())).api();
-      return told.equals(known) ? known.following(fetch(api, known.currentEpoch())) : told;
+      return told.equals(known)
+          ? known.following(HandoverQuery.ask(api, known.currentEpoch(), ANSWER_TIME_MAX))
+          : told;
     } catch (IOException | MalformedException noNews) {
       LOG.log(Level.DEBUG, () -> "no word of a later epoch: " + noNews);
       return known;
-    }
-  }
-
-  private static List<Handover> fetch(URI api, long afterEpoch) throws IOException {
-    URLConnection connection =
-        URI.create(api + "/v1/handovers?afterEpoch=" + afterEpoch).toURL().openConnection();
-    if (connection instanceof HttpURLConnection http) {
-      http.setInstanceFollowRedirects(false);
-    }
-    connection.setConnectTimeout(TIMEOUT_MS);
-    connection.setReadTimeout(TIMEOUT_MS);
-    connection.setRequestProperty("Accept", MediaType.BINARY);
-    try (InputStream body = connection.getInputStream()) {
-      return Handover.listFrom(body.readNBytes(ANSWER_BYTES_MAX));
     }
   }
 }

@@ -1,0 +1,51 @@
+package tollgate.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HandoverQueryTest {
+  private static final int DRIPS_MAX = 3_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Header-With-No-End: ", "Content-Length: 4000000\r\n\r\n"})
+  void anAnswerThatDripsIsGivenUpAndItsConnectionClosed(String start) throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      FutureTask<Boolean> wasHungUpOn = new FutureTask<>(() -> drip(server, start));
+      Thread.ofPlatform().daemon().start(wasHungUpOn);
+      URI api = URI.create("http://127.0.0.1:" + server.getLocalPort());
+
+      assertThatThrownBy(() -> HandoverQuery.ask(api, 0, Duration.ofMillis(1_500)))
+          .isInstanceOf(IOException.class)
+          .hasCauseInstanceOf(TimeoutException.class);
+      assertThat(wasHungUpOn.get()).isTrue();
+    }
+  }
+
+  private static boolean drip(ServerSocket server, String start) throws Exception {
+    server.setSoTimeout(30_000);
+    try (Socket client = server.accept()) {
+      try {
+        client.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + start).getBytes(US_ASCII));
+        for (int i = 0; i < DRIPS_MAX; i++) {
+          client.getOutputStream().write('x');
+          Thread.sleep(10);
+        }
+        return false;
+      } catch (IOException closed) {
+        return true;
+      }
+    }
+  }
+}
