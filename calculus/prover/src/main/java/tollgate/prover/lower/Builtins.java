@@ -104,17 +104,26 @@ final class Builtins {
         Expr stack = stack(arguments(call, 2).get(0), scope);
         yield apply(at, Op.STACK_REHOME, stack, operand(call, 1, scope));
       }
-      case "draw" -> {
-        int purse = lowering.inputs.purse(arguments(call, 2).get(0), scope);
-        Header.Amount amount = lowering.amounts.lower(call.arguments().get(1), scope);
-        yield new Expr.Var(lowering.inputs.draw(purse, amount, at, scope));
-      }
+      case "draw" -> draw(call, scope);
       default ->
           throw invalid(
               at,
               "there is no function `" + call.name() + "`",
               "To send on a name, write `" + call.name() + "!(...)`.");
     };
+  }
+
+  /** With a third argument it draws that total once, and takes the amount from it each time. */
+  private Expr draw(Call call, Scope scope) {
+    int at = at(call);
+    List<tollgate.syntax.Proc> operands = arguments(call, call.arguments().size() == 3 ? 3 : 2);
+    int purse = lowering.inputs.purse(operands.getFirst(), scope);
+    Header.Amount debit = lowering.amounts.lower(operands.getLast(), scope);
+    if (operands.size() == 2 || scope.place() == Scope.Place.QUOTED) {
+      return new Expr.Var(lowering.inputs.draw(purse, debit, at, scope));
+    }
+    return lowering.allowances.draw(
+        at, operand(call, 1, scope), () -> lowering.inputs.draw(purse, debit, at, Scope.ROOT));
   }
 
   private Expr operand(Call call, int index, Scope scope) {

@@ -244,7 +244,7 @@ final class Inputs {
           "draw-repeats",
           at,
           "a purse is debited once, at acceptance, but code under a contract or quote may run often",
-          "Draw an allowance outside it, and take from that: `pot!(draw(payer, allowance)) | contract charge(@to: Address) = { for (@left <- pot) { split left at 10 into due, rest { deposit(due, to) | pot!(rest) } else { pot!(left) } } }`. Or have callers send a stack.");
+          "Say how much it may take in all, as a third argument: `contract charge(@to: Address) = { deposit(draw(payer, 10, allowance), to) }`. That is held from the start, and what is left goes home at `retire()`. Under a quote, have callers send a stack.");
     }
     int variable = lowering.variables.add("the draw", at);
     lowering.variables.declare(variable, Sort.Basic.STACK);

@@ -32,6 +32,7 @@ public final class Lowering {
   final Expressions expressions = new Expressions(this);
   final Quotes quotes = new Quotes(this);
   final Matches matches = new Matches(this);
+  final Allowances allowances = new Allowances(this);
   final Builtins builtins = new Builtins(this);
   final IdentityHashMap<Proc.Bind, Draft.Variadic> variadic = new IdentityHashMap<>();
 
@@ -66,7 +67,7 @@ public final class Lowering {
       lowering.copies.remove().run();
     }
     lowering.finishers.forEach(Runnable::run);
-    return lowering.inputs.draft(body);
+    return lowering.inputs.draft(lowering.allowances.around(body));
   }
 
   /** Lowers an expression that has no variable in sight. */

@@ -1,0 +1,222 @@
+package tollgate.prover.lower;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import tollgate.kernel.Body;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
+
+/**
+ * Writes out {@code draw(purse, amount, total)}. The total is debited at acceptance and waits on a
+ * name of its own. The block {@code P} in which the draw stands becomes:
+ *
+ * <pre>{@code
+ * for (@left <- pot) {
+ *   split left at amount into due, rest { pot!(rest) | P }
+ *   else { pot!(left) | emit("...") | the state that P had in hand }
+ * }
+ * }</pre>
+ */
+final class Allowances {
+  private static final Expr USED_UP = new Expr.Const(new Data.Text("the allowance is used up"));
+
+  private record Pot(int at, int name, int total) {}
+
+  private record Draw(Pot pot, Expr amount) {}
+
+  private final Lowering lowering;
+
+  /** By position, since a contract may be lowered in several copies. */
+  private final Map<Integer, Pot> pots = new LinkedHashMap<>();
+
+  /** By the variable that stands for the stack. */
+  private final Map<Integer, Draw> draws = new LinkedHashMap<>();
+
+  Allowances(Lowering lowering) {
+    this.lowering = lowering;
+  }
+
+  /** The stack of one draw, given how to draw the total. */
+  Expr draw(int at, Expr amount, IntSupplier total) {
+    Pot pot =
+        pots.computeIfAbsent(
+            at, _ -> new Pot(at, lowering.variables.add("the allowance", at), total.getAsInt()));
+    int due = stack("the draw", at);
+    stack("the rest of the allowance", at);
+    draws.put(due, new Draw(pot, amount));
+    // No plain variable, which a `let` would only give another name.
+    return Lowering.apply(at, Op.STACK_JOIN, new Expr.Var(due), Lowering.apply(at, Op.STACK_EMPTY));
+  }
+
+  Proc around(Proc body) {
+    Proc whole = draws.isEmpty() ? body : block(body, List.of(), false);
+    for (Pot pot : pots.values()) {
+      whole =
+          Lowering.fresh(
+              pot.name(), new Proc.Par(List.of(put(pot, new Expr.Var(pot.total())), whole)));
+    }
+    return whole;
+  }
+
+  /**
+   * Rewrites a body or a branch.
+   *
+   * @param held the binds whose messages no code around it puts back
+   */
+  private Proc block(Proc block, List<Proc.Bind> held, boolean isTried) {
+    List<Proc> statements = new ArrayList<>();
+    addStatements(block, statements);
+    List<Proc.Bind> heldInside = new ArrayList<>(held);
+    List<Integer> used = new ArrayList<>();
+    for (Proc statement : statements) {
+      if (statement instanceof Proc.Send send) {
+        heldInside.removeIf(bind -> bind.channel().equals(send.channel()));
+      }
+      for (Expr operand : Terms.operands(statement)) {
+        Terms.forEachPart(operand, part -> noteDraw(part, used));
+      }
+    }
+    Proc result = inside(block, heldInside, isTried);
+    for (int i = used.size() - 1; i >= 0; i--) {
+      int at = drawOf(used.get(i)).pot().at();
+      if (isTried) {
+        throw unsupported(at, "a draw on an allowance cannot stand under `try`");
+      }
+      result = guarded(result, used.get(i), undoing(at, used.subList(0, i), held));
+    }
+    return result;
+  }
+
+  private void noteDraw(Expr part, List<Integer> used) {
+    if (part instanceof Expr.Var(int variable) && draws.containsKey(variable)) {
+      used.add(variable);
+    }
+  }
+
+  private Proc inside(Proc proc, List<Proc.Bind> held, boolean isTried) {
+    List<Proc> children = new ArrayList<>();
+    for (Proc child : Terms.children(proc)) {
+      boolean isFirst = children.isEmpty();
+      children.add(
+          switch (proc) {
+            case Proc.Par _, Proc.New _ -> inside(child, held, isTried);
+            case Proc.Receive receive ->
+                block(child, isFirst ? heldIn(receive, held) : held, false);
+            default -> block(child, held, isTried || (proc instanceof Proc.Try && isFirst));
+          });
+    }
+    return Terms.withChildren(proc, children);
+  }
+
+  private List<Proc.Bind> heldIn(Proc.Receive receive, List<Proc.Bind> outer) {
+    List<Proc.Bind> held = new ArrayList<>(receive.persistent() ? List.of() : outer);
+    for (Proc.Bind bind : receive.binds()) {
+      boolean isCall =
+          lowering.inputs.isPublished(bind.channel())
+              || (receive.persistent() && (receive.binds().size() == 1 || !sendsOn(bind, receive)));
+      if (!isCall && !bind.peek()) {
+        held.add(bind);
+      }
+    }
+    return held;
+  }
+
+  private Proc guarded(Proc block, int due, Proc undoing) {
+    Pot pot = drawOf(due).pot();
+    Proc served = new Proc.Par(List.of(put(pot, new Expr.Var(due + 1)), block));
+    Proc declined = new Proc.Par(List.of(put(pot, new Expr.Var(due)), undoing));
+    return taking(
+        pot, left -> new Proc.Split(pot.at(), left, drawOf(due).amount(), due, served, declined));
+  }
+
+  /** Says why a block does not run, and puts back its earlier draws and its state. */
+  private Proc undoing(int at, List<Integer> earlier, List<Proc.Bind> held) {
+    List<Proc> parts =
+        new ArrayList<>(List.of(new Proc.Emit(at, new Expr.Const(Data.NIL), USED_UP)));
+    for (int due : earlier) {
+      Pot pot = drawOf(due).pot();
+      parts.add(
+          taking(
+              pot, left -> put(pot, Lowering.apply(at, Op.STACK_JOIN, left, new Expr.Var(due)))));
+    }
+    for (Proc.Bind bind : held) {
+      List<Expr> fields = bind.patterns().stream().map(it -> valueOf(it, at)).toList();
+      parts.add(Processes.send(at, bind.channel(), fields, false, null));
+    }
+    return new Proc.Par(parts);
+  }
+
+  private Proc taking(Pot pot, Function<Expr, Proc> use) {
+    int left = stack("the allowance", pot.at());
+    Proc.Bind take =
+        Receives.bind(pot.at(), new Expr.Var(pot.name()), List.of(new Pattern.Bind(left)), false);
+    Body body = new Body(List.of(), use.apply(new Expr.Var(left)));
+    return new Proc.Receive(pot.at(), List.of(take), false, Linear.ZERO, body, null);
+  }
+
+  private Draw drawOf(int due) {
+    return Objects.requireNonNull(draws.get(due));
+  }
+
+  private static void addStatements(Proc proc, List<Proc> statements) {
+    if (proc instanceof Proc.Par || proc instanceof Proc.New) {
+      Terms.children(proc).forEach(child -> addStatements(child, statements));
+    } else {
+      statements.add(proc);
+    }
+  }
+
+  private static boolean sendsOn(Proc.Bind bind, Proc.Receive receive) {
+    List<Expr> channels = new ArrayList<>();
+    Terms.forEachProc(
+        receive.body().proc(),
+        proc -> {
+          if (proc instanceof Proc.Send send) {
+            channels.add(send.channel());
+          }
+        });
+    return channels.contains(bind.channel());
+  }
+
+  private static Expr valueOf(Pattern field, int at) {
+    if (!Terms.wholeBinders(field).isEmpty()) {
+      return new Expr.Var(Terms.wholeBinders(field).getFirst());
+    }
+    return switch (field) {
+      case Pattern.Same same -> new Expr.Var(same.slot());
+      case Pattern.Literal literal -> new Expr.Const(literal.value());
+      default ->
+          throw unsupported(
+              at, "the state in hand has a field with no name, so it could not be put back");
+    };
+  }
+
+  private static Objection unsupported(int at, String message) {
+    return Lowering.unsupported(
+        at,
+        message,
+        "Or keep the allowance yourself: `pot!(draw(payer, total))`, and `split` it for each charge.");
+  }
+
+  private int stack(String name, int at) {
+    int variable = lowering.variables.add(name, at);
+    lowering.variables.declare(variable, Sort.Basic.STACK);
+    return variable;
+  }
+
+  private static Proc put(Pot pot, Expr stack) {
+    return Processes.send(pot.at(), new Expr.Var(pot.name()), List.of(stack), false, null);
+  }
+}
