@@ -54,7 +54,7 @@ final class Callers {
   /** Whether a bind may take a message, as far as its sender goes. */
   static boolean admits(Continuation continuation, int bind, Message message) {
     return message.sender().isMeant()
-        || !continuation.site().asksCaller()
+        || !continuation.site().needsCaller()
         || !isCalling(continuation, bind);
   }
 

@@ -1,6 +1,7 @@
 package tollgate.prover;
 
 import java.util.List;
+import java.util.OptionalInt;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -27,6 +28,12 @@ public final class Inspection {
         .filter(it -> it.type().isUpgradable())
         .map(Header.Import::name)
         .toList();
+  }
+
+  /** The place of a send that cannot pay for the name which its imports would hand it. */
+  public static OptionalInt underpaidSend(VerifiedProgram program, List<VerifiedProgram> imported) {
+    return DeepStack.call(
+        () -> new Handouts(program).shortOf(imported.stream().map(Handouts::new).toList()));
   }
 
   /** Whether it trades names or code with other deployments, at prices that no type shows. */

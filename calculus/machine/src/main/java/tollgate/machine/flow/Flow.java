@@ -1,7 +1,12 @@
 package tollgate.machine.flow;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Expr;
@@ -17,9 +22,9 @@ public final class Flow {
   final Set<Proc.Split> givingRest = Collections.newSetFromMap(new IdentityHashMap<>());
   final Set<Expr> outerCallers = Collections.newSetFromMap(new IdentityHashMap<>(0));
   final IdentityHashMap<Proc.Send, Site> recursions = new IdentityHashMap<>(0);
+  final List<Site> askingPrivately = new ArrayList<>(0);
   final LateJoins lateJoins;
   boolean quotesRetirement;
-  boolean asksPrivately;
   boolean joinsStacks;
   boolean splitsStacks;
 
@@ -31,7 +36,27 @@ public final class Flow {
     Flow flow = new Flow(program.source());
     Tracer.trace(program, flow);
     flow.recursions.values().removeIf(site -> !site.asksCaller);
+    flow.markEntries();
     return flow;
+  }
+
+  /** A call from no one must be turned away where it comes in, before it has taken any state. */
+  private void markEntries() {
+    Set<Lock> seen = new HashSet<>();
+    for (Deque<Site> due = new ArrayDeque<>(askingPrivately); !due.isEmpty(); ) {
+      for (Variable channel : due.remove().channels) {
+        if (channel.lock instanceof Lock lock && seen.add(lock)) {
+          lock.callers().stream()
+              .map(Site::entry)
+              .filter(Objects::nonNull)
+              .forEach(
+                  entry -> {
+                    entry.passesCaller = true;
+                    due.add(entry);
+                  });
+        }
+      }
+    }
   }
 
   public Site site(Proc.Receive receive) {
@@ -56,7 +81,7 @@ public final class Flow {
 
   /** Whether any body needs a caller that its own messages would not show. */
   public boolean followsCallers() {
-    return asksPrivately || !outerCallers.isEmpty() || !recursions.isEmpty();
+    return !askingPrivately.isEmpty() || !outerCallers.isEmpty() || !recursions.isEmpty();
   }
 
   /**

@@ -44,6 +44,11 @@ public final class Lock {
     isStocked |= !isTimer && (sender == maker || sender.isInsideReceiveOn(name));
   }
 
+  /** The bodies that call on it. */
+  Set<Site> callers() {
+    return holdsState() ? Set.of() : senders;
+  }
+
   /** Notes a contract that listens on it alone. */
   void noteContract() {
     hasContract = true;

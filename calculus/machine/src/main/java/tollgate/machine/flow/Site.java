@@ -14,6 +14,7 @@ public final class Site {
   final List<Expr> expectedCallers = new ArrayList<>(0);
   final BitSet refilled = new BitSet(0);
   boolean asksCaller;
+  boolean passesCaller;
   boolean mayRetire;
   boolean isContract;
   boolean hasFields;
@@ -36,6 +37,11 @@ public final class Site {
   /** Whether it uses {@code caller()}. */
   public boolean asksCaller() {
     return asksCaller;
+  }
+
+  /** Whether it uses {@code caller()}, or calls a private name whose receiver needs that. */
+  public boolean needsCaller() {
+    return asksCaller || passesCaller;
   }
 
   /** Whether it is a receive on a published name. */
@@ -80,6 +86,15 @@ public final class Site {
   public @Nullable Lock lockOf(int bind) {
     Lock lock = channels.get(bind).lock;
     return lock != null && lock.isInSight() ? lock : null;
+  }
+
+  /** The receive whose call it serves, if it stands in a published one or a contract. */
+  @Nullable Site entry() {
+    Site site = called == null ? this : called;
+    while (site != null && !site.isContract && !site.isPublished()) {
+      site = site.outer;
+    }
+    return site;
   }
 
   boolean isInsideReceiveOn(Variable name) {

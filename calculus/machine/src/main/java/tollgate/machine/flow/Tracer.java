@@ -314,7 +314,9 @@ final class Tracer {
         Site asking = site.called == null ? site : site.called;
         asking.asksCaller = true;
         site.isLateJoin = false;
-        flow.asksPrivately |= site.called == null && !site.channels.isEmpty();
+        if (site.called == null && !site.channels.isEmpty()) {
+          flow.askingPrivately.add(site);
+        }
         if (asking != site) {
           flow.outerCallers.add(apply);
         }

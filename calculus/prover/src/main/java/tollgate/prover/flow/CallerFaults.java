@@ -25,14 +25,24 @@ public final class CallerFaults {
    * What a place in the code answers for.
    *
    * @param held the routes of the state, or of the stacks, in hand
+   * @param earlier those of them that an earlier activation took, which a fault does not put back
    * @param returned those that this activation sends on, whichever way it goes from here
    * @param local the names made since the call began
    */
-  private record Place(Set<Route> held, Set<Route> returned, Set<Value> local, boolean isTried) {
-    Place inner(Set<Route> taken) {
-      Set<Route> all = stillHeld();
-      all.addAll(taken);
-      return new Place(all, Set.of(), local, false);
+  private record Place(
+      Set<Route> held, Set<Route> earlier, Set<Route> returned, Set<Value> local, boolean isTried) {
+    static final Place EMPTY = new Place(Set.of(), Set.of(), Set.of(), Set.of(), false);
+
+    Place inner(Set<Route> taken, Set<Route> handed) {
+      Set<Route> before = stillHeld();
+      before.addAll(handed);
+      Set<Route> all = new LinkedHashSet<>(taken);
+      all.addAll(before);
+      return new Place(all, before, Set.of(), local, false);
+    }
+
+    Place with(Set<Route> sent, Set<Value> names, boolean tried) {
+      return new Place(held, earlier, sent, names, tried);
     }
 
     Set<Route> stillHeld() {
@@ -48,6 +58,9 @@ public final class CallerFaults {
 
   /** What the senders on each route may be holding. */
   private final Map<Route, Set<Route>> handedOn = new HashMap<>();
+
+  /** The routes of state that has tokens in it. */
+  private final Set<Route> holdingTokens = new HashSet<>();
 
   private boolean hasGrown;
 
@@ -65,34 +78,38 @@ public final class CallerFaults {
     faults.hasGrown = !flow.published.isEmpty();
     while (faults.hasGrown) {
       faults.hasGrown = false;
-      faults.walk(flow.draft.body(), new Place(Set.of(), Set.of(), Set.of(), false));
+      faults.walk(flow.draft.body(), Place.EMPTY);
     }
   }
 
   private void walk(Proc proc, Place place) {
     if (!place.held().isEmpty() && !place.isTried()) {
       hazards.of(proc).ifPresent(hazard -> object(hazard, place.held().iterator().next()));
+      place.earlier().stream()
+          .filter(holdingTokens::contains)
+          .findFirst()
+          .ifPresent(state -> hazards.ofSize(proc).ifPresent(hazard -> object(hazard, state)));
     }
     switch (proc) {
       case Proc.Par par -> {
         Set<Route> returned = new HashSet<>(place.returned());
         addSent(par, returned);
-        Place beside = new Place(place.held(), returned, place.local(), place.isTried());
+        Place beside = place.with(returned, place.local(), place.isTried());
         par.parts().forEach(part -> walk(part, beside));
       }
       case Proc.New fresh -> {
         Set<Value> local = new HashSet<>(place.local());
         local.add(new Value.Name(fresh.slot()));
-        walk(fresh.body(), new Place(place.held(), place.returned(), local, place.isTried()));
+        walk(fresh.body(), place.with(place.returned(), local, place.isTried()));
       }
       case Proc.Send send -> hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
       case Proc.Receive receive -> receive(receive, place);
       case Proc.Fund fund -> {
-        walk(fund.body().proc(), place.inner(Set.of()));
+        walk(fund.body().proc(), place.inner(Set.of(), Set.of()));
         walk(fund.otherwise(), place);
       }
       case Proc.Try attempt -> {
-        walk(attempt.attempt(), new Place(place.held(), place.returned(), place.local(), true));
+        walk(attempt.attempt(), place.with(place.returned(), place.local(), true));
         walk(attempt.otherwise(), place);
       }
       default -> Terms.children(proc).forEach(child -> walk(child, place));
@@ -113,6 +130,7 @@ public final class CallerFaults {
 
   private void receive(Proc.Receive receive, Place place) {
     Set<Route> taken = new LinkedHashSet<>();
+    Set<Route> handed = new LinkedHashSet<>();
     for (Proc.Bind bind : receive.binds()) {
       Route route = routes.of(bind);
       boolean isPrivate = route.channels.stream().noneMatch(flow.published::contains);
@@ -122,16 +140,17 @@ public final class CallerFaults {
       if (isPrivate && (isState || route.sorts.contains(Sort.Basic.STACK))) {
         taken.add(route);
       }
-      taken.addAll(isState ? Set.of() : handedOn(route));
+      if (isPrivate && isState && route.sorts.contains(Sort.Basic.STACK)) {
+        hasGrown |= holdingTokens.add(route);
+      }
+      handed.addAll(isState ? Set.of() : handedOn(route));
     }
     boolean wasAtRoot = isAtRoot;
     isAtRoot &= !receive.persistent();
-    walk(
-        receive.body().proc(),
-        receive.persistent() ? new Place(taken, Set.of(), Set.of(), false) : place.inner(taken));
+    walk(receive.body().proc(), (receive.persistent() ? Place.EMPTY : place).inner(taken, handed));
     isAtRoot = wasAtRoot;
     if (receive.deadline() != null) {
-      walk(receive.deadline().otherwise(), place.inner(Set.of()));
+      walk(receive.deadline().otherwise(), place.inner(Set.of(), Set.of()));
     }
   }
 

@@ -1,10 +1,13 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
@@ -30,6 +33,9 @@ public final class Handouts {
   /** Whether it may also hand on what it was given, which could be anyone's name or code. */
   boolean relays;
 
+  /** Its sends, outside {@code try}, on names that others gave it when it asked. */
+  private final List<Proc.Send> offers = new ArrayList<>();
+
   private boolean usesForeign;
 
   public Handouts(VerifiedProgram program) {
@@ -37,7 +43,17 @@ public final class Handouts {
     Flow flow = Flow.of(parts.draft());
     Routes routes = Routes.of(flow, false);
     Set<Value> handed = new LinkedHashSet<>(flow.registered());
+    Set<Value> returnChannels = new LinkedHashSet<>();
     for (Proc.Send send : flow.sends) {
+      if (flow.draft.imports().stream()
+          .anyMatch(it -> send.channel().equals(new Expr.Var(it.variable())))) {
+        returnChannels.addAll(flow.within(send.arguments()));
+      }
+    }
+    for (Proc.Send send : flow.sends) {
+      if (!flow.isTried(send) && cameBack(flow, flow.values(send.channel()), returnChannels)) {
+        offers.add(send);
+      }
       for (Value channel : flow.values(send.channel())) {
         Set<Value> sent = flow.isShared(channel) ? flow.within(send.arguments()) : Set.of();
         handed.addAll(sent);
@@ -72,6 +88,38 @@ public final class Handouts {
   /** Whether it, or a program that it hands something to, could meet a price that no type shows. */
   public boolean mayBeUnderpaid() {
     return usesForeign || codeCost > 0 || shapes.stream().anyMatch(it -> !it.toll().isZero());
+  }
+
+  /** The place of a send that offers too little for every such name that these programs make. */
+  public OptionalInt shortOf(List<Handouts> publishers) {
+    return offers.stream()
+        .filter(send -> publishers.stream().noneMatch(Handouts::relays))
+        .filter(
+            send -> {
+              List<Long> tolls =
+                  publishers.stream()
+                      .flatMap(it -> it.shapes.stream())
+                      .filter(
+                          it ->
+                              it.arity() == send.shape().arity()
+                                  && it.hasStack() == send.shape().hasStack())
+                      .map(it -> it.toll().constant())
+                      .toList();
+              Linear offer = send.shape().toll();
+              return !tolls.isEmpty()
+                  && offer.terms().isEmpty()
+                  && offer.constant() < Collections.min(tolls);
+            })
+        .mapToInt(Proc.Send::at)
+        .findFirst();
+  }
+
+  private static boolean cameBack(Flow flow, Set<Value> names, Set<Value> returnChannels) {
+    return !names.isEmpty()
+        && Flow.present(names).stream()
+            .map(flow::listenerOf)
+            .allMatch(
+                it -> it != null && returnChannels.containsAll(flow.values(it.bind().channel())));
   }
 
   private static boolean mayHoldForeignName(Value value) {

@@ -20,13 +20,31 @@ import tollgate.prover.draft.Terms;
 
 /**
  * The ways in which a caller's value can make one term fault. Sorts and type patterns count as
- * protection; a test with {@code if} does not. The limit on a value's size is not considered.
+ * protection; a test with {@code if} does not.
  */
 final class Hazards {
   record Hazard(int at, String how) {}
 
   /** A fault that needs no caller's help, and whether a process in a value's place is why. */
   record Certainty(int at, String how, boolean isProcess) {}
+
+  private static final Set<Op> ADDING = EnumSet.of(Op.PUT, Op.INSERT, Op.CONCAT, Op.UNION);
+  private static final Set<Op> GROWING =
+      EnumSet.of(
+          Op.PUT,
+          Op.INSERT,
+          Op.CONCAT,
+          Op.UNION,
+          Op.LIST,
+          Op.TUPLE,
+          Op.SET,
+          Op.MAP,
+          Op.INTERPOLATE,
+          Op.TO_TEXT,
+          Op.TO_BYTE_ARRAY,
+          Op.BYTES_TO_HEX);
+  private static final Set<Kind> SMALL =
+      EnumSet.of(Kind.NIL, Kind.BOOL, Kind.NAT, Kind.INT, Kind.ADDRESS);
 
   private final Flow flow;
   private final Routes routes;
@@ -81,6 +99,29 @@ final class Hazards {
       default -> {}
     }
     return found.stream().findFirst();
+  }
+
+  /** Where a process makes a value that callers can take past the limit on size. */
+  Optional<Hazard> ofSize(Proc proc) {
+    found.clear();
+    Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::growth));
+    return found.stream().findFirst();
+  }
+
+  private void growth(Expr expr) {
+    if (expr instanceof Expr.Apply apply && GROWING.contains(flow.op(apply))) {
+      for (Expr operand : apply.operands()) {
+        check(apply.at(), operand, "may make this too large", it -> SMALL.contains(it.kind()));
+      }
+      Set<Value> made = flow.values(apply);
+      Expr first = apply.operands().isEmpty() ? expr : apply.operands().getFirst();
+      if (ADDING.contains(flow.op(apply))
+          && flow.values(first).stream()
+              .anyMatch(it -> it instanceof Value.Collection && made.contains(it))) {
+        found.add(
+            new Hazard(apply.at(), "calls can add to " + name(first) + " until it is too large"));
+      }
+    }
   }
 
   private void send(Proc.Send send) {

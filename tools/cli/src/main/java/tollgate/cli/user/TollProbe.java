@@ -1,7 +1,10 @@
 package tollgate.cli.user;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import tollgate.cli.Failure;
+import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
@@ -19,20 +22,43 @@ final class TollProbe {
   private TollProbe() {}
 
   static void check(Deployment deployment, VerifiedProgram program, Session session) {
-    for (Effects.Fault fault :
-        Inspection.mayBeUnderpaid(program)
-            ? faults(deployment, session)
-            : List.<Effects.Fault>of()) {
+    if (!Inspection.mayBeUnderpaid(program)) {
+      return;
+    }
+    // A dry run fires no timer, and release 0.3.0 built programs that offer nothing there.
+    OptionalInt place = Inspection.underpaidSend(program, imported(deployment, session));
+    if (place.isPresent()) {
+      String send = "the send in line " + Position.line(place.getAsInt());
+      throw Failure.of("toll-unknown", send + " offers less than the toll of the name that it gets")
+          .explained(
+              "Nothing was sent. Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.");
+    }
+    for (Effects.Fault fault : faults(deployment, session)) {
       if (UNDERPAID.stream().anyMatch(fault.message()::contains)) {
-        String place =
+        String where =
             fault.program().equals(program.hash())
                 ? "line " + fault.line()
                 : "the program that it calls";
         throw Failure.of(
-                "toll-unknown", "a dry run falls short in " + place + ": " + fault.message())
+                "toll-unknown", "a dry run falls short in " + where + ": " + fault.message())
             .explained(
                 "Nothing was sent. State what you offer where the name or the code is received, as in `till: Name<200>` or `@job: Proc<200>`, and listen for answers with a `for`. To send it all the same, add --allow-faults.");
       }
+    }
+  }
+
+  /** The programs of all its imports, or none if any is not to be had. */
+  private static List<VerifiedProgram> imported(Deployment deployment, Session session) {
+    try {
+      List<Optional<VerifiedProgram>> programs =
+          deployment.intent().imports().stream()
+              .map(each -> session.read(validator -> validator.published(each.name())).program())
+              .toList();
+      return programs.contains(Optional.empty())
+          ? List.of()
+          : programs.stream().flatMap(Optional::stream).toList();
+    } catch (Failure _) {
+      return List.of();
     }
   }
 

@@ -113,6 +113,24 @@ class TollsTest {
   }
 
   @Test
+  void anEarlierBuildThatCannotPayForWhatItGetsIsRefusedBeforehand() throws IOException {
+    runs(
+        "kiosk",
+        """
+        new open in { publish open as "kiosk" |
+          contract open(ret) = { new till in { ret!(*till) | contract till(@s: Stack) = { deposit(s, deployer()) } } } }""",
+        "");
+    Path built =
+        Path.of(
+            System.getProperty("tollgate.root"),
+            "tools/cli/src/test/resources/customer-of-0.3.0.json");
+    Files.copy(built, folder.resolve("customer.json"));
+
+    assertThat(desk.run("deploy customer.json --json").errorCode()).isEqualTo("toll-unknown");
+    assertThat(desk.run("deploy customer.json --allow-faults --json").exitCode()).isZero();
+  }
+
+  @Test
   void aNameThatIsFoundOnAnOpenNameIsTriedBeforeAnythingIsSent() throws IOException {
     runs(
         "advert",
