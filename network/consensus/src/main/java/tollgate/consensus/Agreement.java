@@ -18,6 +18,9 @@ final class Agreement {
   private static final long REMIND_MICROS = 600_000;
   private static final int BEHIND_CUTS = 16;
 
+  /** How far past our own view the cut may be that takes a block which we send now. */
+  private static final int BLOCK_REACH_VIEWS = 12;
+
   private final Context context;
   private final Order order;
   private final Certificates certificates;
@@ -108,6 +111,10 @@ final class Agreement {
     Cut known = order.chain().proposal(cut.view());
     boolean shouldForward = proposal.shouldForward() && !proposer.hasForwarded(cut.view());
     if (known != null && !shouldForward) {
+      // The first relay may have left blocks out.
+      if (!lanes.take(sender, proposal.blocks()).isEmpty()) {
+        act();
+      }
       return;
     }
     if (!isSignedBy(context.terms().leaderOf(cut.view()), proposal)) {
@@ -225,10 +232,21 @@ final class Agreement {
     if (pacemaker.takeTurnToSkip()) {
       voter.voteToSkip();
     }
+    lanes.onLeaders(trustedLeaders());
     proposer.next().ifPresent(this::lead);
     if (leader() == context.self() || !pacemaker.isNeglected(lanes.neglectedMicros())) {
       voter.voteOnProposals();
     }
+  }
+
+  /** The leader, and near the end of its term the next. None while terms are being skipped. */
+  private int[] trustedLeaders() {
+    long view = certificates.currentView();
+    if (voter.hasSkipped(view) || certificates.hasFailedSinceFinal()) {
+      return new int[0];
+    }
+    int coming = context.terms().leaderOf(view + BLOCK_REACH_VIEWS);
+    return coming == leader() ? new int[] {coming} : new int[] {leader(), coming};
   }
 
   /** Votes to finalize would put us on the rosters, when we have no time for a relay's work. */

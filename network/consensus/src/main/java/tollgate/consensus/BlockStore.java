@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,8 @@ final class BlockStore {
   private final Application application;
   private final List<Lane> lanes;
   private final Map<Block.Id, Held> byId = new LinkedHashMap<>();
-  private final NavigableMap<Long, List<Block.Id>> promisedByView = new TreeMap<>();
+  private final NavigableMap<Long, Cut> promisedByView = new TreeMap<>();
+  private final Set<Block.Id> unshared = new HashSet<>();
   private long heldBytes;
   private long arrivals;
 
@@ -108,12 +110,31 @@ final class BlockStore {
     }
   }
 
+  /** Notes whether a block, if we hold it, was last sent to leaders alone. */
+  void setUnshared(Block block, boolean isUnshared) {
+    if (!isUnshared) {
+      unshared.remove(block.id());
+    } else if (byId.containsKey(block.id())) {
+      unshared.add(block.id());
+    }
+  }
+
+  boolean isUnshared(Block block) {
+    return unshared.contains(block.id());
+  }
+
   /**
    * A vote for a cut is a promise to hold its blocks until they are archived, however long that
    * takes. No one but its voters need have them.
    */
   void promise(Cut cut) {
-    promisedByView.put(cut.view(), cut.blocks());
+    promisedByView.put(cut.view(), cut);
+  }
+
+  /** Whether we have voted for a cut that is not yet delivered, and so hold all its blocks. */
+  boolean isPromised(Cut cut) {
+    Cut promised = promisedByView.get(cut.view());
+    return promised != null && promised.link().equals(cut.link());
   }
 
   /** Lets go of a block that is final. */
@@ -124,6 +145,7 @@ final class BlockStore {
       lane.bySequence.remove(block.id().sequence(), held);
       lane.bytes -= block.sizeBytes();
       heldBytes -= block.sizeBytes();
+      unshared.remove(block.id());
     }
   }
 
@@ -131,7 +153,8 @@ final class BlockStore {
   void sweep(Anchor delivered, Stream<Cut> naming) {
     promisedByView.headMap(delivered.cut().view(), true).clear();
     Set<Block.Id> named =
-        Stream.concat(promisedByView.values().stream(), naming.map(Cut::blocks))
+        Stream.concat(promisedByView.values().stream(), naming)
+            .map(Cut::blocks)
             .flatMap(List::stream)
             .collect(Collectors.toSet());
     for (Held held : List.copyOf(byId.values())) {

@@ -113,6 +113,9 @@ final class Gaps {
     missingBlocks.clear();
     wantedBlocks = new HashSet<>();
     for (Cut cut : chain.upcoming().limit(2 * Chain.LOOKAHEAD_CUTS).toList()) {
+      if (blocks.isPromised(cut)) {
+        continue;
+      }
       List<Block.Id> missing = cut.blocks().stream().filter(id -> blocks.get(id) == null).toList();
       boolean isOutOfReach =
           cut.view() > context.terms().reachOf(currentView)

@@ -51,16 +51,20 @@ final class Lanes {
     ownLane.offer();
   }
 
+  void onLeaders(int[] trusted) {
+    ownLane.onLeaders(trusted);
+  }
+
   /** How long the leader has left a block of ours out without a reason that we can see. */
   long neglectedMicros() {
     return picker.mayHoldBack(context.self()) ? 0 : ownLane.waitedMicros();
   }
 
   void onBlocks(int sender, Blocks message) {
-    if (message.hop() == Message.Hop.LAST && context.groups().of(sender) == context.ownGroup()) {
-      bundler.onPassedOn(message.blocks());
-    }
     bundler.passOn(message.hop(), take(sender, message.blocks()));
+    for (Block block : message.blocks()) {
+      order.blocks().setUnshared(block, message.hop() == Message.Hop.TO_LEADER);
+    }
   }
 
   /** Keeps the new blocks that are wanted or have room, and returns them, verified. */

@@ -29,10 +29,8 @@ public sealed interface Message {
     TO_BUNDLER,
     /** Pass them on to its group. */
     TO_FORWARDER,
-    /** As {@link #TO_BUNDLER}, unless the first bundler is soon heard to pass them on. */
-    TO_SPARE_BUNDLER,
-    /** The same, for {@link #TO_FORWARDER}. */
-    TO_SPARE_FORWARDER
+    /** Send them with the cut that names them, since no one else has them. */
+    TO_LEADER
   }
 
   record Blocks(Hop hop, List<Block> blocks) implements Message {}

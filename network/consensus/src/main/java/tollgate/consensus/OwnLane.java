@@ -1,12 +1,19 @@
 package tollgate.consensus;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Makes our blocks, and proposes each payload until a cut that holds it is final. */
+/**
+ * Makes our blocks, and proposes each payload until a cut that holds it is final.
+ *
+ * <p>While cuts are small, a small block goes to the leader alone, and reaches the others with the
+ * cut. That is the shortest way, and costs them no frame. Any other goes to everyone through the
+ * {@link Bundler}, and so does one that no leader has taken in time, or whose leader has failed.
+ */
 final class OwnLane {
   private static final long RESEND_MICROS = 600_000;
 
@@ -24,6 +31,7 @@ final class OwnLane {
     final Block block;
     final long madeMicros;
     long sentMicros;
+    boolean isShared;
 
     Pending(Block block, long madeMicros) {
       this.block = block;
@@ -39,6 +47,7 @@ final class OwnLane {
   private final Bundler bundler;
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
   private final Deque<byte[]> passedOver = new ArrayDeque<>();
+  private int[] leaders = {};
   private long pendingBytes;
   private long lastSequence;
   private long madeMicros = Peers.LONG_AGO;
@@ -68,6 +77,14 @@ final class OwnLane {
   /** How long our oldest block has waited to be final. */
   long waitedMicros() {
     return pending.isEmpty() ? 0 : context.microsSince(pending.firstEntry().getValue().madeMicros);
+  }
+
+  /** Says who may take a block that we send now. With none, everyone must get it. */
+  void onLeaders(int[] trusted) {
+    leaders = trusted;
+    if (leaders.length == 0) {
+      shareTheRest();
+    }
   }
 
   /** A block that a leader has taken needs no resending, unless that cut fails. */
@@ -107,11 +124,38 @@ final class OwnLane {
       return;
     }
     context.counters().count("blocks_resent");
-    List<Block> all = pending.values().stream().map(ours -> ours.block).toList();
-    all.forEach(blocks::add);
-    bundler.publishAgain(all);
-    long sentMicros = context.nowMicros() + pendingBytes * RESEND_MICROS_PER_BYTE;
-    pending.values().forEach(ours -> ours.sentMicros = sentMicros);
+    List<Block> shared = pendingBlocks(/* isShared= */ true);
+    if (!shared.isEmpty()) {
+      bundler.publishAgain(shared);
+    }
+    shareTheRest();
+    for (Pending ours : pending.values()) {
+      blocks.add(ours.block);
+      ours.sentMicros = context.nowMicros() + pendingBytes * RESEND_MICROS_PER_BYTE;
+    }
+  }
+
+  private void shareTheRest() {
+    List<Block> unshared = pendingBlocks(/* isShared= */ false);
+    if (!unshared.isEmpty()) {
+      bundler.publish(unshared);
+      pending.values().forEach(ours -> ours.isShared = true);
+    }
+  }
+
+  private List<Block> pendingBlocks(boolean isShared) {
+    return pending.values().stream()
+        .filter(ours -> ours.isShared == isShared)
+        .map(ours -> ours.block)
+        .toList();
+  }
+
+  private boolean mayGoWithCut(Block block) {
+    return context.peers().areAllUpgraded()
+        && !bundler.isDirect()
+        && context.pace().isLight()
+        && Bundler.isSmall(List.of(block))
+        && Arrays.stream(leaders).anyMatch(context.peers()::isLinked);
   }
 
   /**
@@ -140,10 +184,17 @@ final class OwnLane {
         Block.sign(
             context.self(), lastSequence, payload, context.committee().domain(), context.signer());
     madeMicros = context.nowMicros();
-    pending.put(lastSequence, new Pending(block, madeMicros));
+    Pending ours = new Pending(block, madeMicros);
+    pending.put(lastSequence, ours);
     pendingBytes += block.sizeBytes();
-    bundler.publish(List.of(block));
     blocks.add(block);
+    if (mayGoWithCut(block)) {
+      blocks.setUnshared(block, true);
+      context.peers().send(leaders, new Message.Blocks(Message.Hop.TO_LEADER, List.of(block)));
+    } else {
+      ours.isShared = true;
+      bundler.publish(List.of(block));
+    }
     offer();
   }
 

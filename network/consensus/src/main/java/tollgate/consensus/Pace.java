@@ -28,7 +28,7 @@ final class Pace {
   /** A cut this large has spread its fixed cost thin. A larger one only makes everyone wait. */
   private static final long FULL_CUT_BYTES = 512 << 10;
 
-  private static final long LIGHT_CUT_BYTES = 32 << 10;
+  private static final long LIGHT_CUT_BYTES = 48 << 10;
   private static final int KEPT_CUTS = 256;
 
   private final Loop loop;
@@ -49,9 +49,9 @@ final class Pace {
     return Math.clamp(strain * fullness > 1 ? 1 / fullness : strain, 1, SLOWDOWN_MAX);
   }
 
-  /** Whether cuts are small and cores are to spare. */
+  /** Whether cuts are small. */
   boolean isLight() {
-    return fullness * FULL_CUT_BYTES < LIGHT_CUT_BYTES && slowdown() == 1;
+    return fullness * FULL_CUT_BYTES < LIGHT_CUT_BYTES;
   }
 
   long stretch(long micros) {

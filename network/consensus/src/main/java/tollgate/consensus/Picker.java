@@ -94,12 +94,15 @@ final class Picker {
   }
 
   /**
-   * The blocks to send with the cut. A lane that keeps its blocks from voters would otherwise add a
-   * fetch to every view.
+   * The blocks to send with the cut: those that only we were sent, and all of a lane that keeps its
+   * blocks from voters, which would otherwise add a fetch to every view.
    */
   List<Block> toAttach(List<Block> picked) {
     return picked.stream()
-        .filter(block -> context.microsSince(fetchedMicros[block.lane()]) < ATTACH_MICROS)
+        .filter(
+            block ->
+                order.blocks().isUnshared(block)
+                    || context.microsSince(fetchedMicros[block.lane()]) < ATTACH_MICROS)
         .toList();
   }
 

@@ -119,7 +119,7 @@ final class Voter {
   }
 
   /** Whether a skip vote of ours covers a view. */
-  private boolean hasSkipped(long view) {
+  boolean hasSkipped(long view) {
     Long skipped = skipVotes.floor(view);
     return skipped != null && context.terms().termOf(skipped) == context.terms().termOf(view);
   }

@@ -19,14 +19,17 @@ final class StragglerTest {
 
   /** They vote, so they stay on the rosters. */
   @Test
-  void aSpareStepsInForBundlersThatPassNothingOn() {
+  void membersThatPassNothingOnDelayNoBlock() {
     Set<Integer> idle = Set.of(36, 37, 38, 39);
     cluster.awaitReady();
     cluster.isDoor = member -> !idle.contains(member.index);
-    cluster.isDropped = (from, message) -> idle.contains(from) && message instanceof Blocks;
+    cluster.isDropped =
+        (from, message) ->
+            idle.contains(from)
+                && (message instanceof Blocks || message instanceof Message.Proposal);
     cluster.load(200, 10);
     cluster.assertAllServed();
-    assertThat(total("bundles_hedged")).isPositive();
+    assertThat(total("block_fetches")).isZero();
     assertThat(total("blocks_resent")).isZero();
     assertThat(cluster.waitMs(0.99)).isLessThan(600);
   }
