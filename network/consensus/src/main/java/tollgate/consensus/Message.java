@@ -98,7 +98,9 @@ public sealed interface Message {
   /** Says that two processes link to the sender with the receiver's key. */
   record Twin() implements Message {}
 
-  /** Goes with the answer to a poll: the sender's mean round trip to the committee. */
+  /**
+   * Goes with the answer to a poll: the round trip within which the sender reaches nearly everyone.
+   */
   record Reach(long micros) implements Message {}
 
   default byte[] toFrame() {

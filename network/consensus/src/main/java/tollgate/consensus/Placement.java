@@ -48,19 +48,15 @@ final class Placement {
     reportedMicros[peer] = context.nowMicros();
   }
 
-  /**
-   * Our mean round trip to the committee, once we have timed every group. The longest would also
-   * rule out a region at the far end from a remote one. That costs a skip, and pays only where most
-   * users take short receipts: 66 ms of their p99 by the wire. See journal/the-wait.md.
-   */
+  /** The round trip within which we reach nearly everyone, once we have timed every group. */
   OptionalLong reachMicros() {
-    long[] toEach =
-        IntStream.range(0, reportsMicros.length)
-            .mapToLong(member -> roundTripsMicros[context.groups().of(member)])
-            .toArray();
-    return Arrays.stream(toEach).anyMatch(micros -> micros == UNKNOWN)
+    return Arrays.stream(roundTripsMicros).anyMatch(micros -> micros == UNKNOWN)
         ? OptionalLong.empty()
-        : OptionalLong.of(Arrays.stream(toEach).sum() / toEach.length);
+        : IntStream.range(0, reportsMicros.length)
+            .mapToLong(member -> roundTripsMicros[context.groups().of(member)])
+            .sorted()
+            .skip(reportsMicros.length * 9L / 10)
+            .findFirst();
   }
 
   /**

@@ -57,7 +57,7 @@ final class PacemakerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
-  void theFarRegionAloneGivesUpItsTermsAtLittleCost(int size) {
+  void theTwoRegionsThatAreFarthestApartGiveUpTheirTermsAtLittleCost(int size) {
     Cluster cluster = new Cluster(1, size, new Tuning(200, 5, 50_000, 20_000, 12));
     cluster.awaitReady();
     cluster.load(50, 15);
@@ -67,8 +67,8 @@ final class PacemakerTest {
       cluster.load(50, 0.1);
       tenthsByRegion[cluster.leader().index % 4]++;
     }
-    assertThat(tenthsByRegion[3]).isLessThan(15);
-    assertThat(Arrays.stream(tenthsByRegion, 0, 3)).allMatch(tenths -> tenths > 200);
+    assertThat(tenthsByRegion[0] + tenthsByRegion[3]).isLessThan(30);
+    assertThat(Arrays.stream(tenthsByRegion, 1, 3)).allMatch(tenths -> tenths > 350);
     assertThat(cluster.waitMs(1)).isLessThan(800);
   }
 
