@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -110,13 +111,19 @@ final class BlockStore {
     }
   }
 
-  /** Notes whether a block, if we hold it, was last sent to leaders alone. */
-  void setUnshared(Block block, boolean isUnshared) {
-    if (!isUnshared) {
-      unshared.remove(block.id());
-    } else if (byId.containsKey(block.id())) {
-      unshared.add(block.id());
-    }
+  /** Notes that a block that we hold was sent to leaders alone. */
+  void markUnshared(Block block) {
+    unshared.add(block.id());
+  }
+
+  /** Returns our copies of those that were unshared until now. */
+  List<Block> markShared(List<Block> blocks) {
+    return blocks.stream()
+        .map(Block::id)
+        .filter(unshared::remove)
+        .map(this::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   boolean isUnshared(Block block) {

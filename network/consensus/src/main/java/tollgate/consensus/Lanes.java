@@ -61,9 +61,12 @@ final class Lanes {
   }
 
   void onBlocks(int sender, Blocks message) {
-    bundler.passOn(message.hop(), take(sender, message.blocks()));
-    for (Block block : message.blocks()) {
-      order.blocks().setUnshared(block, message.hop() == Message.Hop.TO_LEADER);
+    List<Block> taken = take(sender, message.blocks());
+    if (message.hop() == Message.Hop.TO_LEADER) {
+      taken.forEach(order.blocks()::markUnshared);
+    } else {
+      taken.addAll(order.blocks().markShared(message.blocks()));
+      bundler.passOn(message.hop(), taken);
     }
   }
 

@@ -189,7 +189,7 @@ final class OwnLane {
     pendingBytes += block.sizeBytes();
     blocks.add(block);
     if (mayGoWithCut(block)) {
-      blocks.setUnshared(block, true);
+      blocks.markUnshared(block);
       context.peers().send(leaders, new Message.Blocks(Message.Hop.TO_LEADER, List.of(block)));
     } else {
       ours.isShared = true;

@@ -104,15 +104,11 @@ final class Proposer {
               .map(order.blocks()::get)
               .filter(Objects::nonNull)
               .toList();
-      context
-          .peers()
-          .sendToGroup(
-              new Proposal(proposal.cut(), proposal.signature(), List.of(), held, false), place);
+      Proposal own = new Proposal(proposal.cut(), proposal.signature(), List.of(), held, false);
+      context.peers().sendToGroup(own, place);
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
       if (isFirstHand && context.peers().areAllUpgraded()) {
-        Proposal bare =
-            new Proposal(proposal.cut(), proposal.signature(), List.of(), List.of(), true);
-        context.peers().send(roster.elsewhere(context.ownGroup(), Duty.PROPOSAL), bare);
+        context.peers().send(roster.elsewhere(context.ownGroup(), Duty.PROPOSAL), own.toForward());
       }
     }
   }

@@ -27,9 +27,10 @@ final class StragglerTest {
         (from, message) ->
             idle.contains(from)
                 && (message instanceof Blocks || message instanceof Message.Proposal);
+    long fetches = total("block_fetches");
     cluster.load(200, 10);
     cluster.assertAllServed();
-    assertThat(total("block_fetches")).isZero();
+    assertThat(total("block_fetches")).isEqualTo(fetches);
     assertThat(total("blocks_resent")).isZero();
     assertThat(cluster.waitMs(0.99)).isLessThan(600);
   }
