@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.DEBUG;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
@@ -45,7 +46,8 @@ final class Keeper {
       Settings settings,
       Metrics metrics,
       Consumer<Certificate> onOldCertificate,
-      Consumer<Runnable> syncCuts) {
+      Consumer<Runnable> syncCuts,
+      BooleanSupplier isServing) {
     history = new History(host, settings.retention());
     backfill = new Backfill(host, history, peers, metrics);
     server = new HistoryServer(history, peers);
@@ -57,7 +59,8 @@ final class Keeper {
             host.loop(),
             snapshots,
             done -> syncCuts.accept(() -> history.sync(done)),
-            () -> metrics.count(Count.SNAPSHOTS_WRITTEN));
+            () -> metrics.count(Count.SNAPSHOTS_WRITTEN),
+            () -> !isServing.getAsBoolean());
   }
 
   /** What is left of a phase once history is considered, for a ledger that began at a height. */

@@ -101,7 +101,14 @@ public final class Validator implements Network.Receiver {
     switcher = new Switcher(host, committee, signer, policy);
     peers = new Peers(host, committee, self);
     keeper =
-        new Keeper(host, peers, settings, metrics, certifier::onCertificate, consensus::syncCuts);
+        new Keeper(
+            host,
+            peers,
+            settings,
+            metrics,
+            certifier::onCertificate,
+            consensus::syncCuts,
+            this::isReady);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);
     recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());

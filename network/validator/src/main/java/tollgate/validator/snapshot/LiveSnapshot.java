@@ -71,14 +71,16 @@ final class LiveSnapshot {
   void spill() {
     Source pinned = Objects.requireNonNull(source);
     isSpilling = true;
-    SlicedSave.start(
-        loop,
-        pinned.view(),
-        root -> {
-          isSpilling = false;
-          spilled = root;
-          replaceSource(() -> reopened(pinned, root));
-        });
+    new SlicedSave(
+            loop,
+            pinned.view(),
+            () -> SlicedSave.BYTES_PER_MICRO_MAX,
+            root -> {
+              isSpilling = false;
+              spilled = root;
+              replaceSource(() -> reopened(pinned, root));
+            })
+        .start();
   }
 
   /** Returns whether it has closed. */

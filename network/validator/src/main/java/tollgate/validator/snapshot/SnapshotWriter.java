@@ -1,31 +1,47 @@
 package tollgate.validator.snapshot;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.host.Loop;
+import tollgate.state.store.NodeLog;
 import tollgate.state.store.SavedRoot;
 
-/** Makes pinned views into snapshots on the disk, one at a time. */
+/**
+ * Makes pinned views into snapshots on the disk, one at a time. All validators save the same
+ * heights, so a burst would slow a whole quorum at once. Each save is spread over several seconds,
+ * by the size of the one before.
+ */
 public final class SnapshotWriter {
+  private static final long SPREAD_MICROS = 6_000_000;
+  private static final double BYTES_PER_MICRO_MIN = 1;
+
   private record Job(Source source, boolean isOffered) {}
 
   private final Loop loop;
   private final Snapshots snapshots;
   private final Consumer<Runnable> syncHistory;
   private final Runnable onWritten;
+  private final BooleanSupplier isUrgent;
+  private long lastBytes;
   private boolean isWriting;
   private @Nullable Job next;
 
   /**
    * A restart replays only from the snapshot, so {@code syncHistory} must make earlier receipts
-   * durable first.
+   * durable first. While {@code isUrgent}, saves go at full pace.
    */
   public SnapshotWriter(
-      Loop loop, Snapshots snapshots, Consumer<Runnable> syncHistory, Runnable onWritten) {
+      Loop loop,
+      Snapshots snapshots,
+      Consumer<Runnable> syncHistory,
+      Runnable onWritten,
+      BooleanSupplier isUrgent) {
     this.loop = loop;
     this.snapshots = snapshots;
     this.syncHistory = syncHistory;
     this.onWritten = onWritten;
+    this.isUrgent = isUrgent;
   }
 
   public boolean isWriting() {
@@ -50,7 +66,25 @@ public final class SnapshotWriter {
   }
 
   private void save(Job job) {
-    SlicedSave.start(loop, job.source.view(), root -> onSaved(job, root));
+    long beganMicros = loop.nowMicros();
+    NodeLog log = snapshots.saved().storage().log();
+    long beganOffset = log.end();
+    Consumer<SavedRoot> done =
+        root -> {
+          lastBytes = log.end() - beganOffset;
+          onSaved(job, root);
+        };
+    new SlicedSave(loop, job.source.view(), () -> bytesPerMicro(beganMicros), done).start();
+  }
+
+  private double bytesPerMicro(long beganMicros) {
+    boolean isOverdue = next != null || loop.nowMicros() - beganMicros > SPREAD_MICROS * 5 / 4;
+    return isOverdue || isUrgent.getAsBoolean()
+        ? SlicedSave.BYTES_PER_MICRO_MAX
+        : Math.clamp(
+            (double) lastBytes / SPREAD_MICROS,
+            BYTES_PER_MICRO_MIN,
+            SlicedSave.BYTES_PER_MICRO_MAX);
   }
 
   private void onSaved(Job job, SavedRoot root) {
