@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
@@ -114,9 +115,16 @@ final class ValidatorProxy {
     return wait;
   }
 
-  /** Shows each certified cut to the one listener, until it is closed. */
-  void subscribe(Consumer<CertifiedCut> listener) {
-    validatorLoop.execute(() -> cuts = validator.subscribe(onApiLoop(listener)));
+  /**
+   * Shows each certified cut to the one listener, until it is closed. Any thread may ask {@code
+   * isUrgent}.
+   */
+  void subscribe(Consumer<CertifiedCut> listener, BooleanSupplier isUrgent) {
+    validatorLoop.execute(
+        () -> {
+          cuts = validator.subscribe(onApiLoop(listener));
+          validator.publishAtOnceWhile(isUrgent);
+        });
   }
 
   void close() {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
 import tollgate.validator.CertifiedCut;
@@ -21,10 +22,11 @@ final class Watchers {
   private final Set<Consumer<CertifiedCut>> ofCuts = new LinkedHashSet<>();
   private final Map<Subject, Set<Consumer<CertifiedCut>>> ofSubjects = new HashMap<>();
   private final RecentNews recent = new RecentNews();
+  private final AtomicInteger waiting = new AtomicInteger();
   private long wantedUntilHeight = -1;
 
   Watchers(ValidatorProxy validator) {
-    validator.subscribe(this::onCertified);
+    validator.subscribe(this::onCertified, () -> waiting.get() > 0);
   }
 
   RecentNews recent() {
@@ -33,7 +35,7 @@ final class Watchers {
 
   /** Calls back for each cut, until the exchange finishes. */
   void watchCuts(Exchange exchange, Consumer<CertifiedCut> callback) {
-    Consumer<CertifiedCut> watcher = exchange.guard(callback);
+    Consumer<CertifiedCut> watcher = enlist(exchange, callback);
     ofCuts.add(watcher);
     exchange.onFinish(() -> ofCuts.remove(watcher));
   }
@@ -43,7 +45,7 @@ final class Watchers {
    * for a cut that follows heights which were never shown.
    */
   void watch(Exchange exchange, Subject subject, Consumer<CertifiedCut> callback) {
-    Consumer<CertifiedCut> watcher = exchange.guard(callback);
+    Consumer<CertifiedCut> watcher = enlist(exchange, callback);
     Set<Consumer<CertifiedCut>> peers =
         ofSubjects.computeIfAbsent(subject, _ -> LinkedHashSet.newLinkedHashSet(1));
     peers.add(watcher);
@@ -55,6 +57,12 @@ final class Watchers {
             ofSubjects.remove(subject);
           }
         });
+  }
+
+  private Consumer<CertifiedCut> enlist(Exchange exchange, Consumer<CertifiedCut> callback) {
+    waiting.incrementAndGet();
+    exchange.onFinish(waiting::decrementAndGet);
+    return exchange.guard(callback);
   }
 
   private void onCertified(CertifiedCut cut) {

@@ -30,6 +30,7 @@ final class Agreement {
   private final Vigil vigil;
   private final Consumer<Certificate> onCertified;
   private final Relay relay;
+  private final DeferredCheckpoint deferred;
   private final OwnVotes ownVotes;
   private final Voter voter;
   private final Pacemaker pacemaker;
@@ -47,7 +48,7 @@ final class Agreement {
       Recovery recovery,
       Vigil vigil,
       Consumer<Certificate> onCertified,
-      Runnable onShortSum) {
+      Application application) {
     this.context = context;
     this.order = order;
     this.certificates = order.certificates();
@@ -56,7 +57,10 @@ final class Agreement {
     this.recovery = recovery;
     this.vigil = vigil;
     this.onCertified = onCertified;
-    relay = new Relay(context, certificates, lanes.rosters(), this::onCertificate, onShortSum);
+    relay =
+        new Relay(
+            context, certificates, lanes.rosters(), this::onCertificate, application::onShortSum);
+    deferred = new DeferredCheckpoint(context, application::awaitsCheckpoint);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
     voter = new Voter(context, order, voteLog, ownVotes, vigil.record());
     pacemaker = new Pacemaker(context, order);
@@ -140,7 +144,11 @@ final class Agreement {
       pacemaker.onSkipVote(sender, votes.ballot().number());
     }
     if (votes.count() >= context.committee().quorum()) {
-      takeCertificates(sender, List.of(votes));
+      boolean isOnlyOurs =
+          certificates.isNews(votes.ballot()) && relay.placeFor(votes.ballot()) < 0;
+      if (!isOnlyOurs || !deferred.hold(sender, votes)) {
+        takeCertificates(sender, List.of(votes));
+      }
     } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
       vigil.sightings().onVote(sender, votes);
       relay.onVotes(sender, votes);
@@ -196,6 +204,7 @@ final class Agreement {
   }
 
   void onTick() {
+    deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
     ownVotes.onTick();
     proposer.onTick();
     if (context.microsSince(newsMicros) > REMIND_MICROS) {
@@ -293,7 +302,9 @@ final class Agreement {
     }
     relay.onCertificate(certificate);
     ownVotes.onCertificate(ballot);
-    if (ballot.kind() != Kind.CHECKPOINT) {
+    if (ballot.kind() == Kind.CHECKPOINT) {
+      deferred.onVerified(ballot.number());
+    } else {
       newsMicros = context.nowMicros();
       voteLog.append(new VoteLog.Entry.Certified(certificate.votes()));
       vigil.onCertificate(certificate);

@@ -23,6 +23,11 @@ public interface Application {
   /** A checkpoint certified above all before it. It may be ahead of execution, and skip heights. */
   void onCheckpoint(Certificate certificate);
 
+  /** Whether a certificate for this height is wanted at once. If not, a later one may stand in. */
+  default boolean awaitsCheckpoint(long height) {
+    return true;
+  }
+
   /** A cut is finalized above all before it. It may be ahead of {@link #onFinal}, and skip cuts. */
   default void onFinalization(Certificate certificate) {}
 

@@ -68,14 +68,7 @@ final class Run implements Recovery.Progress {
     librarian = new Librarian(context, chain, order.blocks(), archive);
     agreement =
         new Agreement(
-            context,
-            order,
-            lanes,
-            voteLog,
-            recovery,
-            vigil,
-            this::onCertified,
-            application::onShortSum);
+            context, order, lanes, voteLog, recovery, vigil, this::onCertified, application);
     agreement.restore(votes);
   }
 

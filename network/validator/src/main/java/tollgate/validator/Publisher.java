@@ -2,6 +2,7 @@ package tollgate.validator;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tollgate.host.Loop;
 import tollgate.state.Dropped;
@@ -20,6 +21,7 @@ final class Publisher {
   // Copied on writing, since a subscriber may cancel while it is called.
   private final List<Consumer<CertifiedCut>> subscribers = new CopyOnWriteArrayList<>();
 
+  private BooleanSupplier urgency = () -> false;
   private long publishedHeight;
 
   Publisher(Loop loop, Metrics metrics) {
@@ -30,6 +32,14 @@ final class Publisher {
   Subscription subscribe(Consumer<CertifiedCut> subscriber) {
     subscribers.add(subscriber);
     return () -> subscribers.remove(subscriber);
+  }
+
+  void setUrgency(BooleanSupplier condition) {
+    urgency = condition;
+  }
+
+  boolean isUrgent() {
+    return urgency.getAsBoolean();
   }
 
   void publish(Certified certified) {

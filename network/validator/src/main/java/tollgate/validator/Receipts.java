@@ -23,6 +23,7 @@ import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.execution.Certifier;
+import tollgate.validator.execution.Executed;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
@@ -151,6 +152,10 @@ public final class Receipts {
 
   boolean hasShortWaiters() {
     return !shortWaiters.isEmpty();
+  }
+
+  boolean isAwaitedIn(Executed cut) {
+    return cut.applied().receipts().stream().map(Receipt::id).anyMatch(this::isAwaited);
   }
 
   boolean isAwaitedShort(Receipt receipt) {

@@ -58,6 +58,10 @@ final class StateReads {
     read.beginIfReached();
   }
 
+  boolean isWaiting() {
+    return !open.isEmpty();
+  }
+
   void onCertified(CertifiedCheckpoint certified) {
     for (Read<?> read : List.copyOf(open)) {
       read.answerIfAt(certified);

@@ -3,6 +3,7 @@ package tollgate.validator;
 import static java.lang.System.Logger.Level.ERROR;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -218,6 +219,11 @@ public final class Validator implements Network.Receiver {
     return publisher.subscribe(subscriber);
   }
 
+  /** Subscribers hear of heights a few at a time, and up to 0.3 s late, except while this holds. */
+  public void publishAtOnceWhile(BooleanSupplier condition) {
+    publisher.setUrgency(condition);
+  }
+
   public boolean isReady() {
     return phase() == Phase.READY;
   }
@@ -377,6 +383,17 @@ public final class Validator implements Network.Receiver {
     @Override
     public void onFinalization(Certificate certificate) {
       shortReceipts.onFinalization(certificate.votes());
+    }
+
+    @Override
+    public boolean awaitsCheckpoint(long height) {
+      return !isReady()
+          || height > executor.executedHeight()
+          || executor.hasEnded()
+          || reads.isWaiting()
+          || publisher.isUrgent()
+          || certifier.anyUncertifiedUpTo(
+              height, cut -> cut.hasBlockOf(self) || receipts.isAwaitedIn(cut));
     }
 
     @Override

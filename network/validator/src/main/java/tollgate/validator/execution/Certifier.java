@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.crypto.Certificate;
@@ -82,6 +83,10 @@ public final class Certifier {
   /** The first cuts that have run here and await a certificate. */
   public List<Executed> oldestUncertified(int countMax) {
     return uncertified.stream().limit(countMax).toList();
+  }
+
+  public boolean anyUncertifiedUpTo(long height, Predicate<Executed> test) {
+    return uncertified.stream().takeWhile(cut -> cut.height() <= height).anyMatch(test);
   }
 
   public void onExecuted(Executed executed) {

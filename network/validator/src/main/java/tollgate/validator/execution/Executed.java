@@ -30,6 +30,10 @@ public record Executed(
     return applied.checkpoint();
   }
 
+  public boolean hasBlockOf(int lane) {
+    return blocks.stream().anyMatch(block -> block.lane() == lane);
+  }
+
   public long height() {
     return checkpoint().height();
   }
