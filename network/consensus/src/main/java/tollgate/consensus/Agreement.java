@@ -116,7 +116,7 @@ final class Agreement {
     boolean shouldForward = proposal.shouldForward() && !proposer.hasForwarded(cut.view());
     if (known != null && !shouldForward) {
       // The first relay may have left blocks out.
-      if (!lanes.take(sender, proposal.blocks()).isEmpty()) {
+      if (!lanes.takeUnshared(sender, proposal.blocks()).isEmpty()) {
         act();
       }
       return;
@@ -128,7 +128,7 @@ final class Agreement {
       }
       return;
     }
-    lanes.take(sender, proposal.blocks());
+    lanes.takeUnshared(sender, proposal.blocks());
     if (shouldForward) {
       proposer.forward(sender, proposal, lanes.rosters().onCut(cut));
     }

@@ -111,7 +111,7 @@ final class BlockStore {
     }
   }
 
-  /** Notes that a block that we hold was sent to leaders alone. */
+  /** Notes that a block that we hold has not been sent to everyone. */
   void markUnshared(Block block) {
     unshared.add(block.id());
   }

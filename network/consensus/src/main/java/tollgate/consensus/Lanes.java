@@ -61,17 +61,24 @@ final class Lanes {
   }
 
   void onBlocks(int sender, Blocks message) {
-    List<Block> taken = take(sender, message.blocks());
     if (message.hop() == Message.Hop.TO_LEADER) {
-      taken.forEach(order.blocks()::markUnshared);
+      takeUnshared(sender, message.blocks());
     } else {
-      taken.addAll(order.blocks().markShared(message.blocks()));
-      bundler.passOn(message.hop(), taken);
+      List<Block> news = take(sender, message.blocks());
+      news.addAll(order.blocks().markShared(message.blocks()));
+      bundler.passOn(message.hop(), news);
     }
   }
 
+  /** Takes blocks that others may lack: sent to a leader, or with a cut that may yet fail. */
+  List<Block> takeUnshared(int sender, List<Block> blocks) {
+    List<Block> taken = take(sender, blocks);
+    taken.forEach(order.blocks()::markUnshared);
+    return taken;
+  }
+
   /** Keeps the new blocks that are wanted or have room, and returns them, verified. */
-  List<Block> take(int sender, List<Block> blocks) {
+  private List<Block> take(int sender, List<Block> blocks) {
     List<Block> taken = new ArrayList<>();
     for (Iterator<Block> rest = blocks.iterator(); rest.hasNext(); ) {
       List<Block> group = nextGroup(rest);

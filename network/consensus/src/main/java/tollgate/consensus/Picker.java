@@ -94,7 +94,7 @@ final class Picker {
   }
 
   /**
-   * The blocks to send with the cut: those that only we were sent, and all of a lane that keeps its
+   * The blocks to send with the cut: those that others may lack, and all of a lane that keeps its
    * blocks from voters, which would otherwise add a fetch to every view.
    */
   List<Block> toAttach(List<Block> picked) {

@@ -23,7 +23,9 @@ final class Proposer {
 
   private static final long RESEND_MICROS = 400_000;
 
-  /** A cut between relays may overtake the leader's own, so it takes along this much of its blocks. */
+  /**
+   * A cut between relays may overtake the leader's own, so it takes along this much of its blocks.
+   */
   private static final long CROSSING_BYTES_MAX = 192 << 10;
 
   private record Sent(Proposal proposal, long atMicros) {}
@@ -112,7 +114,16 @@ final class Proposer {
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
       if (isFirstHand && context.peers().areAllUpgraded()) {
         boolean isSmall = held.stream().mapToLong(Block::sizeBytes).sum() <= CROSSING_BYTES_MAX;
-        context.peers().send(roster.elsewhere(context.ownGroup(), Duty.PROPOSAL), new Proposal(proposal.cut(), proposal.signature(), List.of(), isSmall ? held : List.of(), true));
+        context
+            .peers()
+            .send(
+                roster.elsewhere(context.ownGroup(), Duty.PROPOSAL),
+                new Proposal(
+                    proposal.cut(),
+                    proposal.signature(),
+                    List.of(),
+                    isSmall ? held : List.of(),
+                    true));
       }
     }
   }
