@@ -22,7 +22,7 @@ if (!networkFile || !bidFile || !keyFile || !seller || !lot || amounts.length ==
 const client = new Client(parseNetwork(readFileSync(networkFile, "utf8")));
 const program = Program.parse(readFileSync(bidFile, "utf8"));
 const key = SigningKey.parse(readFileSync(keyFile, "utf8"));
-const me = Purse.of(key.publicKey).address;
+const me = Purse.of(key).address;
 const auction = await client.published({ publisher: seller, label: `bid/${lot}` });
 
 /** Bids once, and returns the bid's receipt. */

@@ -1,6 +1,7 @@
 import { hex } from "@scure/base";
 import { Decoder, demand, Encoder, MalformedError } from "./codec.js";
-import { toAddress } from "./text.js";
+import type { Purse } from "./purse.js";
+import { parseAddress } from "./text.js";
 
 /**
  * An argument of a program. `null` is `Nil`, an array is a list, and an `Int` is a `bigint`, so
@@ -18,9 +19,9 @@ export type Data =
   | { readonly set: readonly Data[] }
   | { readonly map: readonly (readonly [Data, Data])[] };
 
-/** An address as an argument: a `tg1…`, or the unchecked hexadecimal that this package gives. */
-export function address(text: string): Data {
-  return hex.decode(toAddress(text));
+/** An address as an argument: a `tg1…`, or a purse's. Hexadecimal is refused, as a slip may be. */
+export function address(payee: string | Purse): Data {
+  return hex.decode(typeof payee === "string" ? parseAddress(payee) : payee.address);
 }
 
 const KINDS = [

@@ -15,7 +15,9 @@ const SIGNERS_MAX = 16;
 const PURSES_MAX = 32;
 const IMPORTS_MAX = 32;
 const LABEL_BYTES_MAX = 128;
-const WINDOW_MS_MAX = 10 * 60_000;
+const WINDOW_MS_MAX = 30 * 24 * 60 * 60_000;
+/** How far a cut's time may be behind this machine's clock without it noticing. */
+const CLOCK_SLACK_MS = 10_000;
 
 /** A published name: a label under the address of its deployment's first signer. */
 export interface Name {
@@ -32,6 +34,13 @@ export interface Import extends Name {
 export interface Window {
   readonly fromMs: number;
   readonly untilMs: number;
+}
+
+/** A window that is open already, even at validators whose clocks are a little behind. */
+export function windowStarting(nowMs: number, lifetimeMs: number): Window {
+  const fromMs = nowMs - CLOCK_SLACK_MS;
+  const lengthMs = lifetimeMs + (lifetimeMs + CLOCK_SLACK_MS > WINDOW_MS_MAX ? 0 : CLOCK_SLACK_MS);
+  return { fromMs, untilMs: fromMs + lengthMs };
 }
 
 /** All that the signers agree to. Its hash is the deployment's id. */
@@ -167,7 +176,7 @@ function checkLimits({ signers, purses, imports, fromMs, untilMs }: Intent): voi
   demand(new Set(signers).size === signers.length, "a signer is listed twice");
   demand(
     fromMs <= untilMs && untilMs - fromMs <= WINDOW_MS_MAX,
-    "a validity window runs forward, for at most 10 minutes",
+    "a validity window runs forward, for at most 30 days",
   );
   for (const { label } of imports) {
     demand(utf8.decode(label).length <= LABEL_BYTES_MAX, "a name's label has at most 128 bytes");

@@ -23,7 +23,7 @@ export {
 } from "./proofs.js";
 export { hasEarlier, type Run } from "./run.js";
 export type { ContractState, Field, StateQuery } from "./state.js";
-export { Purse } from "./purse.js";
+export { type Owner, Purse } from "./purse.js";
 export {
   type Amount,
   type Event,

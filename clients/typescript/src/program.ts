@@ -1,16 +1,14 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
-import { Deployment, type Import, type Window } from "./deployment.js";
+import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";
 import { Json } from "./json.js";
 import { type PublicKey, SigningKey } from "./key.js";
 import type { Domain } from "./network.js";
-import { Purse } from "./purse.js";
-import { parseAddress, toPublicKey } from "./text.js";
+import { ownersWith, Purse } from "./purse.js";
+import { toPublicKey } from "./text.js";
 
 const LIFETIME_MS = 60_000;
-/** How far a cut's time may be behind this machine's clock without it noticing. */
-const CLOCK_SLACK_MS = 10_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
 const LEDGER_PARAMETERS = new Set(["roomBytes", "depositMax", "feeMax"]);
 
@@ -41,8 +39,10 @@ export interface Call {
   /** A purse that is left out, `payer` included, is the caller's main purse. */
   readonly purses?: Readonly<Record<string, Purse>>;
   readonly imports?: Readonly<Record<string, Import>>;
-  /** Left out, it opens now and lasts a minute. */
+  /** Left out, it opens now and lasts `validForMs`. */
   readonly window?: Window;
+  /** A minute, if left out. Co-signers can have 30 days, for which the payer puts up a deposit. */
+  readonly validForMs?: number;
   /** Left out, it is random. The same call with the same nonce and window has the same id. */
   readonly nonce?: bigint;
 }
@@ -84,11 +84,10 @@ export class Program {
     const purses = this.purses.map((name) => this.#purse(name, given, caller));
     const owners = purses.flatMap(({ keys, threshold }) => (threshold === keys.length ? keys : []));
     const imports = declared("import", this.imports, call.imports);
-    const nowMs = Date.now();
     const intent = {
       networkId: network.networkId,
       epoch: network.epoch,
-      ...(call.window ?? { fromMs: nowMs - CLOCK_SLACK_MS, untilMs: nowMs + LIFETIME_MS }),
+      ...(call.window ?? windowStarting(Date.now(), call.validForMs ?? LIFETIME_MS)),
       nonce: call.nonce ?? new Decoder(randomBytes(8)).fixed64(),
       program: this.hash,
       arguments: encodeArguments(this.#arguments(call)),
@@ -107,7 +106,7 @@ export class Program {
     return this.parameters.map(({ name, sort }) => {
       if (!given.has(name) && sort === "Nat" && LEDGER_PARAMETERS.has(name)) return 0n;
       const value = required("parameter", name, given);
-      if (sort === "Address" && typeof value === "string") return address(parseAddress(value));
+      if (sort === "Address" && typeof value === "string") return address(value);
       demand(SORTS[sort](value), `parameter ${name} must be of sort ${sort}`);
       return value;
     });
@@ -116,14 +115,20 @@ export class Program {
   /** `a (*) b` needs the keys of both, and `a (*) #P` is for this program alone. */
   #purse(name: string, given: Map<string, Purse>, caller: PublicKey): Purse {
     const purse = given.get(name);
-    if (purse !== undefined || !name.includes(JOINT)) return purse ?? Purse.of(caller);
+    if (purse !== undefined || !name.includes(JOINT))
+      return purse ?? Purse.of({ publicKey: caller });
     const owners = new Set(
       name
         .split(JOINT)
         .filter((part) => !part.startsWith("#"))
         .flatMap((part) => this.#purse(part, given, caller).keys),
     );
-    return new Purse(owners.size, [...owners], "", name.includes("#") ? this.hash : undefined);
+    return new Purse(
+      owners.size,
+      ownersWith([...owners]),
+      "",
+      name.includes("#") ? this.hash : undefined,
+    );
   }
 }
 

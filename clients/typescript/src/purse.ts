@@ -2,10 +2,20 @@ import { utf8 } from "@scure/base";
 import { type Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { Json } from "./json.js";
 import type { PublicKey } from "./key.js";
-import { toAddress, toPublicKey } from "./text.js";
+import { parsePublicKey, toAddress, toPublicKey } from "./text.js";
 
 const KEYS_MAX = 32;
 const LABEL_BYTES_MAX = 64;
+
+/**
+ * A `tgpub1…`, or a key such as a {@link SigningKey}. Hexadecimal is refused: no one could spend a
+ * purse whose key has a slip in it.
+ */
+export type Owner = string | { readonly publicKey: PublicKey };
+
+/** Keys that a program has read or derived. */
+export const ownersWith = (keys: readonly PublicKey[]): Owner[] =>
+  keys.map((publicKey) => ({ publicKey }));
 
 /** Who may spend at an address: any `threshold` of the keys. The address is the hash of this. */
 export class Purse {
@@ -15,11 +25,13 @@ export class Purse {
   /** @param program if given, the only program that may spend the purse */
   constructor(
     readonly threshold: number,
-    keys: readonly PublicKey[],
+    keys: readonly Owner[],
     readonly label = "",
     readonly program?: Hash,
   ) {
-    this.keys = keys.map(toPublicKey).sort();
+    this.keys = keys
+      .map((key) => (typeof key === "string" ? parsePublicKey(key) : toPublicKey(key.publicKey)))
+      .sort();
     demand(keys.length <= KEYS_MAX, `a purse has at most ${KEYS_MAX} keys`);
     demand(new Set(this.keys).size === keys.length, "a purse lists each key once");
     demand(threshold >= 1 && threshold <= keys.length, "a purse needs from one to all of its keys");
@@ -29,7 +41,7 @@ export class Purse {
   }
 
   /** A key's main purse. Its address also names the key as a caller and as a publisher. */
-  static of(owner: PublicKey): Purse {
+  static of(owner: Owner): Purse {
     return new Purse(1, [owner]);
   }
 
@@ -38,10 +50,12 @@ export class Purse {
     const json = Json.parseFile(text, "tollgate-purse");
     const purse = new Purse(
       json.get("threshold").nat(),
-      json
-        .get("keys")
-        .list()
-        .map((key) => key.text()),
+      ownersWith(
+        json
+          .get("keys")
+          .list()
+          .map((key) => key.text()),
+      ),
       json.get("label").text(),
       json.find("program")?.hash(),
     );
@@ -53,7 +67,7 @@ export class Purse {
     const threshold = from.nat();
     const keys = from.list(() => from.tag([null, ...signers]) ?? from.hash());
     const program = from.bool() ? from.hash() : undefined;
-    return new Purse(threshold, keys, from.text(), program);
+    return new Purse(threshold, ownersWith(keys), from.text(), program);
   }
 
   encode(out: Encoder, signers: readonly PublicKey[]): Encoder {

@@ -20,11 +20,11 @@ export const parseAddress = (text: string): Hash => parse("tg", text);
 /** Reads what a person typed. A slip, an address and hexadecimal throw {@link MalformedError}. */
 export const parsePublicKey = (text: string): PublicKey => parse("tgpub", text);
 
-/** An address as a person typed it, or as this package gave it. */
+/** For reading, where a slip loses nothing: an address in either form. */
 export const toAddress = (text: string): Hash =>
   isHex(text) ? checkHash(text) : parseAddress(text);
 
-/** A public key as a person typed it, or as this package gave it. */
+/** For a key that must sign, where a slip loses nothing: a public key in either form. */
 export const toPublicKey = (text: string): PublicKey =>
   isHex(text) ? checkHash(text) : parsePublicKey(text);
 
@@ -44,7 +44,9 @@ function parse(prefix: Prefix, text: string): Hash {
   const [noun, other] = [NOUNS[prefix], prefix === "tg" ? "tgpub" : "tg"] as const;
   const ask = `Ask its owner for the ${prefix}1… that \`tollgate key show\` prints`;
   demand(find(other, text) === undefined, `${text} is ${NOUNS[other]}, not ${noun}. ${ask}`);
-  demand(!isHex(text), `${text} is hexadecimal, which has no checksum. ${ask}`);
+  const formatter = prefix === "tg" ? "formatAddress" : "formatPublicKey";
+  const convert = `If a program gave it, pass it through ${formatter}`;
+  demand(!isHex(text), `${text} is hexadecimal, which has no checksum. ${ask}. ${convert}`);
   throw new MalformedError(
     /^tg(pub)?1/i.test(text)
       ? `${text} is mistyped: its checksum does not hold. Copy it again, whole`

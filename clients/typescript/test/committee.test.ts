@@ -17,7 +17,7 @@ after(() => net.stop());
 
 test("receipts verify on both sides of a handover, and a changed handover does not", async () => {
   const transfer = await net.build("transfer");
-  const to = Purse.of(SigningKey.development(1).publicKey).address;
+  const to = Purse.of(SigningKey.development(1));
   const signers = [SigningKey.development(0)] as const;
   const pay = () => net.deploy(transfer, { signers, arguments: { to: address(to), amount: 5n } });
   const before = await pay();

@@ -17,6 +17,7 @@ import {
   Deployment,
   formatAddress,
   formatPublicKey,
+  parseAddress,
   formOf,
   type News,
   type Options,
@@ -32,12 +33,12 @@ const net = await Devnet.start();
 after(() => net.stop());
 const transfer = await net.build("transfer");
 const [alice, bob] = [SigningKey.development(0), SigningKey.development(1)];
-const addressOf = (key: SigningKey) => Purse.of(key.publicKey).address;
+const addressOf = (key: SigningKey) => Purse.of(key).address;
 let payees = 0;
-const newPayee = () => new Purse(1, [bob.publicKey], `payee ${payees++}`).address;
+const newPayee = () => new Purse(1, [bob], `payee ${payees++}`).address;
 const paying = (to: string, amount = 5n) => ({
   signers: [alice] as const,
-  arguments: { to: address(to), amount },
+  arguments: { to: formatAddress(to), amount },
 });
 
 type StandIn = (response: ServerResponse) => unknown;
@@ -80,10 +81,27 @@ test("a typed address is paid after a dry run that moves nothing, and a key is n
   assert.throws(() => address(key), /is a public key/);
   assert.throws(() => pay(bob.publicKey), /no checksum/);
   assert.throws(() => new Purse(1, [payee]), /is an address/);
+  assert.throws(() => address(bob.publicKey), /no checksum/);
+  assert.throws(() => address(addressOf(bob)), /no checksum/);
+  assert.throws(() => Purse.of(addressOf(bob)), /no checksum/);
+  assert.deepEqual(address(Purse.of(key)), address(formatAddress(addressOf(bob))));
   const tried = await net.client.dryRun(pay(payee));
   assert.deepEqual([tried.status, tried.charge.paid], ["executed", 9n]);
-  const { height } = await net.deploy(transfer, paying(payee, 4n));
+  const { height } = await net.deploy(transfer, paying(parseAddress(payee), 4n));
   assert.equal((await net.client.balance(payee, height)).tokens, 4n);
+});
+
+test("a co-signer has days, and the payer has a deposit held for the id meanwhile", async () => {
+  const draft = transfer.call(net.network, {
+    ...paying(addressOf(bob)),
+    signers: [alice, bob.publicKey],
+    validForMs: 30 * 24 * 3_600_000,
+  });
+  const signed = Deployment.parse(draft.toText()).signedBy(bob);
+  const fates = [await net.client.submit(signed), await net.client.submit(signed)];
+  const receipts = fates.map((fate) => (fate.kind === "final" ? fate.receipt : undefined));
+  assert.deepEqual([receipts[0]?.status, receipts[0]?.charge.held], ["executed", 1n]);
+  assert.equal(receipts[1]?.height, receipts[0]?.height);
 });
 
 test("a purse's history comes in pages, newest first, and another's is not believed", async (t) => {
@@ -180,7 +198,7 @@ test("a joint purse is co-signed here and by the command line", async () => {
 
 test("a refusal is final, and its amounts are exact past 2^53", async () => {
   const amount = 2n ** 60n + 1n;
-  const wallet = new Purse(1, [alice.publicKey], "empty");
+  const wallet = new Purse(1, [alice], "empty");
   const receipt = await net.deploy(transfer, { ...paying(newPayee(), amount), purses: { wallet } });
   assert.ok(receipt.status === "refused" && receipt.refusal.code === "short-of-funds");
   assert.equal(receipt.refusal.demand, amount);
@@ -300,7 +318,7 @@ test("an old receipt is found at the one archive, and one that none has will not
 });
 
 test("a call that does not fit its program is refused before it is signed", () => {
-  const to = address(newPayee());
+  const to = address(formatAddress(newPayee()));
   const call = (values: Record<string, Data>) => () =>
     transfer.call(net.network, { signers: [alice], arguments: values });
   assert.throws(call({ to }), /no value is given for parameter amount/);
@@ -429,7 +447,7 @@ test("the example bidder learns that it was outbid, and then that it won", async
   const [lot, seller] = ["7", addressOf(alice)];
   const opened = await net.deploy(auction, {
     signers: [alice],
-    arguments: { lot, proceeds: address(seller), reserve: 100n, closeAt: 2n ** 50n },
+    arguments: { lot, proceeds: address(formatAddress(seller)), reserve: 100n, closeAt: 2n ** 50n },
   });
   const name = (label: string) => ({ publisher: seller, label, pin: opened.id });
 
@@ -455,7 +473,7 @@ test("the example bidder learns that it was outbid, and then that it won", async
   for await (const line of createInterface(bidder.stdout)) {
     said.push(line);
     if (line === "leading with 200") {
-      await net.deploy(taunt, { signers: [bob], arguments: { to: address(carol) } });
+      await net.deploy(taunt, { signers: [bob], arguments: { to: address(formatAddress(carol)) } });
       await net.deploy(bid, {
         signers: [bob],
         arguments: { lot, amount: 300n },

@@ -31,7 +31,12 @@ const committee = new Committee(network);
 const keys = ledger.keys.map(({ seed }) => new SigningKey(hex.decode(seed)));
 const purses = ledger.purses.map(
   (each) =>
-    new Purse(each.threshold, each.keys.toReversed(), each.label, each.program ?? undefined),
+    new Purse(
+      each.threshold,
+      each.keys.toReversed().map(formatPublicKey),
+      each.label,
+      each.program ?? undefined,
+    ),
 );
 
 test("keys, addresses, the genesis and the error codes are Java's", () => {
@@ -85,7 +90,7 @@ test("deployments built here have Java's bytes", () => {
     purses,
     imports: [
       {
-        publisher: Purse.of(second.publicKey).address,
+        publisher: Purse.of(second).address,
         label: "bid/积载",
         pin: hashOf(utf8.decode("pin")),
       },
@@ -261,9 +266,9 @@ test("limits hold at their edges", () => {
   const spare = 65_536 - at(ledger.deployments, 0).bytes.length / 2 - 2;
   const edges: [number, (size: number) => unknown][] = [
     [64, (depth) => encodeArguments([nested(depth)])],
-    [64, (bytes) => new Purse(1, intent.signers, "x".repeat(bytes))],
+    [64, (bytes) => new Purse(1, intent.signers.map(formatPublicKey), "x".repeat(bytes))],
     [
-      600_000,
+      30 * 24 * 3_600_000,
       (ms) => Deployment.unsigned({ ...intent, untilMs: intent.fromMs + ms }, new Uint8Array()),
     ],
     [spare, (bytes) => Deployment.unsigned(intent, new Uint8Array(bytes))],

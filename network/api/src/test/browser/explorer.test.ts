@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
 import {
-  address,
   formatAddress,
   formatPublicKey,
   Purse,
@@ -22,7 +21,7 @@ after(() => net.stop());
 const origin = net.network.validators[0]?.api ?? "";
 const transfer = await net.build("transfer");
 const alice = SigningKey.development(0);
-const publisher = Purse.of(alice.publicKey).address;
+const publisher = Purse.of(alice).address;
 
 /** Runs a visit, which fails on any script error, dialog, breach of the policy or other host. */
 function visit(name: string, steps: (page: Page) => Promise<void>): void {
@@ -98,10 +97,10 @@ visit("the overview follows live traffic", async (page) => {
 });
 
 visit("a payment is found by its id, purse and height", async (page) => {
-  const payee = new Purse(1, [alice.publicKey], "payee").address;
+  const payee = new Purse(1, [alice], "payee").address;
   const paid = await net.deploy(transfer, {
     signers: [alice],
-    arguments: { to: address(payee), amount: 12_345n },
+    arguments: { to: formatAddress(payee), amount: 12_345n },
   });
   await search(page, payee.toUpperCase(), paid.height);
   await page.locator(".figure", { hasText: "Balance12,345" }).waitFor();
@@ -119,7 +118,7 @@ visit("a payment is found by its id, purse and height", async (page) => {
 visit(
   "an address is found and shown in its checked form, and a key is told apart",
   async (page) => {
-    const payee = formatAddress(new Purse(1, [alice.publicKey], "checked").address);
+    const payee = formatAddress(new Purse(1, [alice], "checked").address);
     const paid = await net.deploy(transfer, {
       signers: [alice],
       arguments: { to: payee, amount: 77n },
@@ -139,8 +138,8 @@ visit(
 );
 
 visit("a long history comes in pages", async (page) => {
-  const payee = new Purse(1, [alice.publicKey], "busy").address;
-  const call = { signers: [alice] as const, arguments: { to: address(payee), amount: 1n } };
+  const payee = new Purse(1, [alice], "busy").address;
+  const call = { signers: [alice] as const, arguments: { to: formatAddress(payee), amount: 1n } };
   const receipts = await Promise.all(Array.from({ length: 30 }, () => net.deploy(transfer, call)));
   await search(page, payee, Math.max(...receipts.map(({ height }) => height)));
   await page.getByRole("button", { name: "Older" }).click();
@@ -154,8 +153,8 @@ visit("a long history comes in pages", async (page) => {
 visit("a refusal says why, to the last digit", async (page) => {
   const refused = await net.deploy(transfer, {
     signers: [alice],
-    arguments: { to: address(publisher), amount: 2n ** 60n + 1n },
-    purses: { wallet: new Purse(1, [alice.publicKey], "empty") },
+    arguments: { to: formatAddress(publisher), amount: 2n ** 60n + 1n },
+    purses: { wallet: new Purse(1, [alice], "empty") },
   });
   await search(page, refused.id, refused.height);
   const why = await cardOf(page, "Why it was refused").textContent();
@@ -269,7 +268,7 @@ visit("a purse says how much its list of holdings leaves out", async (page) => {
   const keep = await net.build("keep", net.write("keep.rho", source));
   const owner = SigningKey.development(7);
   const kept = await net.deploy(keep, { signers: [owner], arguments: { n: 150n } });
-  await search(page, Purse.of(owner.publicKey).address, kept.height);
+  await search(page, Purse.of(owner).address, kept.height);
   await page.getByText(/Only 100 places are listed. [\d,]+ more tokens/).waitFor();
 });
 
@@ -294,7 +293,7 @@ visit(
   async (page) => {
     const paid = await net.deploy(transfer, {
       signers: [alice],
-      arguments: { to: address(publisher), amount: 1n },
+      arguments: { to: formatAddress(publisher), amount: 1n },
     });
     const kill = (index: number) =>
       process.kill(Number(net.read(`net/validator-${index}/pid`)), "SIGKILL");

@@ -1,6 +1,7 @@
 package tollgate.client;
 
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,8 +80,9 @@ public final class Draft {
     return this;
   }
 
-  public Draft argument(String name, Hash address) {
-    return argument(name, new Data.Blob(Bytes.wrap(address.toBytes())));
+  /** Gives a purse's address. Bare bytes may hold a slip or a public key, so none are taken. */
+  public Draft argument(String name, Purse payee) {
+    return argument(name, address(payee));
   }
 
   public Draft argument(String name, long number) {
@@ -97,7 +99,11 @@ public final class Draft {
 
   /** A {@code tg1…} as a value, for a list or a map. A slip or a public key is refused. */
   public static Data address(String text) {
-    return new Data.Blob(Bytes.wrap(TextForm.ADDRESS.parse(text).toBytes()));
+    return valueOf(TextForm.ADDRESS.parse(text));
+  }
+
+  public static Data address(Purse payee) {
+    return valueOf(payee.address());
   }
 
   /** A purse that is left out, {@link #PAYER} included, is the caller's main purse. */
@@ -115,6 +121,14 @@ public final class Draft {
   public Draft window(Window value) {
     window = value;
     return this;
+  }
+
+  /**
+   * A window that opens now. Co-signers can have 30 days. Past ten minutes the payer puts up a
+   * deposit, and the network must have reached rules 4.
+   */
+  public Draft validFor(Duration lifetime) {
+    return window(Window.starting(System.currentTimeMillis(), lifetime.toMillis()));
   }
 
   /**
@@ -151,6 +165,10 @@ public final class Draft {
       deployment = deployment.signedBy(key);
     }
     return Deployment.read(deployment.toBytes()).orThrow();
+  }
+
+  private static Data valueOf(Hash address) {
+    return new Data.Blob(Bytes.wrap(address.toBytes()));
   }
 
   private Purse purseFor(String name) {

@@ -44,10 +44,6 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
     }
   }
 
-  public static PublicKey fromHex(String hex) {
-    return new PublicKey(Bytes.fromHex(hex));
-  }
-
   public static PublicKey of(Hash bytes) {
     return new PublicKey(Bytes.wrap(bytes.toBytes()));
   }

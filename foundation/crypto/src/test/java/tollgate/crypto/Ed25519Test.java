@@ -33,7 +33,7 @@ final class Ed25519Test {
   void oneRuleDecidesWhatIsValid(String line) {
     String[] fields = line.split(" ", 5);
     boolean isValid =
-        PublicKey.fromHex(fields[1])
+        new PublicKey(Bytes.fromHex(fields[1]))
             .verifies(Bytes.fromHex(fields[2]).array(), Bytes.fromHex(fields[3]).array());
     assertThat(isValid).as(fields[4]).isEqualTo(fields[0].equals("valid"));
   }

@@ -24,7 +24,9 @@ final class SignaturesTest {
       String[] fields = line.split(" ", 5);
       Signed edge =
           new Signed(
-              PublicKey.fromHex(fields[1]), Bytes.fromHex(fields[2]), Bytes.fromHex(fields[3]));
+              new PublicKey(Bytes.fromHex(fields[1])),
+              Bytes.fromHex(fields[2]),
+              Bytes.fromHex(fields[3]));
       for (int lane = 0; lane < LANES; lane++) {
         List<Signed> group = new ArrayList<>(neighbours);
         group.set(lane, edge);

@@ -34,7 +34,9 @@ public record Window(long fromMs, long untilMs) {
 
   /** A window that is already open, even at validators whose clocks are a little behind. */
   public static Window starting(long nowMs, long lifetimeMs) {
-    return new Window(Math.max(0, nowMs - CLOCK_SLACK_MS), nowMs + lifetimeMs);
+    long fromMs = Math.max(0, nowMs - CLOCK_SLACK_MS);
+    boolean hasRoomForSlack = lifetimeMs + CLOCK_SLACK_MS <= LENGTH_MS_MAX;
+    return new Window(fromMs, (hasRoomForSlack ? nowMs : fromMs) + lifetimeMs);
   }
 
   public boolean isLong() {

@@ -43,15 +43,20 @@ class OtherRulesTest {
           .orThrow();
 
   private static Cut.Entry entry(long nonce, boolean isAttached) {
+    return entry(NEWER, Window.starting(0, 60_000), nonce, isAttached);
+  }
+
+  private static Cut.Entry entry(
+      VerifiedProgram program, Window window, long nonce, boolean isAttached) {
     Intent intent =
-        Intent.builder(NETWORK, NEWER.hash(), Window.starting(0, 60_000), nonce)
+        Intent.builder(NETWORK, program.hash(), window, nonce)
             .signer(DevelopmentPurses.key(0).publicKey())
             .purse(DevelopmentPurses.purse(0, 0))
             .build();
     Deployment signed = Deployment.unsigned(intent).signedBy(DevelopmentPurses.key(0));
     Authorized byHash = Authorized.check(signed, NETWORK).orThrow();
     return isAttached
-        ? new Cut.Entry(byHash.withProgram(Bytes.wrap(NEWER.bytes())), NEWER)
+        ? new Cut.Entry(byHash.withProgram(Bytes.wrap(program.bytes())), program)
         : new Cut.Entry(byHash, null);
   }
 
@@ -71,6 +76,25 @@ class OtherRulesTest {
         .extracting(Receipt::status)
         .containsExactly(Receipt.Status.EXECUTED, Receipt.Status.EXECUTED);
     assertThat(ledger.rules().admit(NEWER)).isInstanceOf(Verdict.Valid.class);
+  }
+
+  @Test
+  void soIsAWindowOfOverTenMinutes() {
+    VerifiedProgram old =
+        Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")))
+            .orThrow();
+    Window window = new Window(0, Window.BRIEF_MS_MAX + 1);
+    Cut.Entry entry = entry(old, window, 0, true);
+    Ledger ledger = Ledger.create(GENESIS, BOTH);
+    assertThat(ledger.rules().admit(new Window(0, Window.BRIEF_MS_MAX)))
+        .isInstanceOf(Verdict.Valid.class);
+    assertThat(ledger.rules().admit(window)).isInstanceOf(Verdict.Rejected.class);
+    assertThat(ledger.apply(cut(1, entry)).checkpoint())
+        .isEqualTo(Ledger.create(GENESIS, BOTH).apply(cut(1)).checkpoint());
+
+    assertThat(ledger.switchRulesAndApply(cut(2, entry), Workers.NONE).receipts())
+        .extracting(Receipt::status)
+        .containsExactly(Receipt.Status.EXECUTED);
   }
 
   @Test

@@ -76,7 +76,7 @@ public record NetworkFile(
     public static Seat fromJson(JsonValue json) {
       Member member =
           new Member(
-              json.get("identity").textAs(PublicKey::fromHex),
+              json.get("identity").publicKey(),
               json.get("voteKey").hex(),
               json.get("possession").hex(),
               json.get("region").text());

@@ -103,9 +103,7 @@ public record Status(
         json.get("pending").nat(),
         json.find("rules").map(JsonValue::nat).orElse(RULES_UNSTATED),
         json.find("rulesSupported").map(JsonValue::nat).orElse(RULES_UNSTATED),
-        json.find("switchAwaits")
-            .map(all -> all.list(key -> key.textAs(PublicKey::fromHex)))
-            .orElse(List.of()),
+        json.find("switchAwaits").map(all -> all.list(JsonValue::publicKey)).orElse(List.of()),
         json.find("storage").map(Storage::fromJson),
         json.find("warnings").map(all -> all.list(Warning::fromJson)).orElse(List.of()),
         json.find("error").map(_ -> Problem.fromJson(json)));

@@ -95,8 +95,10 @@ async function describePurse(address) {
     el("span", `line ${line} of `, hashLink("program", program)),
     count(amount),
   ]);
+  const isUsed = purse.balance > 0 || purse.held > 0 || history.newest.length > 0;
   const parts = [
-    heading("Purse", formatAddress(purse.address)),
+    // A checksum on unused hexadecimal would hide a slip in it.
+    heading("Purse", isUsed ? formatAddress(purse.address) : address),
     el(
       "div.figures.card",
       figure("Balance", count(purse.balance)),
@@ -115,7 +117,7 @@ async function describePurse(address) {
       ),
     history.card,
   ];
-  return { parts, isUsed: purse.balance > 0 || purse.held > 0 || history.newest.length > 0 };
+  return { parts, isUsed };
 }
 
 /**

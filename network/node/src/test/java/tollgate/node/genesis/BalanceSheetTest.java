@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
@@ -47,7 +48,7 @@ class BalanceSheetTest {
 
   @Test
   void anOwnerAndALabelNameAPurse() throws IOException {
-    Policy policy = Policy.ownedBy(PublicKey.fromHex(A));
+    Policy policy = Policy.ownedBy(new PublicKey(Bytes.fromHex(A)));
     assertThat(read("owner,label,balance\n$A,,1\n$A,épargne,2\n"))
         .containsExactly(
             new Amount(new Purse(policy, "").address(), 1),

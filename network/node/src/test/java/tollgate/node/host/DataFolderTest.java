@@ -8,11 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 
 class DataFolderTest {
-  private static final PublicKey KEY = PublicKey.fromHex("11".repeat(32));
+  private static final PublicKey KEY = new PublicKey(Bytes.fromHex("11".repeat(32)));
 
   @TempDir Path folder;
 
@@ -40,7 +41,8 @@ class DataFolderTest {
     DataFolder.open(folder, Hash.ZERO, KEY).close();
     assertThatThrownBy(() -> DataFolder.open(folder, Hash.ofText("other"), KEY))
         .hasMessageContaining("another network");
-    assertThatThrownBy(() -> DataFolder.open(folder, Hash.ZERO, PublicKey.fromHex("22".repeat(32))))
+    assertThatThrownBy(
+            () -> DataFolder.open(folder, Hash.ZERO, new PublicKey(Bytes.fromHex("22".repeat(32)))))
         .hasMessageContaining("another validator's key");
     Files.createFile(folder.resolve("owner-v2"));
     assertThatThrownBy(() -> DataFolder.open(folder, Hash.ZERO, KEY))

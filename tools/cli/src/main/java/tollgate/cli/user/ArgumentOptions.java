@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,10 @@ final class ArgumentOptions {
         .filter(it -> it.sort() != Sort.Basic.TEXT && it.sort() != Sort.Basic.BYTES)
         .map(it -> given.getOrDefault(it.name(), ""))
         .toList();
+  }
+
+  Collection<String> all() throws IOException {
+    return given().values();
   }
 
   static String list(Header header) {

@@ -41,7 +41,9 @@ final class BalanceCommand implements Action {
       json.put("holdings", holdings.places());
       List<String> lines = new ArrayList<>();
       lines.add(count(balance.proof().balance()) + " tokens");
-      lines.add(row("address", TextForm.ADDRESS.format(address)));
+      // A checksum on unused hexadecimal would hide a slip in it.
+      boolean isUnchecked = TextForm.isHex(purse) && balance.proof().balance() == 0;
+      lines.add(row("address", isUnchecked ? purse : TextForm.ADDRESS.format(address)));
       lines.add(row("height", balance.certified().checkpoint().height() + ", verified here"));
       lines.add(row("held", count(holdings.held()) + " more, by the validator's word"));
       for (Holdings.Place place : holdings.places()) {

@@ -39,7 +39,7 @@ final class ChangeFile {
               lineupOf(
                   json.get("epoch").nat(),
                   json.get("validators").list(Seat::fromJson),
-                  json.get("survivors").list(it -> it.textAs(PublicKey::fromHex))),
+                  json.get("survivors").list(JsonValue::publicKey)),
               json.get("approvals").list(ChangeFile::readApproval));
         });
   }
@@ -60,7 +60,6 @@ final class ChangeFile {
   }
 
   private static Approval readApproval(JsonValue json) {
-    return new Approval(
-        json.get("validator").textAs(PublicKey::fromHex), json.get("signature").hex());
+    return new Approval(json.get("validator").publicKey(), json.get("signature").hex());
   }
 }

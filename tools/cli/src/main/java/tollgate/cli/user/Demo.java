@@ -75,7 +75,7 @@ final class Demo {
     Draft opening =
         draft(Example.AUCTION, SELLER)
             .argument("lot", LOT)
-            .argument("proceeds", wallet(SELLER).address())
+            .argument("proceeds", wallet(SELLER))
             .argument("reserve", 400)
             .argument("closeAt", System.currentTimeMillis() + AUCTION_MS);
     Hash auction = show("A carrier auctions space on " + LOT + ".", send(opening, 0)).id();
@@ -153,7 +153,7 @@ final class Demo {
 
   private Draft payment(Purse company, int clerk) {
     return draft(Example.TRANSFER, clerk)
-        .argument("to", wallet(clerk).address())
+        .argument("to", wallet(clerk))
         .argument("amount", OVERDRAFT)
         .purse("wallet", company);
   }

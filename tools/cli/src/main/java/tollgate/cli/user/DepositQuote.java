@@ -6,7 +6,6 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import tollgate.cli.Failure;
 import tollgate.client.ValidatorApi;
 import tollgate.kernel.Tariff;
 import tollgate.machine.KeptId;
@@ -14,14 +13,11 @@ import tollgate.machine.Need;
 import tollgate.machine.value.Code;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
+import tollgate.schema.Status;
 
 /** Tells a signer the most that the payer will put up as a deposit. */
 final class DepositQuote {
-  /** A file can be written with no network in reach. */
-  private static final long WAIT_MS = 2_000;
-
   private DepositQuote() {}
 
   /**
@@ -29,34 +25,27 @@ final class DepositQuote {
    * does not say, and is empty if none can tell.
    */
   static Optional<Long> of(Deployment deployment, Call call, Target target) throws IOException {
-    Need need = Need.of(call.instance(), new Code(call.program()).profile());
+    Need need = needOf(call);
     Optional<Tariff> tariff = target.network().tariff();
     if (tariff.isPresent() && call.intent().imports().isEmpty()) {
       long forId = deployment.window().isLong() ? tariff.get().tokensFor(KeptId.UNITS) : 0;
       return Optional.of(need.deposit(tariff.get(), List.of(), _ -> true).tokens() + forId);
     }
-    try {
-      Receipt foretold =
-          Session.await(target.session().client().read(it -> it.dryRun(deployment)), WAIT_MS);
-      long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);
-      return foretold.refusal() instanceof Refusal.ImportMissing
-          ? Optional.empty()
-          : Optional.of(foretold.surcharge().deposit() + forPayees);
-    } catch (Failure unanswered) {
-      return Optional.empty();
-    }
+    long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);
+    return target
+        .askIfInReach(validator -> validator.dryRun(deployment))
+        .filter(foretold -> !(foretold.refusal() instanceof Refusal.ImportMissing))
+        .map(foretold -> foretold.surcharge().deposit() + forPayees);
+  }
+
+  static Need needOf(Call call) {
+    return Need.of(call.instance(), new Code(call.program()).profile());
   }
 
   /** Whether the network is known to take deposits, and so long windows. Rules 3 do not. */
   static boolean areTaken(Target target) throws IOException {
-    try {
-      return target.network().tariff().isPresent()
-          || Session.await(target.session().client().read(ValidatorApi::status), WAIT_MS)
-              .storage()
-              .isPresent();
-    } catch (Failure unanswered) {
-      return false;
-    }
+    return target.network().tariff().isPresent()
+        || target.askIfInReach(ValidatorApi::status).flatMap(Status::storage).isPresent();
   }
 
   static String describe(Optional<Long> deposit, Call call) {

@@ -73,6 +73,7 @@ final class Linking {
     if (source.isEmpty() || MAY_PAY.matcher(source).find()) {
       recipients.findIn(source);
       arguments.literals(built.header()).forEach(recipients::findIn);
+      arguments.all().forEach(recipients::findInArgument);
     }
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);

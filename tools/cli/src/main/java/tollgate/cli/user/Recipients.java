@@ -12,6 +12,7 @@ import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.Purse;
 import tollgate.schema.Balances;
 
@@ -23,6 +24,8 @@ final class Recipients {
   static final Pattern HEX_LITERAL =
       Pattern.compile("\"(\\p{XDigit}{64})\"\\s*\\.\\s*hexToBytes\\s*\\(\\s*\\)");
 
+  private static final Pattern HEX = Pattern.compile("\\b\\p{XDigit}{64}\\b");
+
   @Option(
       names = {"--accept-hex", "--new-address"},
       description =
@@ -30,6 +33,9 @@ final class Recipients {
   boolean acceptsHex;
 
   private final Set<Hash> unchecked = new LinkedHashSet<>();
+
+  /** Those that may as well be digests, and so count only if the deployment is seen to pay them. */
+  private final Set<Hash> doubtful = new LinkedHashSet<>();
 
   Hash address(String reference) throws IOException {
     if (TextForm.isHex(reference)) {
@@ -48,7 +54,19 @@ final class Recipients {
         .forEach(unchecked::add);
   }
 
-  void check(Target target) throws IOException {
+  /** Notes hexadecimal in an argument of any sort, such as a String that the program converts. */
+  void findInArgument(String text) {
+    HEX.matcher(text)
+        .results()
+        .map(digits -> Hash.fromHex(digits.group()))
+        .filter(value -> !TextForm.isMadeUp(value))
+        .forEach(doubtful::add);
+  }
+
+  void check(Deployment deployment, Target target) throws IOException {
+    if (!acceptsHex && !unchecked.containsAll(doubtful)) {
+      payeesOf(deployment, target).stream().filter(doubtful::contains).forEach(unchecked::add);
+    }
     if (acceptsHex || unchecked.isEmpty()) {
       return;
     }
@@ -61,6 +79,16 @@ final class Recipients {
     if (empty.isPresent()) {
       throw refusal(empty.get(), target.session());
     }
+  }
+
+  /** Those that its code shows, and if a validator is in reach, those that a dry run pays. */
+  private static List<Hash> payeesOf(Deployment deployment, Target target) throws IOException {
+    List<Hash> payees =
+        new ArrayList<>(DepositQuote.needOf(DeploymentFile.callOf(deployment)).payees());
+    target
+        .askIfInReach(validator -> validator.dryRun(deployment))
+        .ifPresent(it -> it.movements().credits().forEach(credit -> payees.add(credit.purse())));
+    return payees;
   }
 
   private Optional<Hash> firstEmpty(Session session) {

@@ -133,7 +133,7 @@ final class Signing {
             .explained("Name them with --key, or with --signer if they will sign later.");
       }
     }
-    recipients.check(sending.target);
+    recipients.check(deployment, sending.target);
     if (out == null && sending.isDryRun) {
       return sending.send(deployment, console);
     }

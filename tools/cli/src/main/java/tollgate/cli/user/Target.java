@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.client.Options;
+import tollgate.client.ValidatorApi;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.NetworkFile;
 
@@ -18,6 +22,7 @@ final class Target implements AutoCloseable {
   /** About a second of tries, which outlasts a validator that is a little behind. */
   private static final int REBUFFS_MAX = 8;
 
+  private static final long REACH_MS = 2_000;
   private static final double TIMEOUT_SECONDS_MAX = 86_400;
 
   @Option(
@@ -62,6 +67,16 @@ final class Target implements AutoCloseable {
       session = new Session(network(), options());
     }
     return session;
+  }
+
+  /** For a command that also works offline: a validator's word, if one answers soon. */
+  <T> Optional<T> askIfInReach(Function<ValidatorApi, CompletableFuture<T>> question)
+      throws IOException {
+    try {
+      return Optional.of(Session.await(session().client().read(question), REACH_MS));
+    } catch (Failure unanswered) {
+      return Optional.empty();
+    }
   }
 
   @Override

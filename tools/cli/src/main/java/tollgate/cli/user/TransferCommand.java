@@ -12,6 +12,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.load.workload.Example;
 
 @Command(name = "transfer", description = "Moves tokens from one purse to another.")
@@ -48,7 +49,7 @@ final class TransferCommand implements Action {
       Draft draft =
           signing
               .draft(Example.TRANSFER.program(), party)
-              .argument("to", recipient)
+              .argument("to", TextForm.ADDRESS.format(recipient))
               .argument("amount", tokens);
       return signing.finish(draft.build(), console);
     }

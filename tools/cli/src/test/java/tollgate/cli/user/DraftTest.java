@@ -3,6 +3,7 @@ package tollgate.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
@@ -10,16 +11,17 @@ import tollgate.codec.TextForm;
 import tollgate.crypto.Domain;
 import tollgate.load.workload.Example;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 
 /** The Java client's drafts, tested here because they need a proved program. */
 class DraftTest {
-  private static final Hash PAYEE = Hash.ofText("payee");
+  private static final Purse PAYEE = DevelopmentPurses.purse(2, 0);
 
   @Test
   void aChosenNonceAndWindowGiveTheSameIdInEitherFormOfTheAddress() {
     Hash id = payment().argument("to", PAYEE).nonce(7).build().id();
-    Draft typed = payment().argument("to", TextForm.ADDRESS.format(PAYEE));
+    Draft typed = payment().argument("to", TextForm.ADDRESS.format(PAYEE.address()));
     assertThat(typed.build().id()).isNotEqualTo(id);
     assertThat(typed.nonce(7).build().id()).isEqualTo(id);
     assertThat(typed.nonce(8).build().id()).isNotEqualTo(id);
@@ -29,7 +31,16 @@ class DraftTest {
   void aTextThatIsNoCheckedAddressIsRefused() {
     String key = DevelopmentPurses.key(1).publicKey().toText();
     assertThatThrownBy(() -> payment().argument("to", key)).hasMessageContaining("a public key");
-    assertThatThrownBy(() -> Draft.address(PAYEE.toString())).hasMessageContaining("no checksum");
+    assertThatThrownBy(() -> Draft.address(PAYEE.address().toString()))
+        .hasMessageContaining("no checksum");
+  }
+
+  @Test
+  void aWindowLastsThirtyDaysAtMost() {
+    Window longest = payment().argument("to", PAYEE).validFor(Duration.ofDays(30)).build().window();
+    assertThat(longest.untilMs() - longest.fromMs()).isEqualTo(Window.LENGTH_MS_MAX);
+    assertThatThrownBy(() -> payment().validFor(Duration.ofDays(31)))
+        .hasMessageContaining("30 days");
   }
 
   private static Draft payment() {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +183,38 @@ class UserCommandsTest {
     assertThat(desk.run(command).err()).contains("--accept-hex");
     assertThat(desk.run(command + " --new-address").exitCode()).isZero();
     assertThat(desk.run(command).exitCode()).isZero();
+  }
+
+  @Test
+  void hexadecimalOfAnySortIsRefusedOnceItWouldBePaid() throws IOException {
+    Hash hex = Hash.ofText("a slip");
+    String paying = "param to: %s\nlet @s <- draw(payer, 8) in { %s }";
+    Files.writeString(
+        desk.folder().resolve("text.rho"),
+        paying.formatted("String", "deposit(s, to.hexToBytes())"));
+    Files.writeString(desk.folder().resolve("digest.rho"), paying.formatted("String", "emit(to)"));
+    assertThat(desk.run("deploy text.rho --key dev:72 --json --arg to=" + hex).errorCode())
+        .isEqualTo("new-address");
+    assertThat(desk.run("deploy digest.rho --key dev:72 --arg to=" + hex).exitCode()).isZero();
+    assertThat(desk.run("balance " + hex).out()).doesNotContain("tg1");
+  }
+
+  @Test
+  void aCoSignerHasDaysAndThePaymentIsMadeOnce() {
+    String write = "transfer 7 --from dev:73 --to dev:74 --signer dev:75 --json --out ";
+    JsonValue window = desk.run(write + "week.json").json().get("window");
+    assertThat(window.get("untilMs").nat() - window.get("fromMs").nat())
+        .isEqualTo(Duration.ofDays(7).toMillis());
+    assertThat(desk.run(write + "x.json --valid-for 31d").exitCode()).isEqualTo(2);
+
+    Instant written = Instant.now().minus(Duration.ofDays(2));
+    desk.run(write + "days.json --valid-for 3d --valid-from " + written);
+    assertThat(desk.run("sign days.json --key dev:75").exitCode()).isZero();
+    JsonValue receipt = desk.run("submit days.json --json").json();
+    assertThat(receipt.get("status").text()).isEqualTo("executed");
+    assertThat(receipt.get("charge").get("held").nat()).isOne();
+    assertThat(desk.run("submit days.json --json").json().get("height").nat())
+        .isEqualTo(receipt.get("height").nat());
   }
 
   @Test
