@@ -16,7 +16,6 @@ import tollgate.crypto.Votes;
 /** Agreement on cuts: takes in proposals, votes and certificates, and has us vote and lead. */
 final class Agreement {
   private static final long REMIND_MICROS = 600_000;
-  private static final int BEHIND_CUTS = 16;
 
   /** How far past our own view the cut may be that takes a block which we send now. */
   private static final int BLOCK_REACH_VIEWS = 12;
@@ -105,6 +104,10 @@ final class Agreement {
 
   void onDecline(int sender, Decline decline) {
     pacemaker.onDecline(sender, decline.term());
+  }
+
+  void onExcuse(int sender) {
+    attendance.excuse(sender);
   }
 
   void onProposal(int sender, Proposal proposal) {
@@ -207,6 +210,9 @@ final class Agreement {
     deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
     ownVotes.onTick();
     proposer.onTick();
+    if (lanes.fitness().isInTouch() && !(recovery.mayVote() && lanes.fitness().isFit())) {
+      attendance.askToBeExcused();
+    }
     if (context.microsSince(newsMicros) > REMIND_MICROS) {
       newsMicros = context.nowMicros() - REMIND_MICROS / 2;
       context.peers().send(context.peers().pickAny(), Ask.NEWS);
@@ -235,10 +241,11 @@ final class Agreement {
       }
       return;
     }
-    if (!isCatchingUp() || pacemaker.isWaitingForVotes()) {
+    boolean isFit = lanes.fitness().isFit();
+    if (isFit || pacemaker.isWaitingForVotes()) {
       voter.voteToFinalize(recovery.firstVotableView());
     }
-    if (pacemaker.takeTurnToSkip()) {
+    if (pacemaker.takeTurnToSkip(isFit)) {
       voter.voteToSkip();
     }
     lanes.onLeaders(trustedLeaders());
@@ -256,13 +263,6 @@ final class Agreement {
     }
     int coming = context.terms().leaderOf(view + BLOCK_REACH_VIEWS);
     return coming == leader() ? new int[] {coming} : new int[] {leader(), coming};
-  }
-
-  /** Votes to finalize would put us on the rosters, when we have no time for a relay's work. */
-  private boolean isCatchingUp() {
-    Chain chain = order.chain();
-    return chain.backlogCuts() > BEHIND_CUTS
-        || certificates.finalView() - chain.tip().cut().view() > BEHIND_CUTS;
   }
 
   /**
@@ -296,8 +296,10 @@ final class Agreement {
       long firstDeadView = context.terms().reachOf(ballot.number()) + 1;
       order.chain().dropProposals(firstDeadView, context.terms().viewAfter(ballot));
     }
+    if (certificates.currentView() > viewBefore) {
+      attendance.onView(certificate.votes(), proposer.isStalled(viewBefore));
+    }
     if (ballot.kind() == Kind.SKIP && certificates.currentView() > viewBefore) {
-      attendance.onSkip(certificate.votes().voters());
       lanes.rosters().onSkip(certificates.currentView(), certificate.votes().voters());
     }
     relay.onCertificate(certificate);
@@ -306,6 +308,7 @@ final class Agreement {
       deferred.onVerified(ballot.number());
     } else {
       newsMicros = context.nowMicros();
+      lanes.fitness().onNews();
       voteLog.append(new VoteLog.Entry.Certified(certificate.votes()));
       vigil.onCertificate(certificate);
       recovery.onCertificate(certificate.votes());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Cuts;
 import tollgate.consensus.Message.WantBlocks;
 import tollgate.consensus.Message.WantCuts;
@@ -41,6 +42,7 @@ final class Gaps {
   private Set<Block.Id> wantedBlocks = new HashSet<>();
   private long deliveredHeight;
   private long currentView;
+  private @Nullable Roster roster;
 
   /** Drawn once a tick, so that its requests for blocks share frames. Cuts spread their luck. */
   private int nearby;
@@ -83,14 +85,15 @@ final class Gaps {
     }
   }
 
-  void onTick(long view) {
+  void onTick(long view, Roster roster) {
     if (deliveredHeight != chain.delivered().height()) {
       deliveredHeight = chain.delivered().height();
       sayHistoryIsGone.clear();
     }
     currentView = view;
-    nearby = context.peers().pickNearby();
-    any = context.peers().pickAny();
+    this.roster = roster;
+    nearby = pickIn(context.ownGroup());
+    any = pickIn(context.groups().of(context.peers().pickAny()));
     long now = context.nowMicros();
     long graceMicros = chain.backlogCuts() > Chain.LOOKAHEAD_CUTS ? 0 : GRACE_MICROS;
     Map<Gap, Long> earlier = dueMicros;
@@ -133,23 +136,36 @@ final class Gaps {
     return gaps;
   }
 
+  /** A member of a group who is believed to be up and fit, or else anyone. */
+  private int pickIn(int group) {
+    int peer = roster == null ? context.self() : context.peers().pick(roster.present(group));
+    return peer != context.self() && context.peers().isLinked(peer)
+        ? peer
+        : context.peers().pickAny();
+  }
+
   /** Attempts alternate between a neighbour, who is quick, and anyone. */
   private final class Requests implements Fetcher.Kind<Gap> {
     /**
-     * Until a cut is notarized, only its leader is sure to hold its blocks. For a little longer it
-     * is still the best guess, since a third of the others may just have gone silent.
+     * Until a cut is notarized, only its leader is sure to hold its blocks. For a little longer the
+     * present leader is the best guess, since a third of the others may just have gone silent.
      */
     @Override
     public List<Integer> servers(Gap gap, int attempt) {
       long view = gap.link().view();
-      int leader = context.terms().leaderOf(view);
+      int leader = context.terms().leaderOf(Math.max(view, currentView));
+      boolean isRecent =
+          currentView - view <= RECENT_VIEWS
+              || (chain.isLinkedUp() && view > chain.tip().cut().view());
       boolean isBestGuess =
-          attempt == 1 && currentView - view <= RECENT_VIEWS && context.peers().isLinked(leader);
+          attempt == 1 && isRecent && leader != context.self() && context.peers().isLinked(leader);
       if (attempt % 2 == 0) {
-        return List.of(gap.isOfBlocks() ? nearby : context.peers().pickNearby());
+        return List.of(gap.isOfBlocks() ? nearby : pickIn(context.ownGroup()));
+      } else if (view >= currentView || isBestGuess) {
+        return List.of(leader);
       }
-      boolean isLeaders = view >= currentView || isBestGuess;
-      return List.of(isLeaders ? leader : gap.isOfBlocks() ? any : context.peers().pickAny());
+      // The roster is a leader's word, and may be a lie.
+      return List.of(attempt % 4 == 1 ? any : context.peers().pickAny());
     }
 
     @Override

@@ -19,6 +19,7 @@ final class Lanes {
   private final Bundler bundler;
   private final OwnLane ownLane;
   private final Picker picker;
+  private final Fitness fitness;
   private long sweptMicros = Peers.LONG_AGO;
 
   Lanes(Context context, Application application, Order order, Delivery delivery) {
@@ -29,10 +30,15 @@ final class Lanes {
     bundler =
         new Bundler(
             context,
-            () -> rosters.newest(context.terms().reachOf(order.certificates().currentView())),
+            this::roster,
             () -> context.terms().leaderOf(order.certificates().currentView()));
     ownLane = new OwnLane(context, application, order.chain(), order.blocks(), bundler);
     picker = new Picker(context, application, order, delivery);
+    fitness = new Fitness(context, order, application);
+  }
+
+  Fitness fitness() {
+    return fitness;
   }
 
   Rosters rosters() {
@@ -110,12 +116,16 @@ final class Lanes {
   }
 
   void onTick() {
-    ownLane.onTick(picker.mayHoldBack(context.self()));
-    gaps.onTick(order.certificates().currentView());
+    ownLane.onTick(picker.mayHoldBack(context.self()), fitness.isFit() && fitness.isInTouch());
+    gaps.onTick(order.certificates().currentView(), roster());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();
       order.blocks().sweep(order.chain().delivered(), order.chain().undelivered());
     }
+  }
+
+  private Roster roster() {
+    return rosters.newest(context.terms().reachOf(order.certificates().currentView()));
   }
 
   /** Only a few, so that a frame full of forgeries or copies wastes little. */

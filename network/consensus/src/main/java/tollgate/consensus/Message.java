@@ -103,6 +103,9 @@ public sealed interface Message {
    */
   record Reach(long micros) implements Message {}
 
+  /** Asks a leader to keep the sender off its rosters for a moment. */
+  record Excuse() implements Message {}
+
   default byte[] toFrame() {
     Encoder out = new Encoder(256);
     Encoder whole =
@@ -138,6 +141,7 @@ public sealed interface Message {
           case Sighting m -> m.votes.encode(out.u8(12));
           case Twin _ -> out.u8(13);
           case Reach m -> out.u8(14).nat(m.micros);
+          case Excuse _ -> out.u8(15);
         };
     return whole.toArray();
   }
@@ -177,6 +181,7 @@ public sealed interface Message {
       case 12 -> new Sighting(Votes.decode(in));
       case 13 -> new Twin();
       case 14 -> new Reach(in.nat());
+      case 15 -> new Excuse();
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

@@ -115,11 +115,15 @@ final class OwnLane {
     }
   }
 
-  void onTick(boolean mayBeHeldBack) {
+  /**
+   * Blocks that reached only the leader would cost every voter a fetch: hence {@code mayResend}.
+   */
+  void onTick(boolean mayBeHeldBack, boolean mayResend) {
     adjustPace();
     long patienceMicros = mayBeHeldBack ? 5 * RESEND_MICROS : RESEND_MICROS;
     if (pending.isEmpty()
         || context.microsSince(pending.firstEntry().getValue().sentMicros) < patienceMicros
+        || !mayResend
         || !chain.isLinkedUp()) {
       return;
     }

@@ -6,6 +6,8 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tollgate.consensus.Message.Appeal;
 import tollgate.consensus.Message.Vote;
@@ -30,7 +32,12 @@ final class OwnVotes {
   private final Clocks clocks;
   private final Map<Ballot, Sent> open = new LinkedHashMap<>();
   private final Map<Ballot.Kind, Long> certifiedMicros = new EnumMap<>(Ballot.Kind.class);
+  private final Map<Ballot.Kind, Hedge> hedges = new EnumMap<>(Ballot.Kind.class);
   private long appealedMicros = Peers.LONG_AGO;
+
+  /** Rosters up to this view were drawn before our last appeal, so their relays may be out too. */
+  private long doubtedView;
+
   private int nextInTurn;
 
   OwnVotes(Context context, Certificates certificates, Relay relay, Clocks clocks) {
@@ -39,6 +46,9 @@ final class OwnVotes {
     this.relay = relay;
     this.clocks = clocks;
     nextInTurn = context.self();
+    for (Ballot.Kind kind : Ballot.Kind.values()) {
+      hedges.put(kind, new Hedge(context, PATIENCE_MICROS));
+    }
   }
 
   Votes sign(Ballot ballot) {
@@ -62,6 +72,9 @@ final class OwnVotes {
     } else if (roster != null) {
       Duty duty = Duty.toRelay(ballot.kind());
       context.peers().send(roster.onDuty(context.ownGroup(), duty), new Vote(vote));
+      if (roster.view() <= doubtedView) {
+        context.peers().send(stewards(), new Vote(vote));
+      }
     } else if (!context.usesRelays()) {
       context.peers().sendToAll(new Vote(vote));
     }
@@ -73,13 +86,18 @@ final class OwnVotes {
     Sent sent = open.get(certified);
     if (sent != null) {
       context.counters().time(stageOf(certified), context.microsSince(sent.atMicros));
+      // The gaps between checkpoints say little, since most are never verified.
+      if (certified.kind() != Ballot.Kind.CHECKPOINT) {
+        hedgeOf(certified.kind()).onRound(context.microsSince(sent.atMicros));
+      }
     }
     open.keySet().removeIf(ballot -> !certificates.isOpen(ballot));
   }
 
   void onTick() {
-    long patienceMicros = patienceMicros();
-    if (context.microsSince(appealedMicros) > patienceMicros && stuckMicros() > patienceMicros) {
+    if (context.microsSince(appealedMicros) > hedgeOf(Ballot.Kind.SKIP).longestMicros()
+        && isStuck(Hedge::micros)) {
+      doubtedView = context.terms().reachOf(certificates.currentView());
       appeal();
     }
   }
@@ -87,13 +105,15 @@ final class OwnVotes {
   /**
    * While certificates keep coming, the network is only slow, and appeals would slow it further.
    */
-  private long stuckMicros() {
-    long longest = 0;
+  private boolean isStuck(ToLongFunction<Hedge> patienceMicros) {
     for (Sent sent : open.values()) {
       long lastMicros = certifiedMicros.getOrDefault(sent.vote.ballot().kind(), Peers.LONG_AGO);
-      longest = Math.max(longest, context.microsSince(Math.max(sent.atMicros, lastMicros)));
+      long stuckMicros = context.microsSince(Math.max(sent.atMicros, lastMicros));
+      if (stuckMicros > patienceMicros.applyAsLong(hedgeOf(sent.vote.ballot().kind()))) {
+        return true;
+      }
     }
-    return longest;
+    return false;
   }
 
   /**
@@ -114,19 +134,22 @@ final class OwnVotes {
    */
   private int[] audience() {
     int size = context.committee().size();
-    boolean isWidening = !context.usesRelays() || stuckMicros() > patienceMicros();
+    boolean isWidening = !context.usesRelays() || isStuck(Hedge::longestMicros);
     int first = nextInTurn;
     int count = isWidening ? Math.min(size, OTHERS_PER_APPEAL) : 0;
     nextInTurn = (first + count) % size;
     return IntStream.concat(
-            Arrays.stream(Stewards.of(context.terms(), size, certificates.currentView())),
-            IntStream.range(first, first + count).map(i -> i % size))
+            Arrays.stream(stewards()), IntStream.range(first, first + count).map(i -> i % size))
         .distinct()
         .toArray();
   }
 
-  private long patienceMicros() {
-    return context.forCommittee(context.pace().stretch(PATIENCE_MICROS));
+  private int[] stewards() {
+    return Stewards.of(context.terms(), context.committee().size(), certificates.currentView());
+  }
+
+  private Hedge hedgeOf(Ballot.Kind kind) {
+    return Objects.requireNonNull(hedges.get(kind));
   }
 
   private static String stageOf(Ballot ballot) {

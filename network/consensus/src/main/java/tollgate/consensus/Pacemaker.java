@@ -1,9 +1,10 @@
 package tollgate.consensus;
 
+import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import tollgate.consensus.Message.Decline;
 
 /**
@@ -12,6 +13,8 @@ import tollgate.consensus.Message.Decline;
  * that stops. The verdicts cost or save time, and never bear on safety.
  */
 final class Pacemaker {
+  private static final System.Logger LOG = System.getLogger(Pacemaker.class.getName());
+
   /** When the next cut is overdue, after one that held blocks: the slowest pace. */
   private static final long BUSY_GAP_MICROS = 200_000;
 
@@ -44,8 +47,8 @@ final class Pacemaker {
   /** While we lead: who has voted to skip, and in which view. */
   private final Map<Integer, Long> skippedViews = new HashMap<>();
 
-  /** The current term, and those just ahead, if their leaders have given them up. */
-  private final NavigableSet<Long> abandonedTerms = new TreeSet<>();
+  /** The current term, and those just ahead, if they seem given up: each with the view then. */
+  private final NavigableMap<Long, Long> abandonedTerms = new TreeMap<>();
 
   private long term = -1;
   private long termStartMicros;
@@ -79,14 +82,14 @@ final class Pacemaker {
     if (context.terms().termOf(view) == term) {
       return;
     }
-    boolean wasGivenUp = abandonedTerms.contains(term) && !isStalled(STALL_MICROS / 2);
+    boolean wasGivenUp = abandonedTerms.containsKey(term) && !isStalled(STALL_MICROS / 2);
     if (term >= 0 && !wasGivenUp && mayHaveBeenHasty()) {
       backoff.grow(hasCut() ? 2 : 1);
     }
     term = context.terms().termOf(view);
     skippedMicros = Peers.LONG_AGO;
     skippedViews.clear();
-    abandonedTerms.headSet(term).clear();
+    abandonedTerms.headMap(term).clear();
     restart();
   }
 
@@ -99,6 +102,10 @@ final class Pacemaker {
   /** A cut that we did not see was lost on its way, and so may the next be. */
   void onNotarization(long view) {
     notarizedTerm = Math.max(notarizedTerm, context.terms().termOf(view));
+    if (view - newestCutView > Terms.NEAR_VIEWS) {
+      // The network went on without us, so the stall was our own.
+      finalizedMicros = Math.max(finalizedMicros, context.nowMicros() - BUSY_GAP_MICROS / 2);
+    }
     onCut(view, IDLE_GAP_MICROS);
   }
 
@@ -107,18 +114,20 @@ final class Pacemaker {
     finalizedMicros = context.nowMicros();
     skippedViews.values().removeIf(skipped -> skipped <= view);
     backoff.shrink();
+    // The others have gone on with it, so we were told wrong, or too late.
+    abandonedTerms.values().removeIf(since -> view > since + NOTICE_VIEWS);
   }
 
   void onDecline(int sender, long declined) {
     if (declined >= term
         && declined <= term + Terms.NOTICE_TERMS
         && sender == context.terms().leaderOfTerm(declined)) {
-      abandonedTerms.add(declined);
+      abandon(declined);
     }
   }
 
   void abandonTerm() {
-    abandonedTerms.add(term);
+    abandon(term);
   }
 
   /** Takes a member's word that it has voted to skip a view. */
@@ -130,19 +139,23 @@ final class Pacemaker {
     }
   }
 
-  /** Whether to vote to skip now. A validator that is alone in this repeats it only so often. */
-  boolean takeTurnToSkip() {
-    if (isOwnTermLost()) {
+  /**
+   * Whether to vote to skip now. A validator that is alone in this repeats it only so often. One
+   * that is not {@link Fitness fit} begins no term, and blames no leader for cuts that it misses.
+   */
+  boolean takeTurnToSkip(boolean isFit) {
+    if (isOwnTermLost() || (!isFit && !hasCut())) {
       resign();
     }
     settleDebt();
+    debtMicros = isFit ? debtMicros : 0;
     boolean isInDebt = debtMicros > stretchForCuts(DEBT_MICROS_MAX);
     if (isInDebt
         || context.microsSince(cutMicros) > backoff.stretch(IDLE_GAP_MICROS + DEBT_MICROS_MAX)) {
       rollCall.callFrom(term);
     }
     boolean hasRunOut =
-        abandonedTerms.contains(term)
+        abandonedTerms.containsKey(term)
             || isInDebt
             || (!hasCut() && isLeaderAway())
             || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
@@ -150,6 +163,11 @@ final class Pacemaker {
     boolean mayBeAlone = cutMicros > skippedMicros;
     if (!hasRunOut || (mayBeAlone && context.microsSince(skippedMicros) < REPEAT_MICROS)) {
       return false;
+    }
+    if (skippedMicros == Peers.LONG_AGO && !abandonedTerms.containsKey(term)) {
+      String why =
+          isLeaderAway() ? "is away" : isInDebt ? "is late with cuts" : "finalizes nothing";
+      LOG.log(Level.INFO, "voting to skip term " + term + ": validator " + leader() + " " + why);
     }
     skippedMicros = context.nowMicros();
     return true;
@@ -177,7 +195,7 @@ final class Pacemaker {
   void giveNotice() {
     long soon = context.terms().termOf(order.certificates().currentView() + NOTICE_VIEWS);
     for (long coming = term + 1; soon > term && coming <= term + Terms.NOTICE_TERMS; coming++) {
-      if (context.terms().leaderOfTerm(coming) == context.self() && abandonedTerms.add(coming)) {
+      if (context.terms().leaderOfTerm(coming) == context.self() && abandon(coming)) {
         context.peers().sendToAll(new Decline(coming));
       }
     }
@@ -196,6 +214,12 @@ final class Pacemaker {
         && context.microsSince(termStartMicros) > SETTLE_MICROS
         && (ownBlockWaitedMicros > NEGLECT_MICROS
             || order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+  }
+
+  /** Returns whether that is news. */
+  private boolean abandon(long given) {
+    long since = Math.max(order.certificates().currentView(), context.terms().firstViewOf(given));
+    return abandonedTerms.putIfAbsent(given, since) == null;
   }
 
   private void onCut(long view, long gapMicros) {

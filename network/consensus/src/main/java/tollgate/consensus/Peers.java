@@ -143,10 +143,6 @@ final class Peers {
     return everyone.length == 0 ? self : pick(everyone);
   }
 
-  int pickNearby() {
-    return nearby.length == 0 ? pickAny() : pick(nearby);
-  }
-
   void onHeard(int peer) {
     heardMicros[peer] = host.loop().nowMicros();
   }

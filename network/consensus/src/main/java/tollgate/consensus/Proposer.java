@@ -35,9 +35,11 @@ final class Proposer {
   private final Voter voter;
   private final Picker picker;
   private final Attendance attendance;
+  private final Hedge hedge;
   private final Deque<Sent> relayed = new ArrayDeque<>();
   private final NavigableSet<Long> forwardedViews = new TreeSet<>();
   private long proposedView;
+  private long resentView;
   private long notarizedMicros = Peers.LONG_AGO;
   private long proposedMicros = Peers.LONG_AGO;
   private long dueMicros = Peers.LONG_AGO;
@@ -49,6 +51,7 @@ final class Proposer {
     this.voter = voter;
     this.picker = picker;
     this.attendance = attendance;
+    hedge = new Hedge(context, RESEND_MICROS);
   }
 
   /** Keeps cuts coming even if they are empty. A validator that is joining waits for a dozen. */
@@ -134,15 +137,25 @@ final class Proposer {
 
   /** When notarizations stop, the relays may have failed, so proposals go to everyone. */
   void onTick() {
-    if (relayed.removeIf(sent -> sent.proposal.cut().view() < order.certificates().currentView())) {
+    while (!relayed.isEmpty()
+        && relayed.getFirst().proposal.cut().view() < order.certificates().currentView()) {
+      hedge.onRound(context.microsSince(relayed.removeFirst().atMicros));
       notarizedMicros = context.nowMicros();
     }
-    while (!relayed.isEmpty()
+    if (!relayed.isEmpty()
         && context.microsSince(Math.max(relayed.getFirst().atMicros, notarizedMicros))
-            > context.forCommittee(context.pace().stretch(RESEND_MICROS))) {
-      context.counters().count("proposals_resent");
-      context.peers().sendToAll(relayed.removeFirst().proposal);
+            > hedge.micros()) {
+      resentView = relayed.getLast().proposal.cut().view();
+      while (!relayed.isEmpty()) {
+        context.counters().count("proposals_resent");
+        context.peers().sendToAll(relayed.removeFirst().proposal);
+      }
     }
+  }
+
+  /** Whether the view has yet to get past the cuts that we had to send again. */
+  boolean isStalled(long view) {
+    return view <= resentView;
   }
 
   private Optional<Proposal> build(long view, Cut parent) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -154,15 +155,18 @@ final class Cluster {
     return waitMs(quantile, waits);
   }
 
-  /** The highest p99 among the seconds in which these were sent. */
-  long worstSecondMs(List<Wait> among) {
-    return among.stream()
-        .collect(Collectors.groupingBy(wait -> (wait.sentMicros - measuredFromMicros) / SECOND))
+  /** The p99 of what was sent in each second. */
+  List<Long> p99MsBySecond() {
+    return waits.stream()
+        .collect(
+            Collectors.groupingBy(
+                wait -> (wait.sentMicros - measuredFromMicros) / SECOND,
+                TreeMap::new,
+                Collectors.toList()))
         .values()
         .stream()
-        .mapToLong(second -> waitMs(0.99, second))
-        .max()
-        .orElseThrow();
+        .map(second -> waitMs(0.99, second))
+        .toList();
   }
 
   static long waitMs(double quantile, List<Wait> among) {
@@ -217,6 +221,7 @@ final class Cluster {
 
     Anchor snapshot = Anchor.genesis(committee);
 
+    private final Deque<FinalCut> toRun = new ArrayDeque<>();
     private final Deque<Long> queue = new ArrayDeque<>();
     private final Map<Long, Integer> queuedPaddingBytes = new HashMap<>();
     private final Map<Long, Long> waiting = new HashMap<>();
@@ -237,6 +242,7 @@ final class Cluster {
       consensus =
           new Consensus(host, committee, costs.metered(FakeSignatures.signer(index)), tuning, this);
       executedHeight = snapshot.height();
+      toRun.clear();
       queue.clear();
       waiting.clear();
       heights.clear();
@@ -274,6 +280,10 @@ final class Cluster {
     public boolean isLinked(int peer) {
       return seemAllLinked
           || (links.networkOf(index).isLinked(peer) && !seemsUnlinked.test(index, peer));
+    }
+
+    void shakeHands() {
+      loop.run(() -> core.submit(() -> costs.charge(Costs.HANDSHAKE_MICROS)));
     }
 
     void losePower() {
@@ -332,10 +342,24 @@ final class Cluster {
     @Override
     public void onFinal(FinalCut cut) {
       long height = cut.cut().height();
-      assertThat(height).isEqualTo(executedHeight + 1);
+      assertThat(height).isEqualTo(executedHeight + toRun.size() + 1);
       assertThat(history.computeIfAbsent(height, _ -> cut.anchor()).cut().hash())
           .isEqualTo(cut.cut().hash());
+      toRun.add(cut);
+      if (toRun.size() == 1) {
+        core.after(0, this::runNext);
+      }
+    }
+
+    /** One cut a turn, since a real validator's loop goes on while it has cuts to run. */
+    private void runNext() {
+      FinalCut cut = toRun.poll();
+      if (cut == null) {
+        return;
+      }
+      long height = cut.cut().height();
       executedHeight = height;
+      costs.charge(Costs.RUN_CUT_MICROS);
       for (Block block : cut.blocks()) {
         costs.charge(Costs.RUN_DEPLOYMENT_MICROS * numbersIn(block).size());
         if (block.lane() == index) {
@@ -343,6 +367,9 @@ final class Cluster {
         }
       }
       core.after(0, () -> consensus.signCheckpoint(height, cut.cut().hash()));
+      if (!toRun.isEmpty()) {
+        core.after(0, this::runNext);
+      }
     }
 
     @Override
@@ -362,6 +389,7 @@ final class Cluster {
       Anchor newest = history.get(height());
       if (newest.height() > executedHeight) {
         snapshot = newest;
+        toRun.clear();
         executedHeight = newest.height();
         consensus.jumpTo(newest);
       }

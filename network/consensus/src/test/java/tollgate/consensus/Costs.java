@@ -21,6 +21,8 @@ final class Costs {
   static final int DEPLOYMENT_BYTES = 310;
   static final double CHECK_DEPLOYMENT_MICROS = 50;
   static final double RUN_DEPLOYMENT_MICROS = 70;
+  static final double RUN_CUT_MICROS = 1_000;
+  static final double HANDSHAKE_MICROS = 1_500;
   static final double COLLECTION_MICROS = 14_000;
 
   private static final double ED25519_MICROS = 32;

@@ -49,15 +49,13 @@ final class Forecast {
     long cuts = (cluster.height() - height) / seconds;
     long[] busy = live.stream().mapToLong(each -> each.core.busyMicros).sorted().toArray();
     cluster.assertAllServed();
-    var lastSeconds = cluster.waits.subList(cluster.waits.size() - 2 * rate, cluster.waits.size());
     System.out.printf(
         Locale.ROOT,
-        "p50 %d ms, p99 %d, worst second's p99 %d, longest %d, p99 at the end %d; a second: %d cuts, %d frames each; core used: median %d%%, most %d%%%n",
+        "p50 %d ms, p99 %d, by second %s, longest %d; a second: %d cuts, %d frames each; core used: median %d%%, most %d%%%n",
         cluster.waitMs(0.5),
         cluster.waitMs(0.99),
-        cluster.worstSecondMs(cluster.waits),
+        cluster.p99MsBySecond(),
         cluster.waitMs(1),
-        Cluster.waitMs(0.99, lastSeconds),
         cuts,
         framesEach,
         100 * busy[busy.length / 2] / (seconds * SECOND),

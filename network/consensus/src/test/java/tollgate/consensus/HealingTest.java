@@ -2,10 +2,12 @@ package tollgate.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A validator that was cut off comes back with a lane full of blocks. Times here are simulated. */
+/** Validators that were cut off come back, with lanes full of blocks. Times here are simulated. */
 final class HealingTest {
   private static final int SIZE = 13;
   private static final int RATE = 800;
@@ -21,12 +23,45 @@ final class HealingTest {
     cluster.load(RATE, 5);
 
     cluster.isCut = (_, _) -> false;
-    cluster.load(RATE, 1);
+    // Its first resending is lost, so that the leader sees a later block first.
+    cluster.isDropped =
+        (from, message) ->
+            from == victim.index && message instanceof Message.Blocks it && it.blocks().size() > 50;
+    cluster.load(RATE, 0.6);
+    cluster.isDropped = null;
+    cluster.load(RATE, 0.4);
     cluster.measureFromNow();
     cluster.load(RATE, 3);
     cluster.assertAllServed();
 
     assertThat(victim.consensus.status().counters().get("blocks_passed_over")).isGreaterThan(50);
     assertThat(cluster.waitMs(0.99)).isLessThan(700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void thoseWhoRejoinLinkByLinkCostTheOthersNothing(long seed) {
+    Cluster cluster =
+        new Cluster(seed, 40, Tuning.STANDARD.withRemoteRegions(Set.of("a")), new Costs(3));
+    cluster.awaitReady();
+    Outage outage = new Outage(cluster, 100);
+    List<Cluster.Member> away = outage.minority();
+    Cluster.Member leader = cluster.leader();
+    outage.rejoin(away, 8);
+    long usualMs =
+        Cluster.waitMs(
+            0.99, cluster.waits.subList(cluster.waits.size() - 200, cluster.waits.size()));
+    cluster.measureFromNow();
+    for (int i = 0; i < 20; i++) {
+      cluster.load(100, 0.1);
+      assertThat(cluster.newestPresent().stream().mapToObj(cluster::get))
+          .doesNotContainAnyElementsOf(away);
+    }
+    cluster.load(100, 4);
+    cluster.assertAllServed();
+
+    assertThat(cluster.waitMs(0.99)).isLessThan(usualMs + 50);
+    assertThat(cluster.leader()).isSameAs(leader);
+    assertThat(cluster.newestPresent().cardinality()).isGreaterThan(35);
   }
 }

@@ -3,15 +3,20 @@ package tollgate.consensus;
 import static tollgate.consensus.Cluster.SECOND;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes as many validators out of a cluster as it can bear, and times what its users see. */
 record Outage(Cluster cluster, int perSecond) {
+  /** How long 300 real validators took to link again after a cut-off. */
+  private static final long RELINK_MICROS = 3_500_000;
+
   /**
    * @param firstMicros from now until something sent since has its certificate
    * @param laterMicros the longest time without another, after that
@@ -34,16 +39,20 @@ record Outage(Cluster cluster, int perSecond) {
       case "pause-leader" -> pause(List.of(cluster.leader()), 5 * SECOND);
       case "slow-leader" -> stutter(cluster.leader());
       case "restart" -> restart(cluster.members);
-      case "rejoin" -> rejoin((cluster.members.size() - 1) / 3);
-      case "split" -> rejoin(cluster.members.size() / 2);
+      case "silence-others" -> {
+        minority().forEach(Cluster.Member::losePower);
+        cluster.seemAllLinked = true;
+      }
+      case "rejoin" -> rejoin(minority(), 18);
+      case "rejoin-region" -> rejoin(third(regionOf(cluster.leader().index + 1), List.of()), 18);
+      case "split" -> rejoin(shuffled().subList(0, cluster.members.size() / 2), 18);
       default -> throw new IllegalArgumentException("no fault is called " + fault[0]);
     }
   }
 
   /** The leader's whole region, and others at random. */
   void takeRegion() {
-    int region = cluster.leader().index % 4;
-    take(cluster.members.stream().filter(each -> each.index % 4 == region).toList(), List.of());
+    third(regionOf(cluster.leader().index), List.of()).forEach(Cluster.Member::losePower);
   }
 
   /** Just this many leaders in a row, from the current one, and others at random. */
@@ -54,7 +63,7 @@ record Outage(Cluster cluster, int perSecond) {
         IntStream.rangeClosed(0, count)
             .mapToObj(i -> cluster.get(terms.leaderOfTerm(term + i)))
             .toList();
-    take(leaders.subList(0, count), List.of(leaders.getLast()));
+    third(leaders.subList(0, count), List.of(leaders.getLast())).forEach(Cluster.Member::losePower);
   }
 
   /** Keeps the load up for a time. */
@@ -97,15 +106,48 @@ record Outage(Cluster cluster, int perSecond) {
     cluster.world.after(4 * SECOND, () -> restart(left.subList(batch.size(), left.size())));
   }
 
-  /** Cuts some off for a while, their doors open for the first 3 s, and then lets them back. */
-  private void rejoin(int count) {
-    Set<Integer> minority = new HashSet<>();
-    shuffled().subList(0, count).forEach(member -> minority.add(member.index));
-    cluster.isCut = (from, to) -> minority.contains(from) != minority.contains(to);
+  /**
+   * Cuts some off, their doors open for the first 3 s, and then lets them back. As on real
+   * machines, their links break after 5 s, and come back one by one, each with a handshake.
+   */
+  void rejoin(List<Cluster.Member> away, int seconds) {
+    BitSet side = new BitSet();
+    away.forEach(member -> side.set(member.index));
+    cluster.isCut = (from, to) -> side.get(from) != side.get(to);
     cluster.load(perSecond, 3);
-    cluster.isDoor = member -> !minority.contains(member.index);
-    cluster.load(perSecond, 6);
-    cluster.isCut = (_, _) -> false;
+    Predicate<Cluster.Member> stays = member -> !side.get(member.index);
+    cluster.isDoor = stays;
+    cluster.load(perSecond, 2);
+    cluster.seemsUnlinked = cluster.isCut;
+    boolean hasQuorum = cluster.members.size() - away.size() >= cluster.committee.quorum();
+    cluster.isDoor = hasQuorum ? stays : _ -> false;
+    cluster.load(perSecond, seconds - 5);
+    cluster.isDoor = stays;
+    Set<Set<Integer>> broken = new HashSet<>();
+    for (Cluster.Member one : away) {
+      for (Cluster.Member other : cluster.members.stream().filter(stays).toList()) {
+        Set<Integer> link = Set.of(one.index, other.index);
+        broken.add(link);
+        cluster.world.after(
+            cluster.world.random().nextLong(RELINK_MICROS),
+            () -> {
+              broken.remove(link);
+              one.shakeHands();
+              other.shakeHands();
+            });
+      }
+    }
+    cluster.isCut = (from, to) -> !broken.isEmpty() && broken.contains(Set.of(from, to));
+    cluster.seemsUnlinked = cluster.isCut;
+  }
+
+  /** As many as may be out, at random, but not the leader. */
+  List<Cluster.Member> minority() {
+    return third(List.of(), List.of(cluster.leader()));
+  }
+
+  private List<Cluster.Member> regionOf(int member) {
+    return cluster.members.stream().filter(each -> each.index % 4 == member % 4).toList();
   }
 
   private List<Cluster.Member> shuffled() {
@@ -114,13 +156,13 @@ record Outage(Cluster cluster, int perSecond) {
     return all;
   }
 
-  private void take(List<Cluster.Member> first, List<Cluster.Member> spared) {
+  private List<Cluster.Member> third(List<Cluster.Member> first, List<Cluster.Member> spared) {
     List<Cluster.Member> others = new ArrayList<>(cluster.members);
     others.removeAll(spared);
     Collections.shuffle(others, cluster.world.random());
-    Stream.concat(first.stream(), others.stream())
+    return Stream.concat(first.stream(), others.stream())
         .distinct()
         .limit((cluster.members.size() - 1) / 3)
-        .forEach(Cluster.Member::losePower);
+        .toList();
   }
 }

@@ -55,6 +55,21 @@ final class PacemakerTest {
     assertThat(skipVotes(cluster)).isEqualTo(skips);
   }
 
+  @Test
+  void thoseWhoAloneTakeATermForGivenUpVoteAgain() {
+    Cluster cluster = busy(16, 100);
+    Cluster.Member leader = cluster.leader();
+    long term = cluster.terms().termOf(leader.consensus.status().view());
+    for (int member = 3; member < 16; member += 4) {
+      cluster.get(member).consensus.onFrame(leader.index, new Message.Decline(term).toFrame());
+    }
+    cluster.load(100, 2);
+    long skips = skipVotes(cluster);
+    cluster.load(100, 2);
+    assertThat(cluster.leader()).isSameAs(leader);
+    assertThat(skipVotes(cluster)).isEqualTo(skips);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
   void theTwoRegionsThatAreFarthestApartGiveUpTheirTermsAtLittleCost(int size) {
