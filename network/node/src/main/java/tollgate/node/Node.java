@@ -59,9 +59,12 @@ final class Node {
   private final Validator validator;
   private final ApiServer api;
   private final NodeConfig config;
+  private final Interposer interposer;
   private final CompletableFuture<NetworkFile> nextEpoch = new CompletableFuture<>();
 
-  private Node(NodeFiles files, Consumer<Throwable> halt) throws IOException {
+  private Node(NodeFiles files, Interposer interposer, Consumer<Throwable> halt)
+      throws IOException {
+    this.interposer = interposer;
     config = files.config();
     NetworkFile network = files.network();
     Genesis genesis = FirstBalances.read(config.network(), network.funding());
@@ -97,6 +100,7 @@ final class Node {
                     .switchWait()
                     .map(Duration::toMillis)
                     .orElse(Settings.STANDARD.switchWaitMs()));
+    host = interposer.around(host, files, committee, settings.tuning());
     validator = new Validator(host, committee, files.key(), genesis, settings);
     LOG.log(
         Level.INFO,
@@ -129,12 +133,13 @@ final class Node {
             + Addresses.toText(api.address()));
   }
 
-  static Node start(NodeConfig config, Consumer<Throwable> halt) throws IOException {
+  static Node start(NodeConfig config, Interposer interposer, Consumer<Throwable> halt)
+      throws IOException {
     try {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      return new Node(files, halt);
+      return new Node(files, interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -156,7 +161,7 @@ final class Node {
     loop.awaitClosed();
     EnteredEpoch.write(config.data(), nextEpoch.join());
     data.close();
-    return new Node(NodeFiles.read(config), halt);
+    return new Node(NodeFiles.read(config), interposer, halt);
   }
 
   /** Stops serving, lets the validator put its files in order, and releases everything. */

@@ -20,8 +20,14 @@ public final class NodeMain {
 
   /** Takes the config file. It spares a fleet's validators the command line's start-up. */
   public static void main(String[] args) throws InterruptedException {
+    serveOrExit(Path.of(args[0]), Interposer.NONE);
+  }
+
+  /** As {@link #serve}, for a process that does nothing else. */
+  public static void serveOrExit(Path configFile, Interposer interposer)
+      throws InterruptedException {
     try {
-      serve(Path.of(args[0]));
+      serve(configFile, interposer);
     } catch (SetupException | MalformedException e) {
       Logs.lastWords("SEVERE", "cannot start: " + e.getMessage());
     } catch (IOException e) {
@@ -31,11 +37,13 @@ public final class NodeMain {
   }
 
   /** Runs a validator until a signal or a fault ends the process. Throws if it cannot start. */
-  public static void serve(Path configFile) throws IOException, InterruptedException {
+  public static void serve(Path configFile, Interposer interposer)
+      throws IOException, InterruptedException {
     Logs.install();
     NodeConfig config = NodeConfig.read(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
-    AtomicReference<Node> running = new AtomicReference<>(Node.start(config, NodeMain::halt));
+    AtomicReference<Node> running =
+        new AtomicReference<>(Node.start(config, interposer, NodeMain::halt));
     // A signal waits for a move to the next epoch, and no move begins after one.
     Semaphore turn = new Semaphore(1);
     Runnable onSignal =

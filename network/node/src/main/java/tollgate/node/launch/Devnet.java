@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tollgate.crypto.Member;
 import tollgate.kernel.Tariff;
+import tollgate.node.NodeMain;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
@@ -111,23 +112,23 @@ public final class Devnet {
 
   /** Starts the validators that are not running, and returns once all serve. */
   public void up(Consumer<String> progress) throws IOException, InterruptedException {
-    startMissing();
+    startMissing(NodeMain.class);
     fleet.awaitReady(patience(), progress);
   }
 
   /** Starts the validators that are not running, and does not wait. */
-  public void startMissing() throws IOException {
+  public void startMissing(Class<?> main) throws IOException {
     try (FileChannel _ = lock(folder)) {
       moveOffTakenPorts();
       for (ValidatorProcess validator : fleet.validators()) {
-        fleet.start(validator, List.of());
+        fleet.start(validator, main, List.of());
       }
     }
   }
 
   /** Starts one validator unless it runs, and does not wait. */
   public void start(int index) throws IOException {
-    fleet.start(validator(index), List.of());
+    fleet.start(validator(index), NodeMain.class, List.of());
   }
 
   public void down() throws IOException, InterruptedException {

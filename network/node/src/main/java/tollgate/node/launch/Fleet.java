@@ -35,12 +35,13 @@ public final class Fleet {
   }
 
   /** Starts one unless it runs, and does not wait. */
-  void start(ValidatorProcess validator, List<Integer> cores) throws IOException {
+  void start(ValidatorProcess validator, Class<?> main, List<Integer> cores) throws IOException {
     if (validator.isRunning()) {
       children.remove(validator);
     } else {
       int evenShare = Runtime.getRuntime().availableProcessors() / validators.size();
-      children.put(validator, validator.start(cores, cores.isEmpty() ? evenShare : cores.size()));
+      children.put(
+          validator, validator.start(main, cores, cores.isEmpty() ? evenShare : cores.size()));
     }
   }
 

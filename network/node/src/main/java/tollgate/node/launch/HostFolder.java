@@ -68,7 +68,7 @@ public final class HostFolder {
   }
 
   /** Starts the validators that are not running, and does not wait. */
-  public Fleet start(Path logs, Options options) throws IOException {
+  public Fleet start(Path logs, Options options, Class<?> main) throws IOException {
     List<Integer> cores = options.coresEach() == 0 ? List.of() : allowedCores();
     if (cores.size() < (long) options.coresEach() * indexes.size()) {
       throw new SetupException(
@@ -87,7 +87,7 @@ public final class HostFolder {
     Fleet fleet = fleet(logs);
     int firstCore = 0;
     for (ValidatorProcess validator : fleet.validators()) {
-      fleet.start(validator, cores.subList(firstCore, firstCore + options.coresEach()));
+      fleet.start(validator, main, cores.subList(firstCore, firstCore + options.coresEach()));
       firstCore += options.coresEach();
     }
     return fleet;

@@ -57,7 +57,7 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
     try {
       long pid = Long.parseLong(Files.readString(pidFile()).strip());
       byte[] command = Files.readAllBytes(Path.of("/proc", "" + pid, "cmdline"));
-      String ending = "\0" + NodeMain.class.getName() + "\0" + configFile() + "\0";
+      String ending = "Main\0" + configFile() + "\0";
       return new String(command, StandardCharsets.UTF_8).endsWith(ending)
           ? ProcessHandle.of(pid)
           : Optional.empty();
@@ -73,9 +73,10 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   /**
    * Starts it in a session of its own, on these cores if any are given, and does not wait.
    *
+   * @param main {@link NodeMain}, or a tool's class whose name also ends in {@code Main}
    * @param share how many cores it can count on
    */
-  Process start(List<Integer> cores, int share) throws IOException {
+  Process start(Class<?> main, List<Integer> cores, int share) throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
     if (!cores.isEmpty()) {
       String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
@@ -85,7 +86,7 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
     Optional.ofNullable(System.getenv(CACHE_VARIABLE))
         .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
     command.addAll(jvmOptions(share));
-    command.addAll(List.of(NodeMain.class.getName(), configFile().toString()));
+    command.addAll(List.of(main.getName(), configFile().toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(folder.toFile())

@@ -40,6 +40,7 @@ final class DevnetCommand {
   static final class Up extends InFolder {
     @Mixin ShapeOptions shape;
     @Mixin TariffOptions storage;
+    @Mixin LieOption lies;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for them.")
     @Nullable Integer timeoutSeconds;
@@ -53,7 +54,7 @@ final class DevnetCommand {
       if (hasOtherTariff || !shape.or(devnet.shape()).equals(devnet.shape())) {
         console.progress(dir + " already holds a network of another shape, which is kept");
       }
-      devnet.startMissing();
+      devnet.startMissing(lies.main());
       Duration timeout =
           timeoutSeconds == null ? devnet.patience() : Duration.ofSeconds(timeoutSeconds);
       devnet.fleet().awaitReady(timeout, console::progress);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
@@ -71,12 +72,17 @@ final class HostCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 180.")
     int timeoutSeconds = 180;
 
+    @Mixin LieOption lies;
+
     @Override
     public int run(Console console) throws IOException, InterruptedException {
       Failure.checkRange("--cores", cores, 0, Runtime.getRuntime().availableProcessors());
       Fleet fleet =
           new HostFolder(dir)
-              .start(logs, new HostFolder.Options(data, listen, cores, archive, regionDelays));
+              .start(
+                  logs,
+                  new HostFolder.Options(data, listen, cores, archive, regionDelays),
+                  lies.main());
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
       if (ready) {
         fleet.awaitReady(timeout, console::progress);

@@ -17,20 +17,18 @@ import tollgate.consensus.Standing;
 import tollgate.consensus.Terms;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
-import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
 import tollgate.host.fake.Mangler;
-import tollgate.sim.world.Cluster;
 
 /**
  * Makes consensus messages of every kind that decode, carry true signatures, and hold edge values.
  * None proves its sender a liar, who would then only be ignored.
  */
 final class EdgeMessages {
-  private static final int KINDS = 15;
+  private static final int KINDS = 16;
 
-  private final Cluster cluster;
+  private final Insider insider;
   private final int self;
   private final Signer signer;
   private final Terms terms;
@@ -42,14 +40,14 @@ final class EdgeMessages {
   private Ballot lastVote = Ballot.checkpoint(0, Hash.ZERO);
   private long lastSequence;
 
-  EdgeMessages(Cluster cluster, int self, Terms terms) {
-    this.cluster = cluster;
-    this.self = self;
-    this.signer = FakeSignatures.signer(self);
+  EdgeMessages(Insider insider, Terms terms) {
+    this.insider = insider;
+    this.self = insider.self();
+    this.signer = insider.signer();
     this.terms = terms;
-    random = cluster.world().random();
+    random = insider.random();
     values = new Mangler(random);
-    lastCut = Anchor.genesis(cluster.committee()).cut().content();
+    lastCut = Anchor.genesis(insider.committee()).cut().content();
   }
 
   /** Learns the true values, from what the honest code sends. */
@@ -82,6 +80,7 @@ final class EdgeMessages {
       case 11 -> new Message.WantBlocks(some(() -> new Message.Wanted(height(), some(this::id))));
       case 12 -> new Message.Sighting(vote());
       case 13 -> new Message.Reach(values.edge());
+      case 14 -> new Message.Excuse();
       default -> new Message.Twin();
     };
   }
@@ -89,8 +88,8 @@ final class EdgeMessages {
   /** In the first view that we lead from one near the present, or from an edge. */
   private Message proposal() {
     long view = Math.min(view(), 1L << 62);
-    int termViews = cluster.settings().tuning().termViews();
-    for (int i = 0; i < cluster.committee().size() && terms.leaderOf(view) != self; i++) {
+    int termViews = insider.tuning().termViews();
+    for (int i = 0; i < insider.committee().size() && terms.leaderOf(view) != self; i++) {
       view += termViews - view % termViews;
     }
     if (terms.leaderOf(view) != self) {
@@ -98,7 +97,7 @@ final class EdgeMessages {
     }
     List<Block> named = some(this::block);
     Cut cut = cut(view, named);
-    Bytes signature = signer.sign(Message.Proposal.statement(cut, Cluster.DOMAIN));
+    Bytes signature = signer.sign(Message.Proposal.statement(cut, insider.domain()));
     List<Block> attached = random.nextBoolean() ? named : some(this::block);
     return new Message.Proposal(
         cut, signature, someOf(certificates), attached, random.nextBoolean());
@@ -122,32 +121,32 @@ final class EdgeMessages {
 
   private Block block() {
     if (!blocks.isEmpty() && random.nextBoolean()) {
-      return cluster.anyOf(blocks);
+      return insider.anyOf(blocks);
     }
     byte[] payload =
-        blocks.isEmpty() ? new byte[0] : values.mangle(cluster.anyOf(blocks).payload());
+        blocks.isEmpty() ? new byte[0] : values.mangle(insider.anyOf(blocks).payload());
     int length =
         random.nextInt(400) == 0 ? Block.PAYLOAD_BYTES_MAX : Math.min(payload.length, 4096);
     // An edge closes our lane for good.
     long sequence = random.nextInt(200) == 0 ? values.edge() : lastSequence++;
-    return Block.sign(self, sequence, Arrays.copyOf(payload, length), Cluster.DOMAIN, signer);
+    return Block.sign(self, sequence, Arrays.copyOf(payload, length), insider.domain(), signer);
   }
 
   private Block.Id id() {
-    int lane = (int) Math.min(values.around(cluster.committee().size()), Committee.SIZE_MAX - 1);
+    int lane = (int) Math.min(values.around(insider.committee().size()), Committee.SIZE_MAX - 1);
     int bytes = (int) Math.min(values.edge(), Block.PAYLOAD_BYTES_MAX);
     return either(block().id(), () -> new Block.Id(lane, values.edge(), bytes, Hash.ZERO));
   }
 
   private Votes vote() {
     Ballot ballot = new Ballot(any(Ballot.Kind.values()), view(), link().hash());
-    return Votes.single(ballot, self, signer.vote(ballot.statement(Cluster.DOMAIN)));
+    return Votes.single(ballot, self, signer.vote(ballot.statement(insider.domain())));
   }
 
   private BitSet members() {
     BitSet members = new BitSet();
-    members.set(0, any(new Integer[] {0, 1, cluster.committee().size() + 1, Committee.SIZE_MAX}));
-    members.flip(random.nextInt(cluster.committee().size()));
+    members.set(0, any(new Integer[] {0, 1, insider.committee().size() + 1, Committee.SIZE_MAX}));
+    members.flip(random.nextInt(insider.committee().size()));
     return members;
   }
 
@@ -165,7 +164,7 @@ final class EdgeMessages {
   }
 
   private long clockMs() {
-    return values.around(cluster.nowMs());
+    return values.around(insider.nowMs().getAsLong());
   }
 
   private <T> T either(T truth, Supplier<T> lie) {
@@ -181,7 +180,7 @@ final class EdgeMessages {
   }
 
   private <T> List<T> someOf(List<T> kept) {
-    return kept.isEmpty() ? List.of() : some(() -> cluster.anyOf(kept));
+    return kept.isEmpty() ? List.of() : some(() -> insider.anyOf(kept));
   }
 
   private <T> void keep(List<T> kept, T item) {

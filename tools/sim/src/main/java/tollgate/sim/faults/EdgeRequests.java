@@ -3,14 +3,14 @@ package tollgate.sim.faults;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.consensus.Message.Vote;
 import tollgate.crypto.Ballot;
-import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
 import tollgate.host.fake.Mangler;
-import tollgate.sim.world.Cluster;
 import tollgate.validator.peers.Message;
 import tollgate.validator.rules.Announcement;
 
@@ -18,22 +18,36 @@ import tollgate.validator.rules.Announcement;
 final class EdgeRequests {
   private static final int KINDS = 9;
 
-  private final Cluster cluster;
+  private final Insider insider;
   private final int self;
   private final RandomGenerator random;
   private final Mangler values;
+  private long checkpointHeight;
+  private long snapshotHeight;
 
-  EdgeRequests(Cluster cluster, int self) {
-    this.cluster = cluster;
-    this.self = self;
-    random = cluster.world().random();
+  EdgeRequests(Insider insider) {
+    this.insider = insider;
+    this.self = insider.self();
+    random = insider.random();
     values = new Mangler(random);
   }
 
+  /** Learns the true heights, from what the honest code sends. */
+  void observe(byte[] honest) {
+    if (honest[0] < Message.FIRST_KIND) {
+      if (tollgate.consensus.Message.fromFrame(honest) instanceof Vote(Votes votes)
+          && votes.ballot().kind() == Ballot.Kind.CHECKPOINT) {
+        checkpointHeight = votes.ballot().number();
+      }
+    } else if (!Announcement.isFrame(honest)
+        && Decoder.whole(honest, Message::decode) instanceof Message.Offers offers) {
+      snapshotHeight = offers.heights().stream().max(Long::compare).orElse(snapshotHeight);
+    }
+  }
+
   byte[] next() {
-    var status = cluster.member(self).validator().status();
-    long height = values.around(random.nextBoolean() ? status.height() : status.snapshotHeight());
-    Signer signer = FakeSignatures.signer(self);
+    long height = values.around(random.nextBoolean() ? checkpointHeight : snapshotHeight);
+    Signer signer = insider.signer();
     return switch (random.nextInt(KINDS)) {
       case 0 ->
           new Message.Offers(
@@ -46,15 +60,16 @@ final class EdgeRequests {
       case 5 -> new Message.CertificateRequest(height).toFrame();
       case 6 -> {
         Ballot ballot = Ballot.checkpoint(height, Hash.ZERO);
-        Votes vote = Votes.single(ballot, self, signer.vote(ballot.statement(Cluster.DOMAIN)));
+        Votes vote = Votes.single(ballot, self, signer.vote(ballot.statement(insider.domain())));
         yield new Message.CertificateReply(vote).toFrame();
       }
       // An endorsement, as release 0.3.0 sends them.
       case 7 -> new Encoder().u8(0x60).u8(1).nat(1).hash(Hash.ofText("" + height)).toArray();
       default -> {
         var terms =
-            new Announcement.Terms(small() % Short.MAX_VALUE, values.around(cluster.nowMs()), true);
-        yield Announcement.sign(terms, Cluster.DOMAIN, signer).toFrame();
+            new Announcement.Terms(
+                small() % Short.MAX_VALUE, values.around(insider.nowMs().getAsLong()), true);
+        yield Announcement.sign(terms, insider.domain(), signer).toFrame();
       }
     };
   }

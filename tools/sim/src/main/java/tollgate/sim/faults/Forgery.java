@@ -8,31 +8,32 @@ import tollgate.consensus.Block;
 import tollgate.consensus.Cut;
 import tollgate.consensus.Message;
 import tollgate.crypto.Ballot;
-import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Domain;
 import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
-import tollgate.sim.world.Cluster;
 
 /** Makes false messages that carry one validator's true signatures. */
 final class Forgery {
   private final int member;
   private final Signer signer;
+  private final Domain domain;
 
   /** The rival of each cut that we have led. */
   private final Map<Cut.Link, Cut> rivals = new HashMap<>();
 
-  Forgery(int member) {
-    this.member = member;
-    this.signer = FakeSignatures.signer(member);
+  Forgery(Insider insider) {
+    member = insider.self();
+    signer = insider.signer();
+    domain = insider.domain();
   }
 
   Message vote(Ballot ballot) {
-    Bytes signature = signer.vote(ballot.statement(Cluster.DOMAIN));
+    Bytes signature = signer.vote(ballot.statement(domain));
     return new Message.Vote(Votes.single(ballot, member, signature));
   }
 
   Block withPayload(Block ours, byte[] payload) {
-    return Block.sign(member, ours.id().sequence(), payload, Cluster.DOMAIN, signer);
+    return Block.sign(member, ours.id().sequence(), payload, domain, signer);
   }
 
   /** A later cut for the same view, which builds on the rival of its parent if there is one. */
@@ -41,7 +42,7 @@ final class Forgery {
         rivals.computeIfAbsent(honest.cut().link(), _ -> rivalOf(honest.cut(), isEmpty, laterMs));
     return new Message.Proposal(
         cut,
-        signer.sign(Message.Proposal.statement(cut, Cluster.DOMAIN)),
+        signer.sign(Message.Proposal.statement(cut, domain)),
         honest.certificates(),
         cut.blocks().isEmpty() ? List.of() : honest.blocks(),
         honest.shouldForward());

@@ -12,6 +12,7 @@ import tollgate.consensus.Message;
 import tollgate.consensus.Standing;
 import tollgate.consensus.Terms;
 import tollgate.crypto.Ballot;
+import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.Member;
@@ -23,9 +24,15 @@ public final class Liar implements Member.Mouth {
   private static final int REPLAYED_MAX = 256;
   private static final long SKEW_MICROS_MAX = 300 * Cluster.SECOND;
 
-  private final Cluster cluster;
+  /** Has other liars tell a peer that they vote as we do. */
+  private interface Accomplices {
+    void back(int peer, Ballot ballot);
+  }
+
+  private final Insider insider;
   private final int self;
   private final Lie lie;
+  private final Accomplices accomplices;
   private final RandomGenerator random;
   private final Terms terms;
   private final Forgery forgery;
@@ -33,21 +40,36 @@ public final class Liar implements Member.Mouth {
   private final EdgeRequests edgeRequests;
   private final List<byte[]> said = new ArrayList<>();
 
-  private Liar(Cluster cluster, int self, Lie lie) {
-    this.cluster = cluster;
-    this.self = self;
+  /** One that acts alone, in any world. It cannot tell the lies that need more than a mouth. */
+  public Liar(Insider insider, Lie lie) {
+    this(insider, lie, (_, _) -> {});
+  }
+
+  private Liar(Insider insider, Lie lie, Accomplices accomplices) {
+    this.insider = insider;
+    this.self = insider.self();
     this.lie = lie;
-    this.random = cluster.world().random();
-    this.terms = new Terms(cluster.committee(), cluster.settings().tuning());
+    this.accomplices = accomplices;
+    this.random = insider.random();
+    this.terms = new Terms(insider.committee(), insider.tuning());
     terms.spreadLeaders();
-    this.forgery = new Forgery(self);
-    this.edgeMessages = new EdgeMessages(cluster, self, terms);
-    this.edgeRequests = new EdgeRequests(cluster, self);
+    this.forgery = new Forgery(insider);
+    this.edgeMessages = new EdgeMessages(insider, terms);
+    this.edgeRequests = new EdgeRequests(insider);
   }
 
   /** Turns a member, and returns the machines that now answer to its name. */
   public static List<Member> turn(Cluster cluster, Member member, Lie lie) {
-    member.corrupt(new Liar(cluster, member.index(), lie));
+    Accomplices others =
+        (peer, ballot) -> {
+          for (Member liar : cluster.members()) {
+            if (liar.isLiar() && liar.index() != peer && liar.index() != member.index()) {
+              Message vote = new Forgery(insider(cluster, liar)).vote(ballot);
+              cluster.links().networkOf(liar.index()).send(peer, vote.toFrame());
+            }
+          }
+        };
+    member.corrupt(new Liar(insider(cluster, member), lie, others));
     if (lie == Lie.SKEW_TIME) {
       member.setClockSkewMicros(
           cluster.world().random().nextLong(-SKEW_MICROS_MAX, SKEW_MICROS_MAX));
@@ -56,6 +78,15 @@ public final class Liar implements Member.Mouth {
         ? List.of(
             member, member.twin((peer, frame) -> isDeceived(peer) ? List.of(frame) : List.of()))
         : List.of(member);
+  }
+
+  private static Insider insider(Cluster cluster, Member member) {
+    return new Insider(
+        cluster.committee(),
+        FakeSignatures.signer(member.index()),
+        cluster.settings().tuning(),
+        cluster.world().random(),
+        cluster::nowMs);
   }
 
   @Override
@@ -115,7 +146,8 @@ public final class Liar implements Member.Mouth {
           case BAD_RELAY -> honest.blocks().stream().filter(each -> each.lane() == self).toList();
           case FORK_LANE ->
               isDeceived(peer) ? replaceOwn(honest, _ -> Payload.of(List.of())) : honest.blocks();
-          case INVALID_ENTRIES -> replaceOwn(honest, Junk::mixedInto);
+          case INVALID_ENTRIES ->
+              replaceOwn(honest, it -> Junk.mixedInto(it, insider.committee().at(0).domain()));
           default -> honest.blocks();
         };
     return blocks.isEmpty() ? List.of() : List.of(new Message.Blocks(honest.hop(), blocks));
@@ -135,22 +167,17 @@ public final class Liar implements Member.Mouth {
                   honest.cut(), honest.signature(), honest.certificates(), List.of(), false);
           default -> honest;
         };
+    List<Message> messages = new ArrayList<>();
     if (lie == Lie.EQUIVOCATE || lie == Lie.CENSOR || lie == Lie.FUTURE_TIME) {
-      conspire(peer, told.cut().view(), told.cut().hash());
-    }
-    return List.of(told);
-  }
-
-  /** Every liar tells a peer that it backs whichever cut that peer was shown. */
-  private void conspire(int peer, long view, Hash cut) {
-    for (Member liar : cluster.members()) {
-      if (liar.isLiar() && liar.index() != peer) {
-        for (Ballot.Kind kind : List.of(Ballot.Kind.NOTARIZE, Ballot.Kind.FINALIZE)) {
-          Message vote = new Forgery(liar.index()).vote(new Ballot(kind, view, cut));
-          cluster.links().networkOf(liar.index()).send(peer, vote.toFrame());
-        }
+      // Every liar tells a peer that it backs whichever cut that peer was shown.
+      for (Ballot.Kind kind : List.of(Ballot.Kind.NOTARIZE, Ballot.Kind.FINALIZE)) {
+        Ballot ballot = new Ballot(kind, told.cut().view(), told.cut().hash());
+        messages.add(forgery.vote(ballot));
+        accomplices.back(peer, ballot);
       }
     }
+    messages.add(told);
+    return messages;
   }
 
   private List<Block> replaceOwn(Message.Blocks honest, UnaryOperator<byte[]> payload) {
@@ -169,7 +196,7 @@ public final class Liar implements Member.Mouth {
           votes.ballot(), votes.voters(), Bytes.wrap(flipped(votes.signature().array())));
     }
     BitSet claimed = (BitSet) votes.voters().clone();
-    claimed.set(0, random.nextInt(cluster.committee().size()) + 1);
+    claimed.set(0, random.nextInt(insider.committee().size()) + 1);
     return new Votes(votes.ballot(), claimed, votes.signature());
   }
 
@@ -181,6 +208,7 @@ public final class Liar implements Member.Mouth {
 
   /** The edge goes first, so that a false cut can take the true one's place. */
   private List<byte[]> withAnEdge(byte[] honest) {
+    edgeRequests.observe(honest);
     if (honest[0] < Message.TAG_END) {
       edgeMessages.observe(Message.fromFrame(honest));
     }
@@ -197,7 +225,7 @@ public final class Liar implements Member.Mouth {
     } else if (random.nextInt(8) == 0) {
       said.set(random.nextInt(REPLAYED_MAX), honest);
     }
-    return List.of(honest, cluster.anyOf(said));
+    return List.of(honest, insider.anyOf(said));
   }
 
   private byte[] flipped(byte[] bytes) {
@@ -207,8 +235,15 @@ public final class Liar implements Member.Mouth {
   }
 
   private boolean isInNextRegion(int peer) {
-    List<String> regions = cluster.committee().members().stream().map(it -> it.region()).toList();
-    return regions.get(peer).equals(regions.get((self + 1) % regions.size()));
+    var members = insider.committee().members();
+    String own = members.get(self).region();
+    for (int i = 1; i < members.size(); i++) {
+      String next = members.get((self + i) % members.size()).region();
+      if (!next.equals(own)) {
+        return members.get(peer).region().equals(next);
+      }
+    }
+    return false;
   }
 
   /** Half of every region. */

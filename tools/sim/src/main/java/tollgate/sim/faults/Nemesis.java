@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
 import tollgate.consensus.Status;
 import tollgate.crypto.Ballot;
+import tollgate.crypto.Votes;
 import tollgate.host.fake.FakeLinks;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.sim.world.Cluster;
@@ -23,7 +25,8 @@ public final class Nemesis {
   private static final long TICK_MICROS = 50_000;
   private static final long LENGTH_MICROS_MAX = 8 * SECOND;
   private static final byte VOTE_TAG =
-      new Forgery(0).vote(Ballot.checkpoint(0, Hash.ZERO)).toFrame()[0];
+      new Message.Vote(Votes.single(Ballot.checkpoint(0, Hash.ZERO), 0, Bytes.wrap(new byte[0])))
+          .toFrame()[0];
   private static final byte APPEAL_TAG = new Message.Appeal(List.of(), List.of(), 0).toFrame()[0];
   private static final int CONSENSUS_TAGS = 12;
 

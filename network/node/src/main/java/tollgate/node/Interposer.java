@@ -1,0 +1,13 @@
+package tollgate.node;
+
+import tollgate.consensus.Tuning;
+import tollgate.crypto.Committee;
+import tollgate.host.Host;
+import tollgate.node.config.NodeFiles;
+
+/** Lets a test tool stand between a validator and its machine. It is asked again in each epoch. */
+public interface Interposer {
+  Interposer NONE = (host, _, _, _) -> host;
+
+  Host around(Host host, NodeFiles files, Committee committee, Tuning tuning);
+}
