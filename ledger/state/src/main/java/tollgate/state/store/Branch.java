@@ -2,6 +2,7 @@ package tollgate.state.store;
 
 import static tollgate.protocol.StateTree.FAN_OUT;
 
+import java.util.function.IntPredicate;
 import tollgate.codec.Hash;
 import tollgate.protocol.StateTree;
 
@@ -97,5 +98,14 @@ final class Branch extends Node {
 
   private static int noteAt(int digit) {
     return HASHED_BYTES + digit * NOTE_BYTES;
+  }
+
+  /** Starts reading those of the chosen children that are only on the disk. */
+  void expectChildren(NodeLog log, IntPredicate isChosen) {
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      if (isChosen.test(digit)) {
+        expect(digit, log);
+      }
+    }
   }
 }

@@ -77,10 +77,7 @@ final class Cache extends Sweep {
 
   /** Starts fetching a child that is only on the disk. */
   void expect(Node parent, int index) {
-    long place = parent.loaded(index) == null ? parent.placeOf(index) : Node.NOWHERE;
-    if (place != Node.NOWHERE) {
-      storage.log().expect(Frames.offset(place), Frames.length(place));
-    }
+    parent.expect(index, storage.log());
   }
 
   /** Evicts down to the limit. No hash may be stale. */

@@ -83,6 +83,7 @@ final class Chunk {
 
   private static Encoder writeEntries(@Nullable Node node, NodeLog log, Encoder out) {
     if (node instanceof Branch branch) {
+      branch.expectChildren(log, _ -> true);
       for (int digit = 0; digit < FAN_OUT; digit++) {
         writeEntries(branch.peek(digit, log), log, out);
       }
@@ -109,6 +110,7 @@ final class Chunk {
       return 1;
     }
     out.tag(Shape.BRANCH);
+    branch.expectChildren(log, next -> branch.changedHeightOf(next) > sinceHeight);
     int shapes = 1;
     for (int next = 0; next < FAN_OUT; next++) {
       shapes += writeChanges(branch, next, sinceHeight, log, out);

@@ -127,6 +127,13 @@ abstract sealed class Node permits Branch, Page, Payload {
     return child != null || links[2 * index] == NOWHERE ? child : load(log, links[2 * index]);
   }
 
+  /** Starts reading a child that is only on the disk. */
+  final void expect(int index, NodeLog log) {
+    if (loaded(index) == null && links[2 * index] != NOWHERE) {
+      log.expect(Frames.offset(links[2 * index]), Frames.length(links[2 * index]));
+    }
+  }
+
   final long placeOf(int index) {
     Node child = loaded(index);
     return child != null ? child.place : links[2 * index];

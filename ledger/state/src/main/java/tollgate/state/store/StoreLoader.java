@@ -5,7 +5,6 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -155,8 +154,12 @@ public final class StoreLoader {
   /** The base's subtree in a slot, as a branch however few entries it has. */
   private Branch baseBelow(Slot slot) {
     Node node = slot.base.peek(slot.digit, storage.log());
-    return node instanceof Page page
-        ? hasher.branchOf(page, height)
-        : (Branch) Objects.requireNonNullElseGet(node, Branch::new);
+    if (node instanceof Branch branch) {
+      // A page is kept or replaced unread.
+      branch.expectChildren(
+          storage.log(), next -> Summary.weight(branch.summaryOf(next)) > Page.WEIGHT_MAX);
+      return branch;
+    }
+    return node instanceof Page page ? hasher.branchOf(page, height) : new Branch();
   }
 }
