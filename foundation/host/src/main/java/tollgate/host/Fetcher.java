@@ -111,15 +111,17 @@ public final class Fetcher<K> {
         key, (_, it) -> new Request(it.server, it.attempt, it.askedMicros, dueOf(key, it.attempt)));
   }
 
-  /** Ends a request. If the answer turns out to be of no use, want it again. */
-  public void onAnswer(K key, int usefulBytes) {
+  /** Ends a request, and returns how long it took. If the answer is of no use, want it again. */
+  public long onAnswer(K key, int usefulBytes) {
     Request request = requests.get(key);
-    if (request != null) {
-      cancel(key);
-      long tookMicros = loop.nowMicros() - request.askedMicros;
-      long wastedMicros = tookMicros - PROMPT_MICROS - usefulBytes / PROMPT_BYTES_PER_MICRO;
-      rest(request.server, wastedMicros * restedMicros.length);
+    if (request == null) {
+      return 0;
     }
+    cancel(key);
+    long tookMicros = loop.nowMicros() - request.askedMicros;
+    long wastedMicros = tookMicros - PROMPT_MICROS - usefulBytes / PROMPT_BYTES_PER_MICRO;
+    rest(request.server, wastedMicros * restedMicros.length);
+    return tookMicros;
   }
 
   public void rest(int server, long micros) {

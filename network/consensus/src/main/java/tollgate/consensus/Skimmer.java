@@ -45,7 +45,8 @@ final class Skimmer {
 
   private boolean isSpare(Votes votes) {
     Ballot ballot = votes.ballot();
-    return votes.count() >= context.committee().quorum()
+    // Without relays each validator adds up all votes for itself, and for no one else.
+    return (votes.count() >= context.committee().quorum() || !context.usesRelays())
         && ballot.kind() != Ballot.Kind.SKIP
         && certificates.isNews(ballot)
         && context.microsSince(takenMicros.getOrDefault(ballot.kind(), Peers.LONG_AGO))

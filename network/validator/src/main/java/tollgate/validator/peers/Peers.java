@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
@@ -20,7 +22,7 @@ public final class Peers {
   /** Slow enough that receipts do not notice, on one core. */
   static final int UPLOAD_BYTES_PER_SECOND = 24 << 20;
 
-  static final int UPLOADS_PER_PEER_MAX = 8;
+  public static final int UPLOADS_PER_PEER_MAX = 32;
 
   /** A peer may fetch a whole disk quickly, but cannot keep doing so. */
   private static final long PEER_BURST_BYTES = 1L << 30;
@@ -30,22 +32,21 @@ public final class Peers {
   /** What a reply costs beyond its bytes, so that tiny requests are not free. */
   private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
 
-  private record Upload(int peer, Supplier<Optional<Message>> reply) {}
-
   private final Host host;
   private final Committee committee;
   private final List<Integer> nearestFirst;
   private final Allowance total;
   private final List<Allowance> byPeer;
-  private final int[] queuedByPeer;
-  private final Queue<Upload> uploads = new ArrayDeque<>();
+
+  /** What each peer waits for, the one being read included. The first peer has the turn. */
+  private final SequencedMap<Integer, Queue<Supplier<Optional<Message>>>> uploads =
+      new LinkedHashMap<>();
 
   public Peers(Host host, Committee committee, int self) {
     this.host = host;
     this.committee = committee;
     long now = host.loop().nowMicros();
     this.total = new Allowance(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
-    this.queuedByPeer = new int[committee.size()];
     this.byPeer =
         committee.members().stream()
             .map(_ -> new Allowance(PEER_BYTES_PER_SECOND, PEER_BURST_BYTES, now))
@@ -80,31 +81,35 @@ public final class Peers {
 
   /** Sends what {@code reply} reads on the bulk worker, unless the peer has had its share. */
   public void serve(int peer, Supplier<Optional<Message>> reply) {
-    if (queuedByPeer[peer] == UPLOADS_PER_PEER_MAX
-        || byPeer.get(peer).left(host.loop().nowMicros()) < 0) {
+    if (byPeer.get(peer).left(host.loop().nowMicros()) < 0) {
       return;
     }
-    queuedByPeer[peer]++;
-    uploads.add(new Upload(peer, reply));
-    if (uploads.size() == 1) {
+    boolean wasIdle = uploads.isEmpty();
+    var queue = uploads.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+    if (queue.size() < UPLOADS_PER_PEER_MAX) {
+      queue.add(reply);
+    }
+    if (wasIdle) {
       serveNext();
     }
   }
 
   private void serveNext() {
     Loop loop = host.loop();
-    Upload next = uploads.element();
+    Supplier<Optional<Message>> next = uploads.firstEntry().getValue().element();
     loop.after(
         total.waitMicros(0, loop.nowMicros()),
-        () ->
-            loop.work(
-                Loop.Worker.BULK, () -> next.reply().get().map(Message::toFrame), this::finish));
+        () -> loop.work(Loop.Worker.BULK, () -> next.get().map(Message::toFrame), this::finish));
   }
 
   private void finish(Optional<byte[]> frame) {
-    int peer = uploads.remove().peer();
+    var served = uploads.pollFirstEntry();
+    int peer = served.getKey();
+    served.getValue().remove();
+    if (!served.getValue().isEmpty()) {
+      uploads.putLast(peer, served.getValue());
+    }
     int cost = REPLY_OVERHEAD_BYTES + frame.map(bytes -> bytes.length).orElse(0);
-    queuedByPeer[peer]--;
     total.spend(cost, host.loop().nowMicros());
     byPeer.get(peer).spend(cost, host.loop().nowMicros());
     frame.ifPresent(bytes -> host.network().send(peer, bytes));

@@ -16,18 +16,19 @@ final class BreakEven {
   /** More than most take, since a fetch also costs its servers, and leaves receipts to fetch. */
   static final long USUAL_FETCH_MICROS = 10_000_000;
 
+  /** What it takes to find a view, to go over its chunks and to open the ledger again. */
+  static final long REFETCH_MICROS_MIN = 5_000_000;
+
   private static final long NO_TRIAL = Long.MIN_VALUE;
 
   private long fetchMicros = USUAL_FETCH_MICROS;
-  private long gapAfterFetch;
+  private long heightsMin = HEIGHTS_MIN;
   private long heightsPerUsualFetch = UNTRIED_HEIGHTS;
   private long trialMicros = NO_TRIAL;
   private long trialHeight;
 
-  /** A fetch must also halve the gap, or a slow one would always call for another. */
   long heights() {
-    long replayed = heightsPerUsualFetch * fetchMicros / USUAL_FETCH_MICROS;
-    return Math.max(Math.max(HEIGHTS_MIN, 2 * gapAfterFetch), replayed);
+    return Math.max(heightsMin, heightsPerUsualFetch * fetchMicros / USUAL_FETCH_MICROS);
   }
 
   /** Times the replay, for as long as there is a gap worth judging. */
@@ -47,9 +48,18 @@ final class BreakEven {
     trialHeight = executedHeight;
   }
 
-  void onFetched(long tookMicros, long gapHeights) {
-    fetchMicros = Math.max(USUAL_FETCH_MICROS, tookMicros);
-    gapAfterFetch = gapHeights;
+  /**
+   * The network moves on during a fetch. If that has at least halved the gap, the next has less to
+   * bring. If not, another is of use only once the gap has grown, or they would never end.
+   */
+  void onFetched(long tookMicros, long gapBefore, long gapAfter) {
+    if (2 * gapAfter < gapBefore) {
+      fetchMicros = Math.max(REFETCH_MICROS_MIN, tookMicros * gapAfter / gapBefore);
+      heightsMin = 2 * HEIGHTS_MIN;
+    } else {
+      fetchMicros = Math.max(USUAL_FETCH_MICROS, tookMicros);
+      heightsMin = 2 * Math.max(HEIGHTS_MIN, gapAfter);
+    }
   }
 
   /** Another ledger has a pace of its own. */
@@ -60,6 +70,7 @@ final class BreakEven {
 
   /** One absence says little about the next. */
   void onPresentReached() {
-    onFetched(0, 0);
+    fetchMicros = USUAL_FETCH_MICROS;
+    heightsMin = HEIGHTS_MIN;
   }
 }

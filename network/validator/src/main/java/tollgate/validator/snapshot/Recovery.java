@@ -219,7 +219,7 @@ public final class Recovery {
 
   /** A snapshot is certified, so the first try need not wait for more peers than can lie. */
   private int fewServers() {
-    return Math.min(Transfer.SERVERS_ENOUGH, peers.committee().faultsMax() + 1);
+    return Math.min(PieceWindow.SERVERS_ENOUGH, peers.committee().faultsMax() + 1);
   }
 
   private void lookForSnapshot() {
@@ -298,7 +298,9 @@ public final class Recovery {
     if (isFetched) {
       Snapshot fetched = snapshots.saved().newest().orElseThrow();
       breakEven.onFetched(
-          host.loop().nowMicros() - begunMicros, patient.networkHeight() - fetched.height());
+          host.loop().nowMicros() - begunMicros,
+          fetched.height() - patient.executedHeight(),
+          patient.networkHeight() - fetched.height());
       open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));
     } else {
       snapshots

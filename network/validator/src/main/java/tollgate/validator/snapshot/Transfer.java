@@ -1,5 +1,6 @@
 package tollgate.validator.snapshot;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.BitSet;
@@ -33,12 +34,6 @@ import tollgate.validator.peers.Peers;
 public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
 
-  private static final int PIECES_IN_FLIGHT_MAX = 16;
-  private static final int PIECES_EACH_MAX = 4;
-
-  /** So many servers keep a transfer busy. */
-  static final int SERVERS_ENOUGH = PIECES_IN_FLIGHT_MAX / PIECES_EACH_MAX;
-
   private static final long HEAD_TIMEOUT_MICROS = 1_000_000;
   private static final long CHUNK_TIMEOUT_MICROS = 4_000_000;
 
@@ -64,6 +59,7 @@ public final class Transfer {
   /** A peer stays once it is added, since it still serves what it no longer offers. */
   private final SequencedSet<Integer> servers = new LinkedHashSet<>();
 
+  private final PieceWindow window = new PieceWindow();
   private final BitSet dropped = new BitSet();
 
   /** Pieces whose changes did not add up. That may be no lie, since dates in a tree are hints. */
@@ -75,6 +71,7 @@ public final class Transfer {
   private long tickedMicros;
   private @Nullable Target target;
   private int piecesInHand;
+  private long receivedBytes;
   private boolean isGivenUp;
   private boolean isOver;
 
@@ -123,9 +120,14 @@ public final class Transfer {
       advance();
       return;
     }
-    fetcher.onAnswer(piece.piece(), bytes.length);
+    long tookMicros = fetcher.onAnswer(piece.piece(), bytes.length);
+    // Release 0.3.0 keeps few requests of a peer's, and drops the rest.
+    if (target != null && target.head().isServedAsChanges()) {
+      window.onPiece(tookMicros, piecesInHand);
+    }
     Request request = new Request(peer, sinceHeightOf(piece.piece()) > 0);
     piecesInHand++;
+    receivedBytes += bytes.length;
     patienceMicros += IDLE_MICROS_PER_PIECE;
     if (piece.piece() == 0) {
       takeHead(request, bytes);
@@ -238,7 +240,7 @@ public final class Transfer {
     if (isGivenUp) {
       List.copyOf(servers).forEach(this::drop);
     }
-    fetcher.advance(PIECES_IN_FLIGHT_MAX - piecesInHand, PIECES_EACH_MAX);
+    fetcher.advance(window.pieces() - piecesInHand, window.piecesEach());
     if (fetcher.owedCount() == 0 && piecesInHand == 0) {
       isOver = true;
       end();
@@ -251,6 +253,13 @@ public final class Transfer {
       done.accept(false);
       return;
     }
+    LOG.log(
+        INFO,
+        "fetched %d MiB in %d ms, of %d chunks"
+            .formatted(
+                receivedBytes >> 20,
+                (host.loop().nowMicros() - begunMicros) / 1000,
+                into.restorer().chunkCount()));
     host.loop()
         .work(
             Loop.Worker.EXECUTE,

@@ -31,7 +31,9 @@ class PeersTest {
       serve(1);
     }
     serve(2);
-    world.runFor(1_000_000);
+    world.runUntil(() -> received[2] > 0, 1_000_000);
+    assertThat(received[1]).isLessThanOrEqualTo(2);
+    world.runFor(3_000_000);
 
     assertThat(received[1]).isEqualTo(Peers.UPLOADS_PER_PEER_MAX);
     assertThat(received[2]).isEqualTo(1);

@@ -40,6 +40,46 @@ class FarBehindTest {
     rig.deploy(0, rig.payment());
   }
 
+  /** Twelve seconds are far fewer cuts than a quick replay would be left to run. */
+  @Test
+  void aReplayThatHardlyGainsIsLeftForThePresent() {
+    stayAway(12);
+    rig.start(0);
+    rig.member(0).loop().setJobMicros(by -> by == Worker.EXECUTE ? 40_000 : 1_000);
+    rig.payFor(12);
+
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    assertThat(rig.at(0).isReady()).isTrue();
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void aQuickReplayNeedsNoFetch() {
+    rig = new Rig(1, 4, Settings.STANDARD);
+    rig.payFor(12);
+    rig.kill(0);
+    rig.payFor(12);
+    rig.start(0);
+
+    rig.assertHasAllSaved(0);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
+  void fourPeersOfManyAreEnoughToFetchFrom() {
+    rig = new Rig(1, 19, Settings.STANDARD);
+    rig.payFor(2);
+    Runnable heal =
+        rig.cluster.weather().add((from, to, _) -> from * to == 0 && from + to > 4 ? -1 : 0);
+    rig.wipe(0);
+    rig.payFor(4);
+
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.CATCHING_UP);
+    heal.run();
+    rig.assertHasAllSaved(0);
+  }
+
   @Test
   void anOldSnapshotIsKeptIfPeersDoNotServeTheirs() {
     stayAway(60);

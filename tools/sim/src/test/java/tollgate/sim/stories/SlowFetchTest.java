@@ -67,6 +67,23 @@ class SlowFetchTest {
     assertIsBackAfterOneFetch(rig);
   }
 
+  /** By its end the peers have spilled that view, and pruned every snapshot from before it. */
+  @Test
+  void aFetchOfMinutesGetsTheViewThatItBeganWith() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(20_000), LARGE);
+    rig.payFor(25);
+    long height = rig.at(1).status().height();
+    wipeOnASlowCore(rig, 1_500_000);
+    for (int i = 0; i < 120 && rig.count(0, Count.SNAPSHOTS_FETCHED) == 0; i++) {
+      rig.payFor(1);
+    }
+
+    assertThat(rig.at(1).status().height()).isGreaterThan(height + 1_200);
+    assertThat(rig.at(0).status().snapshotHeight()).isBetween(height, height + 60);
+    rig.member(0).loop().setJobMicros(_ -> 1_000);
+    rig.assertHasAllSaved(0);
+  }
+
   @Test
   void aSlowFetchDoesNotCountAgainstOneAfterALaterAbsence() {
     Rig rig = wipedOnASlowCore(1, 400_000);
@@ -122,6 +139,11 @@ class SlowFetchTest {
   private static Rig wipedOnASlowCore(int secondsBefore, long chunkMicros) {
     Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
     rig.payFor(secondsBefore);
+    wipeOnASlowCore(rig, chunkMicros);
+    return rig;
+  }
+
+  private static void wipeOnASlowCore(Rig rig, long chunkMicros) {
     rig.wipe(0);
     rig.member(0)
         .loop()
@@ -130,7 +152,6 @@ class SlowFetchTest {
                 by != Worker.EXECUTE
                     ? 1_000
                     : rig.at(0).phase() == Phase.RESTORING ? chunkMicros : 20_000);
-    return rig;
   }
 
   private static String regionOf(Rig rig, int member) {
