@@ -2,12 +2,16 @@ package tollgate.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import tollgate.bench.dearest.Specimen;
+import tollgate.bench.dearest.Testbed;
 import tollgate.bench.dearest.Trial;
 import tollgate.bench.ledger.LedgerBench;
 import tollgate.bench.merge.GrowthPlot;
@@ -19,6 +23,18 @@ import tollgate.load.plan.Schedule;
 
 /** The benchmarks must time real work. How long it takes is not judged here. */
 class BenchesTest {
+  private static Testbed testbed;
+
+  @BeforeAll
+  static void makeTheTestbed() throws IOException {
+    testbed = new Testbed(false);
+  }
+
+  @AfterAll
+  static void removeIt() throws IOException {
+    testbed.close();
+  }
+
   @Test
   void theMergedCutIsContendedAndAgreesWithTheOracle() {
     MergeBench.Report report = new MergeBench(20_000, 1).run(30, 200);
@@ -54,7 +70,7 @@ class BenchesTest {
   @ParameterizedTest
   @FieldSource("tollgate.bench.dearest.Specimen#SEEDS")
   void noKnownDearProgramTakesACutPastItsBounds(Specimen specimen) {
-    List<Trial.Bill> cuts = Trial.run(specimen, 5);
+    List<Trial.Bill> cuts = Trial.run(testbed, specimen, 5);
     assertThat(cuts.stream().mapToLong(Trial.Bill::tokens).sum()).isPositive();
     assertThat(cuts).allMatch(cut -> cut.ticks() < 12_000_000 && cut.receiptBytes() < 2 << 20);
   }

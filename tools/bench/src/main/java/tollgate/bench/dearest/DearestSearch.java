@@ -69,15 +69,18 @@ public final class DearestSearch {
   public record Finding(Measure measure, double value, Specimen specimen) {}
 
   private final Map<Measure, Finding> records = new EnumMap<>(Measure.class);
+  private final Testbed testbed;
   private final Consumer<String> progress;
 
-  private DearestSearch(Consumer<String> progress) {
+  private DearestSearch(Testbed testbed, Consumer<String> progress) {
+    this.testbed = testbed;
     this.progress = progress;
   }
 
   /** Tries every seed and then so many mutants, and returns the dearest for each measure. */
-  public static List<Finding> run(int mutants, long seed, Consumer<String> progress) {
-    DearestSearch search = new DearestSearch(progress);
+  public static List<Finding> run(
+      Testbed testbed, int mutants, long seed, Consumer<String> progress) {
+    DearestSearch search = new DearestSearch(testbed, progress);
     Specimen.SEEDS.forEach(specimen -> search.consider(specimen, RUNS));
     Random random = new Random(seed);
     for (int i = 0; i < mutants; i++) {
@@ -90,9 +93,9 @@ public final class DearestSearch {
   }
 
   private void consider(Specimen specimen, int runsMin) {
-    List<Bill> least = Trial.run(specimen, CUTS);
+    List<Bill> least = Trial.run(testbed, specimen, CUTS);
     for (int run = 1; run < RUNS && !least.isEmpty() && (run < runsMin || beatsAny(least)); run++) {
-      least = quicker(least, Trial.run(specimen, CUTS));
+      least = quicker(least, Trial.run(testbed, specimen, CUTS));
     }
     for (Measure measure : Measure.values()) {
       if (beats(measure, least)) {
@@ -104,9 +107,10 @@ public final class DearestSearch {
             ? "cannot be deployed: " + specimen
             : String.format(
                 Locale.ROOT,
-                "%5.1f ms a cut, %5.1f ns a tick: %s",
+                "%5.1f ms a cut, %5.1f ns a tick, %4d taken: %s",
                 Measure.CUT_MICROS.of(least) / 1000,
                 Measure.NANOS_PER_TICK.of(least),
+                least.getFirst().taken(),
                 specimen));
   }
 

@@ -13,6 +13,7 @@ import static tollgate.bench.dearest.Operand.WIDE_INTS;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import tollgate.protocol.Intent;
 
 /**
  * One way to load a ledger: many deployments of a loop that repeats a term, and then does a last
@@ -36,6 +37,18 @@ public record Specimen(
     boolean isTimed) {
   static final int DEPLOYMENTS_MAX = 4096;
 
+  /** What the {@link Testbed} holds many of, and what "OPEN" opens. */
+  static final String CONTRACT =
+      """
+      param tag: String
+      new call, state in {
+        publish call as "call/" ++ tag | state!(0, ()) |
+        contract call(@offer: Stack) = { for (@n, _ <- state) { state!(caller(), offer) } }
+      }
+      """;
+
+  private static final String PARAMETERS =
+      "param x, turns: Nat, when: Int, tag: String, payee: Address\n";
   private static final int TRAITS = 9;
   private static final int BYTES = 60_000;
   private static final String CAUGHT_FAULT = "try { match i / 0 { _ => Nil } } else { Nil }";
@@ -86,6 +99,12 @@ public record Specimen(
           loop("insert!(i, *c)", "Nil", INTS, 8),
           loop("PAY", "Nil", INTS, 8),
           loop("GATHER", "Nil", INTS, 8),
+          new Specimen("TRANSFER", "Nil", INTS, 8, 1, 0, DEPLOYMENTS_MAX, 1, false),
+          new Specimen("OPEN", "Nil", INTS, 8, 1, 0, 2048, 1, false),
+          new Specimen("CALL", "Nil", INTS, 8, 1, 0, 2048, 1, false),
+          new Specimen("CALL", "Nil", INTS, 8, 8, 0, 512, 1, false),
+          new Specimen("PAY", "Nil", INTS, 8, 1, 999, 2048, 1, false),
+          new Specimen("new d in { d!(i) | @i!(*d) }", "Nil", INTS, 8, 4, 999, 2048, 1, false),
           new Specimen("Nil", "Nil", INTS, 8, 1, 0, DEPLOYMENTS_MAX, 1, false),
           new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 4, 999, 2048, 1, false),
           new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 4, 999, 512, 1, false),
@@ -109,13 +128,34 @@ public record Specimen(
 
   /** The source of one of its programs. */
   String source(int variant) {
-    boolean isPaying = term.equals("PAY");
-    return isPaying || term.equals("GATHER") ? paying(isPaying, variant) : looping(variant);
+    return PARAMETERS
+        + switch (term) {
+          case "TRANSFER" -> "deposit(draw(payer, %d), payee)".formatted(1 + variant);
+          case "OPEN" -> opening(variant);
+          case "CALL" -> calling(variant);
+          case "PAY", "GATHER" -> paying(term.equals("PAY"), variant);
+          default -> looping(variant);
+        };
+  }
+
+  private String opening(int variant) {
+    return CONTRACT.substring(CONTRACT.indexOf('\n'))
+        + "| for (<- @%d) { Nil } until when else { Nil }".formatted(variant);
+  }
+
+  /** Calls a contract for each repeat. */
+  private String calling(int variant) {
+    StringBuilder imports = new StringBuilder();
+    StringBuilder calls = new StringBuilder("Nil");
+    for (int i = 0; i < Math.min(repeats, Intent.IMPORTS_MAX); i++) {
+      imports.append("import c%d = \"call/\" ++ tag\n".formatted(i));
+      calls.append(" | c%d!(draw(payer, %d))".formatted(i, 1 + variant));
+    }
+    return imports.append(calls).toString();
   }
 
   private String looping(int variant) {
     return """
-        param x, turns: Nat, when: Int
         new loop, go, c, out(`rho:io:stdout`), keccak(`rho:crypto:keccak256Hash`),
             secp(`rho:crypto:secp256k1Verify`), insert(`rho:registry:insertArbitrary`) in {
           contract loop(@i) = { if (i > 0) { %s | loop!(i - 1) } else { %s } } |
@@ -136,7 +176,6 @@ public record Specimen(
             ? "deposit(one, " + ADDRESS + ") | loop!(i - 1, rest, kept)"
             : "loop!(i - 1, rest, join(kept, rehome(one, " + ADDRESS + ")))";
     return """
-        param x, turns: Nat, when: Int
         new loop, go in {
           contract loop(@i, @left: Stack, @kept: Stack) = {
             if (i > 0) { split left at 1 into one, rest { %s } else { Nil } } else { %s }

@@ -7,20 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
-import tollgate.codec.Hash;
-import tollgate.crypto.Domain;
-import tollgate.crypto.SigningKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.protocol.Amount;
-import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.DevelopmentPurses;
-import tollgate.protocol.Genesis;
 import tollgate.protocol.Intent;
-import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.Window;
+import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
@@ -28,31 +20,21 @@ import tollgate.state.Applied;
 import tollgate.state.Cut;
 import tollgate.state.Ledger;
 
-/**
- * Runs a specimen on a fresh ledger, in cuts so far apart that each has all the work it can have.
- */
+/** Runs a specimen on a testbed, in cuts so far apart that each has all the work it can have. */
 public final class Trial {
-  private static final long CUT_MS = 100;
   private static final int WAVES = 3;
-  private static final long TIMED_MS = (WAVES + 1) * CUT_MS;
-  private static final long BALANCE = 1L << 49;
-  private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
+  private static final long TIMED_MS = (WAVES + 1) * Testbed.CUT_MS;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final List<SigningKey> KEYS =
-      IntStream.range(0, Specimen.DEPLOYMENTS_MAX).mapToObj(DevelopmentPurses::key).toList();
-  private static final Genesis GENESIS =
-      Genesis.of(
-          KEYS.stream()
-              .map(key -> new Amount(Purse.of(key.publicKey()).address(), BALANCE))
-              .toList());
 
   /**
    * What some cuts took. Time is the calling thread's CPU time.
    *
    * @param ticks the work that the meter counted
+   * @param taken the entries that were not left for a later cut
    */
-  public record Bill(long tokens, long ticks, long nanos, long allocatedBytes, long receiptBytes) {
-    static final Bill NONE = new Bill(0, 0, 0, 0, 0);
+  public record Bill(
+      long tokens, long ticks, long nanos, long allocatedBytes, long receiptBytes, long taken) {
+    static final Bill NONE = new Bill(0, 0, 0, 0, 0, 0);
 
     Bill plus(Bill other) {
       return new Bill(
@@ -60,93 +42,102 @@ public final class Trial {
           ticks + other.ticks,
           nanos + other.nanos,
           allocatedBytes + other.allocatedBytes,
-          receiptBytes + other.receiptBytes);
+          receiptBytes + other.receiptBytes,
+          taken + other.taken);
     }
   }
 
-  private Trial() {}
+  private final Testbed testbed;
+  private final Specimen specimen;
+  private final Data operand;
+  private final List<VerifiedProgram> programs = new ArrayList<>();
+
+  private Trial(Testbed testbed, Specimen specimen) {
+    this.testbed = testbed;
+    this.specimen = specimen;
+    this.operand = specimen.operand().ofWeight(specimen.operandBytes());
+  }
 
   /** Each cut's bill, or none if the specimen does not prove or is too large to send. */
-  public static List<Bill> run(Specimen specimen, int cutsMax) {
-    List<VerifiedProgram> programs = new ArrayList<>();
-    Data operand = specimen.operand().ofWeight(specimen.operandBytes());
-    List<Data> arguments = List.of(operand, new Data.Int(specimen.turns()), new Data.Int(TIMED_MS));
-    for (int variant = 0;
-        variant < Math.min(specimen.programs(), specimen.deployments());
-        variant++) {
-      Optional<VerifiedProgram> program = prove(specimen.source(variant));
-      if (program.isEmpty() || !fits(program.get(), arguments)) {
-        return List.of();
+  public static List<Bill> run(Testbed testbed, Specimen specimen, int cutsMax) {
+    Trial trial = new Trial(testbed, specimen);
+    return trial.prove() ? trial.run(cutsMax) : List.of();
+  }
+
+  private boolean prove() {
+    Imports imports = Imports.NONE.orLookup(_ -> Optional.of(Testbed.contractType()));
+    Options options =
+        Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls().withoutSource();
+    for (int n = 0; n < Math.min(specimen.programs(), specimen.deployments()); n++) {
+      if (!(Prover.prove(specimen.source(n), options) instanceof Proof proof)
+          || !fits(proof.program())) {
+        return false;
       }
-      programs.add(program.get());
+      programs.add(proof.program());
     }
-    Ledger ledger = Ledger.create(GENESIS);
+    return true;
+  }
+
+  private List<Bill> run(int cutsMax) {
+    Ledger ledger = testbed.fresh();
     List<Bill> bills = new ArrayList<>();
     boolean isBusy = true;
-    for (int height = 1; height <= cutsMax && isBusy; height++) {
-      List<Cut.Entry> entries =
-          height <= WAVES ? entries(specimen, programs, arguments, height) : List.of();
-      Cut cut = new Cut(height, Hash.ZERO, height * CUT_MS, List.of(new Cut.Lane(0, entries)));
+    for (int wave = 1; wave <= cutsMax && isBusy; wave++) {
+      Cut cut = Testbed.next(ledger, wave <= WAVES ? entries(wave) : List.of());
+      ledger = testbed.prepared(ledger);
       long allocated = THREADS.getCurrentThreadAllocatedBytes();
       long nanos = THREADS.getCurrentThreadCpuTime();
       Applied applied = ledger.apply(cut);
       nanos = THREADS.getCurrentThreadCpuTime() - nanos;
       allocated = THREADS.getCurrentThreadAllocatedBytes() - allocated;
-      bills.add(bill(applied, nanos, allocated));
-      isBusy = height < WAVES || applied.hasCarriedWork() || ledger.nextTimerMs().isPresent();
+      bills.add(bill(cut, applied, nanos, allocated));
+      isBusy = wave < WAVES || applied.hasCarriedWork() || ledger.nextTimerMs().isPresent();
     }
     return bills;
   }
 
-  private static Bill bill(Applied applied, long nanos, long allocatedBytes) {
+  private static Bill bill(Cut cut, Applied applied, long nanos, long allocatedBytes) {
     long tokens = 0;
     long receiptBytes = 0;
     for (Receipt receipt : applied.receipts()) {
       tokens += receipt.movements().burnt();
       receiptBytes += receipt.toBytes().length;
     }
-    return new Bill(tokens, applied.workTicks(), nanos, allocatedBytes, receiptBytes);
+    long taken = cut.entryCount() - applied.dropped().size();
+    return new Bill(tokens, applied.workTicks(), nanos, allocatedBytes, receiptBytes, taken);
   }
 
-  private static Optional<VerifiedProgram> prove(String source) {
-    return Prover.prove(source, Options.DEFAULT.allowingFaults().withoutSource())
-            instanceof Proof proof
-        ? Optional.of(proof.program())
-        : Optional.empty();
-  }
-
-  private static boolean fits(VerifiedProgram program, List<Data> arguments) {
-    Deployment bare = Deployment.unsigned(intent(program, arguments, 0, 0));
+  private boolean fits(VerifiedProgram program) {
+    Deployment bare = Deployment.unsigned(intent(program, 0, 1));
     int signatureBytes = 128;
     return bare.toBytes().length + program.bytes().length + signatureBytes < Deployment.BYTES_MAX;
   }
 
-  /**
-   * One deployment from each of so many payers. Past some megabytes, more would only be dropped.
-   */
-  private static List<Cut.Entry> entries(
-      Specimen specimen, List<VerifiedProgram> programs, List<Data> arguments, int wave) {
+  /** One deployment from each of so many payers. Past some megabytes, more would be dropped. */
+  private List<Cut.Entry> entries(int wave) {
     int count = Math.min(specimen.deployments(), (8 << 20) / specimen.operandBytes());
     return IntStream.range(0, count)
         .parallel()
         .mapToObj(
-            user -> {
-              VerifiedProgram program = programs.get(user % programs.size());
-              Deployment deployment =
-                  Deployment.unsigned(intent(program, arguments, user, wave))
-                      .withProgram(Bytes.wrap(program.bytes()))
-                      .signedBy(KEYS.get(user));
-              return new Cut.Entry(Authorized.check(deployment, DOMAIN).orThrow(), program);
+            payer -> {
+              VerifiedProgram program = programs.get(payer % programs.size());
+              return Testbed.entry(intent(program, payer, wave), program, payer);
             })
         .toList();
   }
 
-  private static Intent intent(VerifiedProgram program, List<Data> arguments, int user, int nonce) {
-    return Intent.builder(
-            DOMAIN, program.hash(), Window.starting(0, Window.BRIEF_MS_MAX / 2), nonce)
-        .arguments(arguments)
-        .signer(KEYS.get(user).publicKey())
-        .purse(Purse.of(KEYS.get(user).publicKey()))
-        .build();
+  /** No two of a wave's deployments call one contract, while there are enough. */
+  private Intent intent(VerifiedProgram program, int payer, int wave) {
+    int imports = program.program().header().imports().size();
+    int firstContract = (wave * specimen.deployments() + payer) * imports;
+    String tag = imports > 0 ? testbed.tagOf(firstContract) : "wave " + wave;
+    Intent.Builder intent = Testbed.intent(program, payer, wave);
+    for (int i = 0; i < imports; i++) {
+      intent.importing(testbed.contract(tag, firstContract + i));
+    }
+    Data payee = new Data.Blob(Bytes.wrap(Testbed.addressOf(Testbed.PAYERS - 1 - payer).toBytes()));
+    Data turns = new Data.Int(specimen.turns());
+    Data when = new Data.Int(testbed.startMs() + TIMED_MS);
+    return intent.arguments(List.of(operand, turns, when, new Data.Text(tag), payee)).build();
   }
 }

@@ -1,5 +1,6 @@
 package tollgate.cli.bench;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -7,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tollgate.bench.dearest.DearestSearch;
 import tollgate.bench.dearest.DearestSearch.Finding;
+import tollgate.bench.dearest.Testbed;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
@@ -26,10 +28,19 @@ final class DearestCommand implements Action {
   @Option(names = "--seed", paramLabel = "N", description = "Decides the mutations.")
   private long seed = 1;
 
+  @Option(
+      names = "--cold",
+      description =
+          "Start every cut with empty caches, on a file of 2 million purses and 98,304 contracts.")
+  private boolean isCold;
+
   @Override
-  public int run(Console console) {
+  public int run(Console console) throws IOException {
     Failure.checkRange("--mutants", mutants, 0, Integer.MAX_VALUE);
-    List<Finding> findings = DearestSearch.run(mutants, seed, console::progress);
+    List<Finding> findings;
+    try (Testbed testbed = new Testbed(isCold)) {
+      findings = DearestSearch.run(testbed, mutants, seed, console::progress);
+    }
     console.result(
         Json.object("dearest", findings),
         findings.stream().map(DearestCommand::describe).collect(Collectors.joining("\n")));
