@@ -189,10 +189,8 @@ final class Books {
     List<Hash> emptied = new ArrayList<>();
     heldChanges.forEach(
         (purse, change) -> {
-          // A held total that changes is read anyway, and may spare a cold read of the balance.
           if (change[BALANCE] <= 0
               && change[HELD] <= 0
-              && (change[HELD] == 0 || heldBefore.applyAsLong(purse) + change[HELD] == 0)
               && purses.balance(purse) + change[BALANCE] == 0
               && heldBefore.applyAsLong(purse) + change[HELD] == 0) {
             emptied.add(purse);
@@ -200,18 +198,6 @@ final class Books {
         });
     emptied.sort(null);
     return emptied;
-  }
-
-  /** The purses whose held totals this cut has changed so far. */
-  List<Hash> heldChanged() {
-    List<Hash> purses = new ArrayList<>(heldChanges.size());
-    heldChanges.forEach(
-        (purse, change) -> {
-          if (change[HELD] != 0) {
-            purses.add(purse);
-          }
-        });
-    return purses;
   }
 
   List<Progress> progress() {
@@ -223,7 +209,7 @@ final class Books {
   }
 
   /** Brings open runs' accounts and the tokens held by purse up to date, for the next counters. */
-  Counters close(Usage usage, Pacing pacing) {
+  Counters close(long timeMs, Usage usage, Pacing pacing) {
     for (Report report : reports.values()) {
       Run run = state.agenda().firstRun(report.deployment());
       Account account = report.account();
@@ -241,7 +227,7 @@ final class Books {
         byPurse.put(change.getKey(), count);
       }
     }
-    state.held().change(byPurse);
+    state.held().change(byPurse, timeMs);
     Invariant.check(held == state.heldTokens(), "the terms hold what came in and did not leave");
     Counters before = state.counters();
     Hash pairingHash =
@@ -296,14 +282,15 @@ final class Books {
   }
 
   private Report reportOf(Hash deployment) {
-    return reports.computeIfAbsent(
-        deployment,
-        _ -> {
-          meter.count(Cost.RECORD_TICKS);
-          Run run = state.agenda().firstRun(deployment);
-          Account account = run == null ? null : run.account();
-          return new Report(deployment, account == null ? null : account.copy());
-        });
+    Report report = reports.get(deployment);
+    if (report == null) {
+      meter.count(Cost.RECORD_TICKS);
+      Run run = state.agenda().firstRun(deployment);
+      Account account = run == null ? null : run.account();
+      report = new Report(deployment, account == null ? null : account.copy());
+      reports.put(deployment, report);
+    }
+    return report;
   }
 
   private void changeHeld(Hash purse, long count) {
@@ -332,11 +319,9 @@ final class Books {
    * A purse's balance and its held total are written once in a cut, however often it is touched.
    */
   private long[] changeOf(Hash purse) {
-    return heldChanges.computeIfAbsent(
-        purse,
-        _ -> {
-          meter.count(2L * Cost.RECORD_TICKS);
-          return new long[2];
-        });
+    int known = heldChanges.size();
+    long[] change = heldChanges.computeIfAbsent(purse, _ -> new long[2]);
+    meter.count(2L * Cost.RECORD_TICKS * (heldChanges.size() - known));
+    return change;
   }
 }

@@ -33,7 +33,7 @@ import tollgate.machine.value.Value;
 
 /** Runs accepted deployments a cut at a time. One thread at a time may use it. */
 public final class Machine {
-  /** What decoded records may take of the heap between cuts. */
+  /** What checked programs may take of the heap between cuts. */
   public static final long CACHE_BYTES = 64 << 20;
 
   private final Budget budget;
@@ -80,7 +80,7 @@ public final class Machine {
     scheduler.run(accepted);
     cut.deposits().carry();
     state.commit();
-    prefetch(List.of(), cut.books().heldChanged());
+
     cut.placeholders().settlePrograms();
     scheduler.refund(accepted.size());
     cut.placeholders().closePurses(this::held);
@@ -133,8 +133,8 @@ public final class Machine {
    *
    * @param labelKeys the {@link Directory#labelKey} of each import
    */
-  public void prefetch(List<Hash> labelKeys, List<Hash> purses) {
-    state.directory().prefetch(labelKeys, purses);
+  public void prefetch(List<Hash> labelKeys) {
+    state.directory().prefetch(labelKeys);
   }
 
   /** The program that {@link #published} would have to load. */
@@ -253,7 +253,7 @@ public final class Machine {
     Books books = cut.books();
     long ticks = cut.slice().ticks();
     List<Progress> progress = books.progress();
-    Counters counters = books.close(cut.deposits().usage(), pacing);
+    Counters counters = books.close(cut.timeMs(), cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     Map<Hash, byte @Nullable []> records = state.finish(counters);
     heldByRunning = null;

@@ -74,6 +74,26 @@ class RecordsTest {
   }
 
   @Test
+  void heldTokensReachAPursesRecordOnlyIfTheyStayAndAreFoundEitherWay() {
+    World world = auctionWithBids(1);
+    Hash wallet = World.address("bidder 0.wallet");
+    int withJournal = world.records.size();
+    List<Holding> recent = world.machine.holdings(wallet, 10);
+    world.cutAt(world.timeMs + 61_000);
+    world.restart();
+    assertThat(world.records)
+        .as("three purses' records for two of the journal")
+        .hasSize(withJournal + 1);
+    assertThat(world.machine.holdings(wallet, 10)).hasSize(1).isEqualTo(recent);
+
+    world.deploy("closer", "import close\nclose!()");
+    world.settle();
+    world.restart();
+    assertThat(world.machine.held(wallet)).isZero();
+    assertThat(world.machine.holdings(wallet, 10)).isEmpty();
+  }
+
+  @Test
   void eachBiddersOwnTokensPrepayItsShareOfTheClose() {
     World world = auctionWithBids(40);
     long first = world.machine.held(World.address("bidder 0"));

@@ -119,6 +119,9 @@ public final class Decoder {
 
   public String text(int bytesMax) {
     int length = count(bytesMax);
+    if (isAscii(length)) {
+      return new String(buffer, take(length), length, StandardCharsets.ISO_8859_1);
+    }
     try {
       return StandardCharsets.UTF_8
           .newDecoder()
@@ -188,6 +191,15 @@ public final class Decoder {
         return value;
       }
     }
+  }
+
+  /** Whether the next bytes need no decoder, which takes far longer to make than to run. */
+  private boolean isAscii(int length) {
+    int all = 0;
+    for (int at = position; at < position + length; at++) {
+      all |= buffer[at];
+    }
+    return all >= 0;
   }
 
   private int take(int length) {

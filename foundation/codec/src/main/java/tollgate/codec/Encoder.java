@@ -86,6 +86,9 @@ public final class Encoder {
   /** A count, then each item. */
   public <T> Encoder list(Collection<T> items, BiConsumer<? super T, Encoder> writeItem) {
     nat(items.size());
+    if (items.isEmpty()) {
+      return this;
+    }
     for (T item : items) {
       writeItem.accept(item, this);
     }

@@ -3,6 +3,7 @@ package tollgate.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
@@ -44,8 +45,8 @@ record Books(
     }
 
     @Override
-    public void prefetch(List<Hash> keys) {
-      store.prefetch(RecordKind.MACHINE, keys);
+    public void prefetch(List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {
+      store.prefetch(RecordKind.MACHINE, keys, found);
     }
 
     @Override

@@ -40,7 +40,7 @@ final class Imports {
         keys.add(label.key);
       }
     }
-    machine.prefetch(keys, List.of());
+    machine.prefetch(keys);
   }
 
   /** The program that {@link #published} would have to load. */

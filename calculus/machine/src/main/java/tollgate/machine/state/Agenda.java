@@ -1,20 +1,17 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.state.TableKey.Part;
 
 /**
- * The index of work to do. Open runs are in memory, by their standing. Their tasks are in their own
- * tables, and each author's queue is in the author's.
+ * The index of work to do. Open runs are in memory, by their standing. Their tasks are in {@link
+ * TaskQueues}.
  */
 public final class Agenda {
   /** The parts of an author's queue. Each is in order of rank, and then a run's calls in order. */
@@ -24,7 +21,7 @@ public final class Agenda {
     LONG_UNDER_WAY(Part.LONG_UNDER_WAY),
     LONG(Part.LONG);
 
-    private final Part part;
+    final Part part;
 
     Tier(Part part) {
       this.part = part;
@@ -66,13 +63,11 @@ public final class Agenda {
   private final TreeSet<Run> waiting = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> slow = new TreeSet<>(BY_TURN);
   private final TreeSet<Run> shortOfRoom = new TreeSet<>(BY_TURN);
-  private final Pager pager;
-  private final Terms terms;
+  private final TaskQueues queues;
   private final Tally tally;
 
   Agenda(Pager pager, Terms terms, Tally tally) {
-    this.pager = pager;
-    this.terms = terms;
+    this.queues = new TaskQueues(pager, terms, tally, runs);
     this.tally = tally;
   }
 
@@ -82,7 +77,7 @@ public final class Agenda {
   }
 
   public Run runOf(Task task) {
-    return Objects.requireNonNull(runs.get(task.run()), "a task outlived its run");
+    return queues.runOf(task);
   }
 
   /** The run that accepting a deployment started, unless it has ended. */
@@ -131,43 +126,36 @@ public final class Agenda {
   }
 
   public Task oldestTask(Run run) {
-    Table.Entry first = pager.table(run.serial()).first(Part.TASK.first(), 0);
-    return (Task) ((Stored) Objects.requireNonNull(first, "the run has no task").value()).term;
+    return queues.oldest(run);
   }
 
-  /** Whether any task waits under an author. The tiers are the last parts of a table. */
+  /** Whether any task waits under an author. */
   public boolean hasTasks(long author) {
-    return pager.table(author).first(Part.SHORT_UNDER_WAY.first(), TableKey.ANY_PART) != null;
+    return queues.hasTasks(author);
   }
 
   public boolean hasDeliveries(long author) {
-    return pager.table(author).first(Part.DELIVERY.first(), 0) != null;
+    return queues.hasDeliveries(author);
   }
 
   public @Nullable Task first(long author, Tier tier) {
-    return taskOf(pager.table(author).first(tier.part.first(), 0));
+    return queues.first(author, tier, null);
   }
 
   /** The next task of the call that a run has under way in an author's code. */
   public @Nullable Task underWay(long author, Run run) {
-    TableKey from = Tier.of(run, true).part.at(run.rank(), run.serial());
-    return taskOf(pager.table(author).first(from, 2));
+    return queues.first(author, Tier.of(run, true), run);
   }
 
   /** Changes a run's place. The caller has it stored again. */
   public void move(Run run, Run.Standing standing, long turn) {
-    List<Task> refiled = new ArrayList<>();
-    if (standing == Run.Standing.LONG && run.standing() != standing) {
-      pager
-          .table(run.serial())
-          .from(Part.TASK.first(), 0)
-          .forEachRemaining(entry -> refiled.add((Task) ((Stored) entry.value()).term));
-    }
-    refiled.forEach(task -> file(task, false));
     file(run, -1);
-    run.moveTo(standing, turn);
+    if (standing == Run.Standing.LONG && run.standing() != standing) {
+      queues.refile(run, () -> run.moveTo(standing, turn));
+    } else {
+      run.moveTo(standing, turn);
+    }
     file(run, 1);
-    refiled.forEach(task -> file(task, true));
   }
 
   /**
@@ -193,19 +181,8 @@ public final class Agenda {
     file(run, -1);
   }
 
-  void file(Task task, boolean isAdded) {
-    Run run = runOf(task);
-    run.tasks += isAdded ? 1 : -1;
-    tally.tasks += isAdded ? 1 : -1;
-    if (task.author() == Task.NO_AUTHOR) {
-      return;
-    }
-    Table queue = pager.table(task.author());
-    Part tier = Tier.of(run, task.isUnderWay()).part;
-    queue.file(tier.at(run.rank(), run.serial(), task.call(), task.serial()), 0, isAdded);
-    if (task.work() instanceof Task.Delivery) {
-      queue.file(Part.DELIVERY.at(task.serial()), 0, isAdded);
-    }
+  TaskQueues queues() {
+    return queues;
   }
 
   private void file(Run run, int sign) {
@@ -229,9 +206,5 @@ public final class Agenda {
       queue.remove(run);
       waiting.remove(run);
     }
-  }
-
-  private @Nullable Task taskOf(Table.@Nullable Entry queued) {
-    return queued == null ? null : terms.task(queued.key().b(), queued.key().d());
   }
 }

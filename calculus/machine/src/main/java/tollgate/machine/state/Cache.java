@@ -3,15 +3,13 @@ package tollgate.machine.state;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.value.Code;
 
-/** Decoded records, the least recently used first. What it holds changes no result. */
+/** Checked programs, the least recently used first. What it holds changes no result. */
 final class Cache {
-  interface Item {
-    /** About what it takes of the heap. It must not change while it is cached. */
-    long heapBytes();
-  }
+  private static final int ENTRY_BYTES = 256;
 
-  private final LinkedHashMap<Hash, Item> items = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Hash, Code> programs = new LinkedHashMap<>(16, 0.75f, true);
   private final long bytesMax;
   private long bytes;
 
@@ -19,28 +17,23 @@ final class Cache {
     this.bytesMax = bytesMax;
   }
 
-  @Nullable Item get(Hash key) {
-    return items.get(key);
+  @Nullable Code get(Hash key) {
+    return programs.get(key);
   }
 
-  boolean has(Hash key) {
-    return items.containsKey(key);
-  }
-
-  @Nullable Item take(Hash key) {
-    Item item = items.remove(key);
-    bytes -= item == null ? 0 : item.heapBytes();
-    return item;
-  }
-
-  void put(Hash key, Item item) {
-    Item old = items.put(key, item);
-    bytes += item.heapBytes() - (old == null ? 0 : old.heapBytes());
+  /** For one that it lacks. */
+  void put(Hash key, Code code) {
+    programs.put(key, code);
+    bytes += heapBytesOf(code);
   }
 
   void trim() {
     while (bytes > bytesMax) {
-      bytes -= items.pollFirstEntry().getValue().heapBytes();
+      bytes -= heapBytesOf(programs.pollFirstEntry().getValue());
     }
+  }
+
+  private static long heapBytesOf(Code code) {
+    return ENTRY_BYTES + 2 * code.footprint();
   }
 }

@@ -92,17 +92,17 @@ public final class Directory {
     Table.Entry first = pager.table(Pager.KEPT_IDS).first(Part.SOLE.first(), 0);
     return first == null || first.key().a() >= timeMs
         ? null
-        : ((Term.Placeholder) ((Stored) first.value()).term).subject();
+        : ((Term.Placeholder) ((Stored) first.value()).term()).subject();
   }
 
   private Table.@Nullable Entry firstReleased() {
     return pager.table(Pager.RELEASED).first(Part.KEPT.first(), 0);
   }
 
-  /** Reads some labels together, and then starts on their deployments and on some purses. */
-  public void prefetch(List<Hash> labelKeys, List<Hash> purses) {
+  /** Reads some labels together, and then their deployments. */
+  public void prefetch(List<Hash> labelKeys) {
     pager.prefetch(labelKeys);
-    List<Hash> keys = new ArrayList<>(2 * labelKeys.size() + purses.size());
+    List<Hash> keys = new ArrayList<>(2 * labelKeys.size());
     for (Hash label : labelKeys) {
       Table.Entry pointer = pointer(label);
       if (pointer != null) {
@@ -110,7 +110,7 @@ public final class Directory {
         keys.add(Family.AUTHOR.key(pointer.number()));
       }
     }
-    purses.forEach(purse -> keys.add(Family.PURSE.key(purse)));
+
     pager.prefetch(keys);
   }
 
@@ -136,7 +136,7 @@ public final class Directory {
 
   private Term.@Nullable Retired retiredIn(long author) {
     return pager.table(author).get(Part.RETIRED.first()) instanceof Stored stored
-        ? (Term.Retired) stored.term
+        ? (Term.Retired) stored.term()
         : null;
   }
 

@@ -1,16 +1,21 @@
 package tollgate.machine.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
 
-/** How many of each purse's tokens the terms hold, and where some of them are. */
+/**
+ * How many of each purse's tokens the terms hold, and where some of them are. It is the sum of the
+ * purse's own record and of its change in the {@link HeldJournal}.
+ */
 public final class Held {
   /** An exact list of places would cost a write for each token that moves. */
   static final int TABLES_MAX = 64;
@@ -18,81 +23,163 @@ public final class Held {
   /** Tables that are not a deployment's hold only deposits, and must not push the others out. */
   private static final int NAMED_TABLES_BELOW = 8;
 
-  /**
-   * A purse's record.
-   *
-   * @param tables the root keys of those in which its tokens were last seen, the oldest first
-   */
-  record Entry(long tokens, List<Hash> tables) {
-    private static final Entry NONE = new Entry(0, List.of());
+  /** A purse's held tokens and the tables that they were seen in, or a change in those. */
+  static final class Entry {
+    private static final Hash[] NO_TABLES = {};
+    private static final long[] NO_COUNTS = {};
+
+    long tokens;
+
+    // The oldest first.
+    private Hash[] tables = NO_TABLES;
+    private long[] counts = NO_COUNTS;
+    private int size;
 
     static Entry read(Decoder in) {
-      return new Entry(
-          in.nat(),
-          in.list(TABLES_MAX, _ -> in.bool() ? Family.TABLE.key(in.signed()) : in.hash()));
+      Entry entry = new Entry();
+      entry.tokens = in.signed();
+      for (int left = in.count(TABLES_MAX); left > 0; left--) {
+        entry.append(in.bool() ? Family.TABLE.key(in.signed()) : in.hash(), in.signed());
+      }
+      return entry;
     }
 
     void write(Encoder out) {
-      out.nat(tokens).nat(tables.size());
-      for (Hash table : tables) {
-        if (Family.TABLE.hasNumbered(table)) {
-          out.bool(true).signed(table.w3());
+      out.signed(tokens).nat(size);
+      for (int at = 0; at < size; at++) {
+        if (Family.TABLE.hasNumbered(tables[at])) {
+          out.bool(true).signed(tables[at].w3());
         } else {
-          out.bool(false).hash(table);
+          out.bool(false).hash(tables[at]);
+        }
+        out.signed(counts[at]);
+      }
+    }
+
+    /** Whether it is no change. Tokens that came to a long stack are not seen leaving it. */
+    boolean isNothing() {
+      boolean hasLeft = false;
+      for (int at = 0; at < size; at++) {
+        hasLeft |= counts[at] < 0;
+      }
+      return tokens == 0 && !hasLeft;
+    }
+
+    void see(Hash table, long count) {
+      for (int at = size - 1; at >= 0; at--) {
+        if (tables[at].equals(table)) {
+          counts[at] += count;
+          if (counts[at] == 0) {
+            removeAt(at);
+          }
+          return;
         }
       }
+      if (Family.TABLE.hasNumbered(table) || size < NAMED_TABLES_BELOW) {
+        if (size == TABLES_MAX) {
+          removeAt(0);
+        }
+        append(table, count);
+      }
+    }
+
+    /** A record with a change made to it. */
+    private Entry plus(@Nullable Entry change) {
+      Entry sum = new Entry();
+      for (Entry part : change == null ? List.of(this) : List.of(this, change)) {
+        sum.tokens += part.tokens;
+        for (int at = 0; at < part.size; at++) {
+          if (part.counts[at] > 0
+              || Arrays.asList(sum.tables).subList(0, sum.size).contains(part.tables[at])) {
+            sum.see(part.tables[at], part.counts[at]);
+          }
+        }
+      }
+      for (int at = sum.size - 1; at >= 0; at--) {
+        if (sum.counts[at] < 0) {
+          sum.removeAt(at);
+        }
+      }
+      return sum;
+    }
+
+    private void append(Hash table, long count) {
+      if (size == tables.length) {
+        tables = Arrays.copyOf(tables, 2 * size + 1);
+        counts = Arrays.copyOf(counts, tables.length);
+      }
+      tables[size] = table;
+      counts[size++] = count;
+    }
+
+    private void removeAt(int at) {
+      size--;
+      System.arraycopy(tables, at + 1, tables, at, size - at);
+      System.arraycopy(counts, at + 1, counts, at, size - at);
     }
   }
 
   private final Pager pager;
+  private final HeldJournal journal;
 
-  Held(Pager pager) {
+  Held(Pager pager, Records records, Tally tally) {
     this.pager = pager;
+    this.journal = new HeldJournal(records, tally);
+  }
+
+  void restore() {
+    journal.restore();
   }
 
   public long tokensOf(Hash purse) {
-    return entryIn(tableOf(purse)).tokens();
+    return entryOf(purse).tokens;
   }
 
-  /** Adds to each purse's total. Call it once the cut's terms are committed. */
-  public void change(Map<Hash, Long> changes) {
-    Sightings sightings = pager.sightings();
-    Map<Hash, Set<Hash>> seenIn = sightings.tablesOf(changes.keySet());
+  /** Adds to each purse's total. Call it once, when the cut's terms are committed. */
+  public void change(Map<Hash, Long> changes, long timeMs) {
+    Map<Hash, Entry> changed = HashMap.newHashMap(changes.size());
     changes.forEach(
-        (purse, change) -> {
-          Table table = tableOf(purse);
-          Entry before = entryIn(table);
-          if (before.tokens() + change == 0) {
-            table.remove(Part.HELD.first());
-            return;
-          }
-          List<Hash> tables = new ArrayList<>(before.tables());
-          tables.removeIf(known -> sightings.isKnownToLack(known, purse));
-          seenIn.getOrDefault(purse, Set.of()).forEach(seen -> add(seen, tables));
-          table.put(Part.HELD.first(), new Entry(before.tokens() + change, tables));
+        (purse, tokens) -> {
+          Entry change = journal.toChange(purse);
+          change.tokens += tokens;
+          changed.put(purse, change);
         });
+    for (Sightings.Sighting seen : pager.sightings().take()) {
+      Entry change = changed.get(seen.purse());
+      if (change != null) {
+        change.see(seen.table(), seen.tokens());
+      }
+    }
+    settle(journal.commit(timeMs));
   }
 
   /** The tables to look in for a purse's tokens, the latest first. */
   List<Hash> tablesOf(Hash purse) {
-    return entryIn(tableOf(purse)).tables().reversed();
+    Entry entry = entryOf(purse);
+    return Arrays.asList(entry.tables).subList(0, entry.size).reversed();
   }
 
-  private static void add(Hash table, List<Hash> tables) {
-    if (!tables.contains(table)
-        && (Family.TABLE.hasNumbered(table) || tables.size() < NAMED_TABLES_BELOW)) {
-      if (tables.size() == TABLES_MAX) {
-        tables.removeFirst();
+  /** Makes the changes that the journal has let go in the purses' own records. */
+  private void settle(List<HeldJournal.Change> changes) {
+    List<Hash> keys = new ArrayList<>(changes.size());
+    changes.forEach(change -> keys.add(Family.PURSE.key(change.purse)));
+    pager.prefetch(keys);
+    for (int i = 0; i < keys.size(); i++) {
+      Table table = pager.table(keys.get(i));
+      Entry after = entryIn(table).plus(changes.get(i).entry);
+      if (after.tokens == 0) {
+        table.remove(Part.HELD.first());
+      } else {
+        table.put(Part.HELD.first(), after);
       }
-      tables.add(table);
     }
   }
 
-  private Table tableOf(Hash purse) {
-    return pager.table(Family.PURSE.key(purse));
+  private Entry entryOf(Hash purse) {
+    return entryIn(pager.table(Family.PURSE.key(purse))).plus(journal.changeOf(purse));
   }
 
   private static Entry entryIn(Table table) {
-    return table.get(Part.HELD.first()) instanceof Entry entry ? entry : Entry.NONE;
+    return table.get(Part.HELD.first()) instanceof Entry entry ? entry : new Entry();
   }
 }

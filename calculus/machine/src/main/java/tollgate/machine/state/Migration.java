@@ -37,7 +37,7 @@ public final class Migration {
     Map<Hash, Long> held = new TreeMap<>();
     old.terms().forEach(term -> term.stacks().forEach(stack -> count(stack, held)));
     count(old.reserved(), held);
-    state.held().change(held);
+    state.held().change(held, 0);
     // Nothing was paid for what rules 3 kept. Callers pay as they rewrite it.
     long units = old.terms().stream().mapToLong(Term::units).sum();
     Counters was = old.counters();

@@ -1,50 +1,74 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
 /**
- * One record of a {@link Table}. A leaf's values are {@link Stored} terms, numbers and {@link
- * Held.Entry held tokens}. A branch's are the numbers of its children, each under its least key,
- * but for the first.
+ * One record of a {@link Table}, for the length of a cut. A leaf's values are {@link Stored} terms,
+ * numbers and {@link Held.Entry held tokens}. A branch's are its children, each under its least key
+ * but for the first: the child's number, or its page once that is loaded.
  */
-final class Page implements Cache.Item {
+final class Page {
   /** A heavier page is split, so one call rewrites little. An auction with 30 bids is lighter. */
   static final int WEIGHT_MAX = 6144;
 
   private static final int ENTRY_WEIGHT = 48;
-  private static final int HEAP_BYTES = 256;
-  private static final int HEAP_BYTES_PER_WEIGHT = 4;
+  private static final int SPARE_SLOTS = 4;
+  private static final int WORDS = TableKey.WORDS;
+  private static final long[] NO_KEYS = {};
+  private static final Object[] NO_VALUES = {};
+  private static final int[] NO_SLOTS = {};
 
   final Hash key;
   boolean isLeaf = true;
-  List<TableKey> keys = new ArrayList<>();
-  List<Object> values = new ArrayList<>();
+  boolean isDirty;
 
   // As of its record, if it has one.
   byte @Nullable [] record;
   List<Hash> references = List.of();
   long weight;
 
-  boolean isDirty;
+  // Keys and values stay in their slots, since a page may grow very long before a commit splits it.
+  private long[] keys = NO_KEYS;
+  private @Nullable Object[] values = NO_VALUES;
 
-  /** For a root: whether anything in its table has changed since the last commit. */
-  boolean hasChanges;
+  /** The slots of its entries in order, and then the free ones. */
+  private int[] slots = NO_SLOTS;
 
-  /** For a branch: the children that have changes in or under them. */
-  private @Nullable Set<Object> changedChildren;
+  private int size;
 
   Page(Hash key) {
     this.key = key;
   }
 
   int size() {
-    return keys.size();
+    return size;
+  }
+
+  TableKey keyAt(int at) {
+    return TableKey.of(keys, WORDS * slots[at]);
+  }
+
+  /** One of the {@linkplain TableKey#WORDS words} of an entry's key. */
+  long wordAt(int at, int word) {
+    return keys[WORDS * slots[at] + word];
+  }
+
+  /** Whether there is such an entry, with a key's part and first so many numbers. */
+  boolean shares(int at, TableKey other, int numbers) {
+    return at >= 0 && at < size && other.shares(keys, WORDS * slots[at], numbers);
+  }
+
+  Object valueAt(int at) {
+    return Objects.requireNonNull(values[slots[at]]);
+  }
+
+  void setValue(int at, Object value) {
+    values[slots[at]] = value;
   }
 
   /** As {@link Collections#binarySearch} answers. */
@@ -57,88 +81,87 @@ final class Page implements Cache.Item {
     return found >= 0 ? found : -found - 2;
   }
 
-  Hash childKey(int at) {
-    return Records.Family.PAGE.key((Long) values.get(at));
+  void insert(int at, TableKey entryKey, Object value) {
+    int slot = takeSlot(at, value);
+    entryKey.writeTo(keys, WORDS * slot);
   }
 
-  void insert(int at, TableKey entryKey, Object value) {
-    keys.add(at, entryKey);
-    values.add(at, value);
+  /** Adds a last entry, whose key is some words. */
+  void append(long[] words, int from, Object value) {
+    int slot = takeSlot(size, value);
+    System.arraycopy(words, from, keys, WORDS * slot, WORDS);
   }
 
   Object removeAt(int at) {
-    keys.remove(at);
-    return values.remove(at);
+    Object removed = valueAt(at);
+    int slot = slots[at];
+    if (at < --size) {
+      System.arraycopy(slots, at + 1, slots, at, size - at);
+      slots[size] = slot;
+    }
+    return removed;
   }
 
-  void noteChangeUnder(int at) {
-    changedChildren = changedChildren == null ? new HashSet<>() : changedChildren;
-    changedChildren.add(values.get(at));
-  }
-
-  Set<Object> takeChangedChildren() {
-    Set<Object> taken = changedChildren == null ? Set.of() : changedChildren;
-    changedChildren = null;
-    return taken;
-  }
-
-  /** Takes over another page's entries, and leaves it empty. */
-  void takeAllOf(Page other) {
-    isLeaf = other.isLeaf;
-    keys = other.keys;
-    values = other.values;
-    changedChildren = other.changedChildren;
-    other.keys = new ArrayList<>();
-    other.values = new ArrayList<>();
-    other.changedChildren = null;
-  }
-
-  /** Takes over the entries of another page from an index on. */
+  /** Takes over the entries of another page from an index on, in place of its own. */
   void takeTailOf(Page other, int from) {
     isLeaf = other.isLeaf;
-    keys.addAll(other.keys.subList(from, other.size()));
-    values.addAll(other.values.subList(from, other.size()));
-    other.values.subList(from, other.size()).clear();
-    other.keys.subList(from, other.size()).clear();
+    size = 0;
+    reserve(other.size - from);
+    for (int at = from; at < other.size; at++) {
+      append(other.keys, WORDS * other.slots[at], other.valueAt(at));
+    }
+    other.size = from;
+  }
+
+  /** Makes room for so many entries, and a few more. */
+  void reserve(int entries) {
+    int had = slots.length;
+    if (entries > had) {
+      slots = Arrays.copyOf(slots, entries + SPARE_SLOTS - 1);
+      keys = Arrays.copyOf(keys, WORDS * slots.length);
+      values = Arrays.copyOf(values, slots.length, Object[].class);
+      for (int slot = had; slot < slots.length; slot++) {
+        slots[slot] = slot;
+      }
+    }
   }
 
   long weigh() {
     long total = 0;
-    for (int at = 0; at < size(); at++) {
+    for (int at = 0; at < size; at++) {
       total += weightAt(at);
     }
     return total;
   }
 
   long weightAt(int at) {
-    return ENTRY_WEIGHT + (values.get(at) instanceof Stored stored ? stored.weight() : 0);
+    return ENTRY_WEIGHT + (values[slots[at]] instanceof Stored stored ? stored.weight() : 0);
   }
 
-  /** A long stack's nodes are loaded as they are used, so they could outgrow any estimate. */
-  boolean holdsLongStack() {
-    for (Hash reference : references) {
-      if (Records.Family.STACK.hasNumbered(reference)) {
-        return true;
-      }
+  private int takeSlot(int at, Object value) {
+    if (size == slots.length) {
+      reserve(size + size / 2 + 1);
     }
-    return false;
-  }
-
-  @Override
-  public long heapBytes() {
-    return HEAP_BYTES + HEAP_BYTES_PER_WEIGHT * weight + (record == null ? 0 : 2L * record.length);
+    int slot = slots[size];
+    if (at < size) {
+      System.arraycopy(slots, at, slots, at + 1, size - at);
+      slots[at] = slot;
+    }
+    values[slot] = value;
+    size++;
+    return slot;
   }
 
   private int search(TableKey sought, int from) {
     int low = from;
-    int high = size() - 1;
+    int high = size - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int sign = keys.get(middle).compareTo(sought);
+      int sign = sought.compareTo(keys, WORDS * slots[middle]);
       if (sign == 0) {
         return middle;
       }
-      if (sign < 0) {
+      if (sign > 0) {
         low = middle + 1;
       } else {
         high = middle - 1;

@@ -2,17 +2,20 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.value.Fault;
 
 /**
- * Loads and stores the pages of tables. A page that a cut touches stays until the cut ends, and
- * then goes to the cache. Its first touch in a cut counts as a load, whether or not it was cached.
+ * Loads and stores the pages of tables. A page stays decoded only for the cut that touches it: to
+ * decode a record again is quicker than to find its objects in cold memory, and leaves the
+ * collector nothing to copy.
  */
 final class Pager {
   /**
@@ -35,20 +38,23 @@ final class Pager {
   private static final int IDLE_PAGES_MAX = 256;
 
   private final Records records;
-  private final Cache cache;
   private final Tally tally;
   private final SharedRecords shared;
   private final Sightings sightings = new Sightings();
-  private Map<Hash, Page> touched = new LinkedHashMap<>();
+  private final Encoder scratch = new Encoder();
+
+  /** The work of the tables that have no serial. It stays empty. */
+  private final Page noWork = new Page(Hash.ZERO);
+
   private SerialMap<Table> tables = new SerialMap<>();
-  private List<Page> changedRoots = new ArrayList<>();
+  private Map<Hash, Table> namedTables = new HashMap<>();
+  private List<Table> changed = new ArrayList<>();
   private List<Page> deleted = new ArrayList<>();
-  private long firstSerial = Long.MAX_VALUE;
+  private int pagesRead;
   private long ticksMax = Long.MAX_VALUE;
 
   Pager(Records records, Cache cache, Tally tally) {
     this.records = records;
-    this.cache = cache;
     this.tally = tally;
     this.shared = new SharedRecords(records, cache, tally);
   }
@@ -64,13 +70,13 @@ final class Pager {
   /** Begins a cut. No table of a serial from this one on has been stored. */
   void begin(long nextSerial) {
     release();
-    firstSerial = nextSerial;
+    tally.firstSerial = nextSerial;
   }
 
   /** Ends a cut, and forgets the changes that were not committed. */
   void end() {
     release();
-    firstSerial = Long.MAX_VALUE;
+    tally.firstSerial = Long.MAX_VALUE;
   }
 
   /** Has a load fault once the ticks pass so many more. Nothing may change meanwhile. */
@@ -84,28 +90,34 @@ final class Pager {
 
   Table table(long serial) {
     Table table = tables.get(serial);
+    return table != null ? table : open(serial);
+  }
+
+  /** A table by the key of its root, which may be other than a serial's. */
+  Table table(Hash rootKey) {
+    if (Family.TABLE.hasNumbered(rootKey)) {
+      return table(rootKey.w3());
+    }
+    Table table = namedTables.get(rootKey);
     if (table == null) {
-      Hash key = Family.TABLE.key(serial);
-      table = new Table(this, serial >= firstSerial ? empty(key) : touch(key, true));
-      tables.put(serial, table);
+      releaseIfIdle();
+      table = new Table(this, read(rootKey, records.get(rootKey)), noWork);
+      namedTables.put(rootKey, table);
+      checkLoads();
     }
     return table;
   }
 
-  /** A table that goes by something other than a serial. */
-  Table table(Hash rootKey) {
-    return new Table(this, touch(rootKey, true));
+  /** Loads a page that is not a root. It is handed over even if that then faults. */
+  void load(long number, Consumer<Page> owner) {
+    Hash key = Family.PAGE.key(number);
+    owner.accept(read(key, records.require(key)));
+    checkLoads();
   }
 
-  Page page(Hash key) {
-    tally.ticks += VISIT_TICKS;
-    return touch(key, false);
-  }
-
-  /** Starts reading the records that are not at hand. It counts for nothing. */
+  /** Starts reading some records. It counts for nothing. */
   void prefetch(List<Hash> keys) {
-    records.prefetch(
-        keys.stream().filter(it -> !cache.has(it) && !touched.containsKey(it)).toList());
+    records.prefetch(keys);
   }
 
   void countVisit() {
@@ -113,72 +125,72 @@ final class Pager {
   }
 
   Page newPage() {
-    Page page = empty(Family.PAGE.key(tally.nextRecord++));
+    Page page = new Page(Family.PAGE.key(tally.nextRecord++));
     page.isDirty = true;
     return page;
   }
 
   /** Notes that a page is about to change. */
-  void change(Page page, Page root) {
+  void change(Page page) {
     if (!page.isDirty) {
       page.isDirty = true;
       // Most new tables are empty again when their run ends. Otherwise their terms have paid.
-      boolean isFleeting = page.record == null && Family.TABLE.hasNumbered(page.key);
+      boolean isFleeting =
+          page.record == null
+              && (Family.TABLE.hasNumbered(page.key) || Family.WORK.hasNumbered(page.key));
       tally.ticks += isFleeting ? 0 : Cost.ofWriting(page.weight);
       tally.pagesUsed += isFleeting ? 0 : 1;
     }
-    if (!root.hasChanges) {
-      root.hasChanges = true;
-      changedRoots.add(root);
-    }
+  }
+
+  void noteChanged(Table table) {
+    changed.add(table);
   }
 
   /** Stores every table that has changed. */
   void commit() {
-    List<Page> roots = changedRoots;
-    changedRoots = new ArrayList<>();
-    roots.forEach(root -> new Table(this, root).commit());
+    List<Table> committed = changed;
+    changed = new ArrayList<>();
+    committed.forEach(Table::commit);
     deleted.forEach(this::erase);
     deleted = new ArrayList<>();
     shared.commit();
   }
 
-  void store(Page page, Page root) {
+  /** Stores a page of the table with some root. */
+  void store(Page page, Hash table) {
     page.isDirty = false;
-    page.weight = page.weigh();
     if (page.size() == 0) {
-      if (page.record != null) {
-        sightings.noteWhole(root.key, List.of());
-      }
       erase(page);
       return;
     }
-    RecordWriter writer = new RecordWriter(shared);
-    byte[] record = writer.write(page);
+    for (int at = 0; at < page.size(); at++) {
+      if (page.valueAt(at) instanceof Stored stored && stored.encoded() == null) {
+        RecordWriter writer = new RecordWriter(shared, scratch);
+        writer.encode(stored);
+        sightings.note(table, writer.tokens(), 1);
+        shared.storeReferents(writer, tokens -> sightings.note(table, tokens, 1));
+      }
+    }
+    Map<Hash, Integer> references = PageRecord.referencesOf(page);
+    byte[] record = PageRecord.write(page, references, scratch);
     if (!Arrays.equals(record, page.record)) {
       records.put(page.key, record, page.record == null);
-      page.record = record;
-      page.references = shared.replace(page.references, writer, sightings.in(root.key));
+      replace(page, record, List.copyOf(references.keySet()));
     }
-    if (page.key.equals(root.key) && page.isLeaf && !page.holdsLongStack()) {
-      sightings.noteWhole(root.key, writer.hashes());
-    } else {
-      sightings.noteGrown(root.key);
-    }
-    sightings.in(root.key).accept(writer.hashes());
   }
 
   void delete(Page page) {
     deleted.add(page);
-    touched.remove(page.key);
   }
 
   /** Reads the terms of every record, and keeps nothing. */
   void forEachStored(Consumer<Stored> action) {
     for (byte[] record : records.all()) {
       if (Frame.of(record).type() == RecordType.PAGE) {
-        for (Object value : read(Hash.ZERO, record).values) {
-          if (value instanceof Stored stored) {
+        Page page = PageRecord.read(Hash.ZERO, record, shared);
+        for (int at = 0; at < page.size(); at++) {
+          if (page.valueAt(at) instanceof Stored stored) {
             action.accept(stored);
           }
         }
@@ -190,68 +202,67 @@ final class Pager {
   private void erase(Page page) {
     if (page.record != null) {
       records.remove(page.key);
+      replace(page, null, List.of());
+    }
+  }
+
+  private void replace(Page page, byte @Nullable [] record, List<Hash> references) {
+    if (!references.equals(page.references)) {
       page.references.forEach(shared::release);
-      page.record = null;
-      page.references = List.of();
+      references.forEach(shared::hold);
     }
+    if (Family.WORK.hasNumbered(page.key)) {
+      tally.tablesWithWork += (record == null ? 0 : 1) - (page.record == null ? 0 : 1);
+    }
+    page.record = record;
+    page.references = references;
+    page.weight = page.weigh();
   }
 
-  private Page empty(Hash key) {
-    Page page = new Page(key);
-    touched.put(key, page);
-    return page;
+  private Table open(long serial) {
+    Hash termsKey = Family.TABLE.key(serial);
+    Hash workKey = Family.WORK.key(serial);
+    boolean isOld = serial < tally.firstSerial;
+    releaseIfIdle();
+    Page terms = isOld ? read(termsKey, records.get(termsKey)) : new Page(termsKey);
+    byte[] work = isOld && tally.tablesWithWork > 0 ? records.get(workKey) : null;
+    Table table = new Table(this, terms, work == null ? new Page(workKey) : read(workKey, work));
+    tables.put(serial, table);
+    if (isOld) {
+      checkLoads();
+    }
+    return table;
   }
 
-  private Page touch(Hash key, boolean mayBeAbsent) {
-    Page page = touched.get(key);
-    if (page != null) {
-      return page;
-    }
-    if (firstSerial == Long.MAX_VALUE && touched.size() > IDLE_PAGES_MAX) {
-      release();
-    }
-    page = (Page) cache.take(key);
-    if (page == null) {
-      byte[] record = mayBeAbsent ? records.get(key) : records.require(key);
-      page = record == null ? new Page(key) : read(key, record);
-    }
-    touched.put(key, page);
+  private Page read(Hash key, byte @Nullable [] record) {
+    Page page = record == null ? new Page(key) : PageRecord.read(key, record, shared);
     page.references.forEach(shared::touch);
     tally.ticks += Cost.ofReading(page.weight);
     tally.pagesUsed++;
+    pagesRead++;
+    return page;
+  }
+
+  private void checkLoads() {
     if (tally.ticks > ticksMax) {
       throw new Fault(Fault.Reason.WORK_LIMIT, TOO_MUCH);
     }
-    return page;
   }
 
-  private Page read(Hash key, byte[] record) {
-    Frame frame = Frame.of(record);
-    Page page = new Page(key);
-    new RecordReader(frame, shared::get).read(page);
-    page.record = record;
-    page.references = frame.references();
-    page.weight = page.weigh();
-    return page;
+  private void releaseIfIdle() {
+    if (tally.firstSerial == Long.MAX_VALUE && pagesRead > IDLE_PAGES_MAX) {
+      release();
+    }
   }
 
   private void release() {
-    for (Page page : touched.values()) {
-      // That a table is absent is worth knowing, unless it is that of a run which left nothing.
-      boolean isOfUse =
-          page.record != null || !Family.TABLE.hasNumbered(page.key) || page.key.w3() < firstSerial;
-      if (isOfUse && !page.isDirty && !page.holdsLongStack()) {
-        page.hasChanges = false;
-        page.takeChangedChildren();
-        cache.put(page.key, page);
-      }
-    }
-    touched = new LinkedHashMap<>();
     tables = new SerialMap<>();
-    changedRoots = new ArrayList<>();
+    namedTables = new HashMap<>();
+    changed = new ArrayList<>();
     deleted = new ArrayList<>();
-    sightings.clear();
+    pagesRead = 0;
+    sightings.take();
+    records.forgetFetched();
     shared.release();
-    cache.trim();
   }
 }

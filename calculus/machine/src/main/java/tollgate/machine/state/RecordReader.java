@@ -15,7 +15,6 @@ import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.state.RecordWriter.EntryForm;
 import tollgate.machine.state.RecordWriter.PortForm;
 import tollgate.machine.state.RecordWriter.RopeForm;
 import tollgate.machine.state.RecordWriter.WorkForm;
@@ -36,7 +35,7 @@ import tollgate.machine.value.Value;
 /** Reads a record that {@link RecordWriter} wrote, or one of rules 3. */
 final class RecordReader {
   private static final Kind[] KINDS = Kind.values();
-  private static final EntryForm[] ENTRY_FORMS = EntryForm.values();
+  private static final PortForm[] PORT_FORMS = PortForm.values();
   private static final RecordType[] TYPES = RecordType.values();
   private static final RopeForm[] ROPE_FORMS = RopeForm.values();
 
@@ -45,6 +44,7 @@ final class RecordReader {
   private final Function<Hash, Shared> resolver;
   private final int layout;
   private final List<Hash> hashes = new ArrayList<>();
+  private final List<Stack.Tokens> tokens = new ArrayList<>(2);
 
   /** Rules 3 listed a reference each time that it was used. */
   private int referencesUsed;
@@ -54,28 +54,32 @@ final class RecordReader {
   }
 
   RecordReader(Frame frame, Function<Hash, Shared> resolver, int layout) {
-    this.in = frame.body();
-    this.references = frame.references();
+    this(frame.body(), frame.references(), resolver, layout);
+  }
+
+  RecordReader(Decoder in, List<Hash> references, Function<Hash, Shared> resolver, int layout) {
+    this.in = in;
+    this.references = references;
     this.resolver = resolver;
     this.layout = layout;
   }
 
-  void read(Page page) {
-    page.isLeaf = in.bool();
-    TableKey key = TableKey.FIRST;
-    for (int left = in.count(in.remaining()); left > 0; left--) {
-      key = TableKey.read(in, key);
-      Object value =
-          switch (in.tag(ENTRY_FORMS)) {
-            case NUMBER -> in.signed();
-            case HELD -> Held.Entry.read(in);
-            case TERM -> {
-              Stack deposit = in.bool() ? new Stack(rope()) : null;
-              yield new Stored(term(in.tag(TYPES)), deposit);
-            }
-          };
-      page.insert(page.size(), key, value);
+  /** Begins on a term of a page. */
+  @Nullable Stack deposit() {
+    if (in.bool()) {
+      RecordWriter.addHashesOf(next(Author.class), hashes);
     }
+    return in.bool() ? new Stack(rope()) : null;
+  }
+
+  /** It follows its {@link #deposit}. */
+  Term term() {
+    return term(in.tag(TYPES));
+  }
+
+  /** The runs of tokens that it has read. */
+  List<Stack.Tokens> tokens() {
+    return tokens;
   }
 
   /** Whether the record is one that is being {@linkplain Migration migrated}. */
@@ -263,7 +267,7 @@ final class RecordReader {
 
   private Port port() {
     int arity = in.natUpTo(Limits.ARITY_MAX);
-    PortForm form = in.tag(PortForm.values());
+    PortForm form = in.tag(PORT_FORMS);
     if (form == PortForm.FRESH) {
       return Port.ofUnforgeable(name(), arity);
     }
@@ -303,8 +307,9 @@ final class RecordReader {
       case TOKENS -> {
         Hash source = hash();
         Hash home = hash();
-        yield new Stack.Tokens(
-            source, home, Objects.requireNonNullElse(optional(), home), in.nat());
+        tokens.add(
+            new Stack.Tokens(source, home, Objects.requireNonNullElse(optional(), home), in.nat()));
+        yield tokens.getLast();
       }
     };
   }
@@ -326,10 +331,18 @@ final class RecordReader {
 
   private Rope rope() {
     return switch (in.tag(ROPE_FORMS)) {
-      case LEAF -> Rope.of(in.list(Rope.LEAF_ITEMS_MAX, _ -> value()));
+      case LEAF -> leaf();
       case BRANCH -> new Rope.Branch(rope(), rope());
       case REFERENCE -> isOfRules3() ? next(Rope.class) : storedNode(reference(), resolver);
     };
+  }
+
+  private Rope leaf() {
+    Value[] items = new Value[in.count(Rope.LEAF_ITEMS_MAX)];
+    for (int i = 0; i < items.length; i++) {
+      items[i] = value();
+    }
+    return items.length == 0 ? Rope.EMPTY : Rope.of(items);
   }
 
   /** It keeps hold of the resolver alone, and not of this reader's bytes. */

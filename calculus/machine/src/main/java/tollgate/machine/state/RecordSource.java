@@ -2,6 +2,7 @@ package tollgate.machine.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
@@ -9,8 +10,11 @@ import tollgate.codec.Hash;
 public interface RecordSource {
   byte @Nullable [] get(Hash key);
 
-  /** A hint that these will soon be asked for, so that their reads can overlap. */
-  default void prefetch(List<Hash> keys) {}
+  /**
+   * A hint that these will soon be asked for, so that their reads can overlap. It may tell at once
+   * what {@link #get} would say of short ones.
+   */
+  default void prefetch(List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {}
 
   /** Every record, in any order. Only a census asks. */
   Iterable<byte[]> all();

@@ -1,6 +1,6 @@
 package tollgate.machine.state;
 
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -36,25 +36,22 @@ enum RecordType {
   PLACEHOLDER,
   SUSPECT,
   PAGE,
-  HOLDERS;
+  HOLDERS,
+  HELD_JOURNAL;
 
   static final int VERSION = 2;
-  private static final int HEAD_BYTES_MAX = 12;
 
   boolean isShared() {
     return compareTo(COUNTERS) < 0;
   }
 
-  /** A whole record. The body refers to others by their place in the list. */
-  byte[] frame(List<Hash> references, byte[] body) {
-    byte[] head =
-        new Encoder(HEAD_BYTES_MAX).u8(VERSION).tag(this).nat(references.size()).toArray();
-    int bodyStart = head.length + references.size() * Hash.BYTES;
-    byte[] bytes = Arrays.copyOf(head, bodyStart + body.length);
-    for (int i = 0; i < references.size(); i++) {
-      references.get(i).write(bytes, head.length + i * Hash.BYTES);
-    }
-    System.arraycopy(body, 0, bytes, bodyStart, body.length);
-    return bytes;
+  /** Writes all of a record but its body, which refers to others by their place in the list. */
+  Encoder begin(Encoder out, Collection<Hash> references) {
+    return out.u8(VERSION).tag(this).list(references, (reference, next) -> next.hash(reference));
+  }
+
+  /** Begins a record that refers to no other. */
+  Encoder begin() {
+    return begin(new Encoder(), List.of());
   }
 }

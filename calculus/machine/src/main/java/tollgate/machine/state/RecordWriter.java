@@ -1,10 +1,7 @@
 package tollgate.machine.state;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -21,19 +18,13 @@ import tollgate.machine.value.Stack;
 import tollgate.machine.value.SystemName;
 import tollgate.machine.value.Value;
 
-/**
- * Writes one record, for {@link RecordReader} to read. A hash that recurs in it is written once.
- */
+/** Writes one term or shared record, for {@link RecordReader} to read. */
 final class RecordWriter {
   /** A stack's node with more runs is a record of its own. All other values are in their terms. */
   static final int INLINE_RUNS_MAX = 32;
 
-  /** What a page's entry holds. */
-  enum EntryForm {
-    NUMBER,
-    TERM,
-    HELD
-  }
+  /** A hash that is among the last so many is written as its place. */
+  private static final int RECALLED_HASHES = 16;
 
   /** How a rope's node is written. */
   enum RopeForm {
@@ -61,39 +52,56 @@ final class RecordWriter {
     ANCHORED
   }
 
-  private final Encoder out = new Encoder(1024);
+  private final Encoder out;
   private final SharedRecords shared;
-  private final Map<Hash, Shared> references = new LinkedHashMap<>(4);
-  private final Map<Hash, Integer> referencePlaces = new HashMap<>(4);
-  private final Map<Hash, Integer> hashPlaces = new LinkedHashMap<>();
+  private final List<Hash> references = new ArrayList<>(1);
+  private final List<Shared> referents = new ArrayList<>(1);
+  private final List<Hash> hashes = new ArrayList<>();
+  private final List<Stack.Tokens> tokens = new ArrayList<>(2);
 
-  RecordWriter(SharedRecords shared) {
+  RecordWriter(SharedRecords shared, Encoder scratch) {
     this.shared = shared;
+    this.out = scratch.reset();
   }
 
-  /** What the record refers to, by key and in order. */
-  Map<Hash, Shared> references() {
+  /** What the terms of a deployment's table nearly all hold, and so need not spell out. */
+  static void addHashesOf(Author author, List<Hash> hashes) {
+    hashes.add(author.id());
+    hashes.add(author.deployer());
+    hashes.add(author.code().program().hash());
+  }
+
+  /** The keys of what it has referred to, in order. */
+  List<Hash> references() {
     return references;
   }
 
-  /** The addresses and ids in the record. */
-  Collection<Hash> hashes() {
-    return hashPlaces.keySet();
+  /** What those keys stand for. */
+  List<Shared> referents() {
+    return referents;
   }
 
-  byte[] write(Page page) {
-    out.bool(page.isLeaf).nat(page.size());
-    TableKey before = TableKey.FIRST;
-    for (int at = 0; at < page.size(); at++) {
-      page.keys.get(at).write(out, before);
-      before = page.keys.get(at);
-      switch (page.values.get(at)) {
-        case Stored stored -> write(stored);
-        case Held.Entry held -> held.write(out.tag(EntryForm.HELD));
-        case Object number -> out.tag(EntryForm.NUMBER).signed((Long) number);
-      }
+  /** The runs of tokens that it has written. */
+  List<Stack.Tokens> tokens() {
+    return tokens;
+  }
+
+  /** Gives a term its encoded form. */
+  void encode(Stored stored) {
+    Author owner = ownerOf(stored.term());
+    out.bool(owner != null);
+    if (owner != null) {
+      refer(owner);
+      addHashesOf(owner, hashes);
     }
-    return record(RecordType.PAGE);
+    Stack deposit = stored.deposit();
+    out.bool(deposit != null);
+    if (deposit != null) {
+      stack(deposit);
+    }
+    write(stored.term());
+    stored.setEncoded(
+        new Stored.Encoded(out.toArray(), 0, out.size(), references, stored.weight()), tokens);
   }
 
   byte[] write(Shared value) {
@@ -122,12 +130,20 @@ final class RecordWriter {
     };
   }
 
-  private void write(Stored stored) {
-    out.tag(EntryForm.TERM).bool(stored.deposit != null);
-    if (stored.deposit != null) {
-      stack(stored.deposit);
+  /** A deployment that the term refers to anyway. */
+  private static @Nullable Author ownerOf(Term term) {
+    if (term instanceof Continuation parked) {
+      return parked.author();
     }
-    switch (stored.term) {
+    Name name =
+        term instanceof Term.Published published
+            ? published.name()
+            : term.ports().isEmpty() ? null : term.ports().getFirst().anchor();
+    return name == null ? null : name.owner();
+  }
+
+  private void write(Term term) {
+    switch (term) {
       case Message message -> {
         out.tag(RecordType.MESSAGE);
         message(message);
@@ -180,20 +196,32 @@ final class RecordWriter {
   }
 
   private byte[] record(RecordType type) {
-    return type.frame(List.copyOf(references.keySet()), out.toArray());
+    return type.begin(new Encoder(out.size() + 2 * Hash.BYTES), references)
+        .raw(out.toArray())
+        .toArray();
   }
 
   private Encoder refer(Shared value) {
     Hash key = shared.keyOf(value);
-    references.putIfAbsent(key, value);
-    return out.nat(referencePlaces.computeIfAbsent(key, _ -> references.size() - 1));
+    int place = references.lastIndexOf(key);
+    if (place < 0) {
+      place = references.size();
+      references.add(key);
+      referents.add(value);
+    }
+    return out.nat(place);
   }
 
   /** Its place among the hashes so far, and then the hash itself if it is the next. */
   private Encoder hash(Hash hash) {
-    int next = hashPlaces.size();
-    Integer known = hashPlaces.putIfAbsent(hash, next);
-    return known != null ? out.nat(known) : out.nat(next).hash(hash);
+    int next = hashes.size();
+    for (int place = Math.max(0, next - RECALLED_HASHES); place < next; place++) {
+      if (hashes.get(place).equals(hash)) {
+        return out.nat(place);
+      }
+    }
+    hashes.add(hash);
+    return out.nat(next).hash(hash);
   }
 
   private Encoder optional(@Nullable Hash address) {
@@ -307,6 +335,7 @@ final class RecordWriter {
       }
       case Stack stack -> stack(stack);
       case Stack.Tokens run -> {
+        tokens.add(run);
         hash(run.source());
         hash(run.home());
         yield optional(run.owner().equals(run.home()) ? null : run.owner()).nat(run.count());
@@ -330,7 +359,13 @@ final class RecordWriter {
   }
 
   private Encoder stack(Stack stack) {
-    return side(stack.runs(), true);
+    return stack.runCount() == 1 ? leafOf(stack.run(0)) : side(stack.runs(), true);
+  }
+
+  /** As a rope of one would be written. Most stacks have none until it is asked for. */
+  private Encoder leafOf(Value only) {
+    out.tag(RopeForm.LEAF).nat(1);
+    return value(only);
   }
 
   private Encoder side(Rope rope, boolean isStack) {

@@ -1,9 +1,11 @@
 package tollgate.machine.state;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
@@ -26,7 +28,9 @@ final class Records {
     LABEL,
     URI,
     PURSE,
-    RETIRED;
+    RETIRED,
+    WORK,
+    HELD_JOURNAL;
 
     /** No digest has so many zero bits, and the store hashes every key again. */
     Hash key(long number) {
@@ -50,13 +54,18 @@ final class Records {
   private final RecordSource source;
   private Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
   private Set<Hash> created = new HashSet<>();
+  private Map<Hash, Optional<byte[]>> fetched = new HashMap<>();
 
   Records(RecordSource source) {
     this.source = source;
   }
 
   byte @Nullable [] get(Hash key) {
-    return changes.containsKey(key) ? changes.get(key) : source.get(key);
+    if (changes.containsKey(key)) {
+      return changes.get(key);
+    }
+    Optional<byte[]> known = fetched.get(key);
+    return known != null ? known.orElse(null) : source.get(key);
   }
 
   /** A record that another refers to. */
@@ -69,7 +78,13 @@ final class Records {
   }
 
   void prefetch(List<Hash> keys) {
-    source.prefetch(keys);
+    if (!keys.isEmpty()) {
+      source.prefetch(keys, (key, bytes) -> fetched.put(key, Optional.ofNullable(bytes)));
+    }
+  }
+
+  void forgetFetched() {
+    fetched = new HashMap<>();
   }
 
   Iterable<byte[]> all() {

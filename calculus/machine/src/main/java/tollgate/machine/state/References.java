@@ -1,11 +1,10 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Bundle;
@@ -54,7 +53,7 @@ public final class References {
   private final Pager pager;
   private final Terms terms;
   private final Tally tally;
-  private SortedSet<Key> changed = new TreeSet<>();
+  private List<Key> changed = new ArrayList<>();
 
   References(Pager pager, Terms terms, Tally tally) {
     this.pager = pager;
@@ -98,14 +97,22 @@ public final class References {
 
   /** The names whose terms have changed since this was last asked, and that terms still have. */
   public List<Key> takeChanged() {
-    List<Key> names = changed.stream().filter(name -> termsWith(name).hasNext()).toList();
+    List<Key> names = new ArrayList<>();
+    changed.sort(null);
+    for (int i = 0; i < changed.size(); i++) {
+      Key name = changed.get(i);
+      if ((i == 0 || name.compareTo(changed.get(i - 1)) != 0)
+          && pager.table(name.owner()).first(keyOf(name, 0), 2) != null) {
+        names.add(name);
+      }
+    }
     forgetChanges();
     return names;
   }
 
   public Term.@Nullable Suspect oldestSuspect() {
     Table.Entry oldest = pager.table(Pager.SUSPECTS).first(Part.KEPT.first(), 0);
-    return oldest == null ? null : (Term.Suspect) ((Stored) oldest.value()).term;
+    return oldest == null ? null : (Term.Suspect) ((Stored) oldest.value()).term();
   }
 
   public boolean isSuspect(Key name) {
@@ -113,7 +120,7 @@ public final class References {
   }
 
   void forgetChanges() {
-    changed = new TreeSet<>();
+    changed = new ArrayList<>();
   }
 
   void fileSuspect(Term.Suspect suspect, boolean isAdded) {

@@ -2,11 +2,12 @@ package tollgate.machine.state;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -17,6 +18,7 @@ import tollgate.machine.value.Author;
 import tollgate.machine.value.Code;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Shared;
+import tollgate.machine.value.Stack;
 
 /**
  * The records that pages refer to: programs, deployments, the shapes of open names and the nodes of
@@ -24,16 +26,8 @@ import tollgate.machine.value.Shared;
  * only if they are more than one.
  */
 final class SharedRecords {
-  private static final int HEAP_BYTES = 256;
-  private static final long HEAP_BYTES_PER_BYTE = 4;
 
-  private record Loaded(Shared value, List<Hash> references, int bytes) implements Cache.Item {
-    @Override
-    public long heapBytes() {
-      return HEAP_BYTES
-          + (value instanceof Code code ? 2 * code.footprint() : HEAP_BYTES_PER_BYTE * bytes);
-    }
-  }
+  private record Loaded(Shared value, List<Hash> references, int bytes) {}
 
   /** A record whose holders have changed since the last commit. */
   private static final class Count {
@@ -48,7 +42,12 @@ final class SharedRecords {
   private final Cache cache;
   private final Tally tally;
   private final List<Long> releasedAuthors = new ArrayList<>();
-  private Map<Hash, Loaded> touched = new LinkedHashMap<>();
+  private final Encoder scratch = new Encoder();
+
+  /** What this cut has read or made. Only programs outlast it, in the cache. */
+  private Map<Hash, Loaded> loaded = new HashMap<>();
+
+  private Set<Hash> touched = new HashSet<>();
   private Map<Hash, Count> counts = new LinkedHashMap<>();
 
   /** Whether each record that this cut has asked about is stored. */
@@ -62,12 +61,12 @@ final class SharedRecords {
 
   /** The one copy of a program that everything in memory shares, stored or not. */
   Code codeOf(VerifiedProgram program) {
-    Hash key = Family.CODE.key(program.hash());
-    if (cache.get(key) instanceof Loaded loaded) {
-      return (Code) loaded.value();
+    Hash key = keyOf(program);
+    Code code = cache.get(key);
+    if (code == null) {
+      code = new Code(program);
+      cache.put(key, code);
     }
-    Code code = new Code(program);
-    cache.put(key, new Loaded(code, List.of(), 0));
     return code;
   }
 
@@ -82,26 +81,22 @@ final class SharedRecords {
 
   /** Counts the load of what a page refers to, once in a cut. A stack's terms count their own. */
   void touch(Hash key) {
-    if (!Family.STACK.hasNumbered(key) && !touched.containsKey(key)) {
-      Loaded loaded = load(key);
-      touched.put(key, loaded);
+    if (!Family.STACK.hasNumbered(key) && touched.add(key)) {
+      Loaded found = load(key);
       tally.ticks +=
-          loaded.value() instanceof Code code
-              ? Cost.ofLoading(code)
-              : Cost.ofReading(loaded.bytes());
-      loaded.references().forEach(this::touch);
+          found.value() instanceof Code code ? Cost.ofLoading(code) : Cost.ofReading(found.bytes());
+      found.references().forEach(this::touch);
     }
   }
 
   Hash keyOf(Shared shared) {
-    if (shared instanceof Author author) {
-      return Family.AUTHOR.key(author.serial());
-    }
+
     Hash key = shared.recordHash();
     if (key == null) {
       key =
           switch (shared) {
-            case Code code -> Family.CODE.key(code.program().hash());
+            case Author author -> Family.AUTHOR.key(author.serial());
+            case Code code -> keyOf(code.program());
             case Port.OpenShape open -> {
               Encoder bytes = Family.SHAPE.encoder();
               ChannelType.of(open.shape()).write(bytes);
@@ -115,18 +110,20 @@ final class SharedRecords {
   }
 
   /**
-   * Moves a record's holds from what it referred to, to what a writer has just met.
+   * Stores what a writer has referred to, as far as that is new. The caller then holds it.
    *
-   * @param onHashes told of the hashes in each record that this stores
-   * @return the new references
+   * @param onTokens told of the tokens in each record that this stores
    */
-  List<Hash> replace(List<Hash> before, RecordWriter writer, Consumer<Collection<Hash>> onHashes) {
-    List<Hash> after = List.copyOf(writer.references().keySet());
-    if (!after.equals(before)) {
-      before.forEach(this::release);
-      writer.references().forEach((key, value) -> hold(key, value, onHashes));
+  void storeReferents(RecordWriter writer, Consumer<List<Stack.Tokens>> onTokens) {
+    for (int i = 0; i < writer.references().size(); i++) {
+      if (!isPresent(writer.references().get(i))) {
+        store(writer.references().get(i), writer.referents().get(i), onTokens);
+      }
     }
-    return after;
+  }
+
+  void hold(Hash key) {
+    countOf(key).change++;
   }
 
   void release(Hash key) {
@@ -162,12 +159,21 @@ final class SharedRecords {
     return serials;
   }
 
-  /** Ends a cut. What its pages refer to must outlast them in the cache, or it would be copied. */
+  /** Ends a cut. */
   void release() {
-    touched.forEach(cache::put);
-    touched = new LinkedHashMap<>();
+    loaded = new HashMap<>();
+    touched = new HashSet<>();
     counts = new LinkedHashMap<>();
     presence = new HashMap<>();
+    cache.trim();
+  }
+
+  /**
+   * No one can choose a program's hash, so it needs no second hashing to be apart from other keys.
+   */
+  private static Hash keyOf(VerifiedProgram program) {
+    Hash hash = program.hash();
+    return new Hash(hash.w0(), hash.w1(), hash.w2(), ~hash.w3());
   }
 
   private Hash newNodeKey() {
@@ -176,36 +182,38 @@ final class SharedRecords {
     return key;
   }
 
-  private void hold(Hash key, Shared value, Consumer<Collection<Hash>> onHashes) {
-    Count count = countOf(key);
-    count.change++;
-    if (isPresent(key)) {
-      return;
-    }
+  private void store(Hash key, Shared value, Consumer<List<Stack.Tokens>> onTokens) {
     presence.put(key, true);
-    count.before = 0;
-    RecordWriter writer = new RecordWriter(this);
+    countOf(key).before = 0;
+    RecordWriter writer = new RecordWriter(this, scratch);
     byte[] record = writer.write(value);
     records.put(key, record, true);
-    List<Hash> references = replace(List.of(), writer, onHashes);
-    if (value instanceof Rope) {
-      onHashes.accept(writer.hashes());
-    } else {
-      cache.put(key, new Loaded(value, references, record.length));
+    onTokens.accept(writer.tokens());
+    storeReferents(writer, onTokens);
+    writer.references().forEach(this::hold);
+    if (!(value instanceof Rope)) {
+      loaded.put(key, new Loaded(value, writer.references(), record.length));
     }
   }
 
   private boolean isPresent(Hash key) {
     return presence.computeIfAbsent(
         key,
-        _ -> touched.containsKey(key) || Family.STACK.hasNumbered(key) || records.get(key) != null);
+        _ ->
+            touched.contains(key)
+                || Family.STACK.hasNumbered(key)
+                || (!isOfThisCut(key) && records.get(key) != null));
+  }
+
+  private boolean isOfThisCut(Hash key) {
+    return Family.AUTHOR.hasNumbered(key) && key.w3() >= tally.firstSerial;
   }
 
   private void remove(Hash key) {
     records.remove(key);
     presence.put(key, false);
     touched.remove(key);
-    cache.take(key);
+    loaded.remove(key);
     if (Family.AUTHOR.hasNumbered(key)) {
       releasedAuthors.add(key.w3());
     }
@@ -215,7 +223,7 @@ final class SharedRecords {
     long before = count.change == 0 ? 0 : holdersBefore(key, count);
     long after = before + count.change;
     if (after > 1) {
-      byte[] record = RecordType.HOLDERS.frame(List.of(), new Encoder().nat(after).toArray());
+      byte[] record = RecordType.HOLDERS.begin().nat(after).toArray();
       records.put(Family.HOLDERS.key(key), record, before <= 1);
     } else if (before > 1) {
       records.remove(Family.HOLDERS.key(key));
@@ -235,14 +243,22 @@ final class SharedRecords {
   }
 
   private Loaded load(Hash key) {
-    if (cache.get(key) instanceof Loaded loaded) {
-      return loaded;
+    Loaded found = loaded.get(key);
+    if (found == null) {
+      Code cached = Family.AUTHOR.hasNumbered(key) ? null : cache.get(key);
+      found = cached != null ? new Loaded(cached, List.of(), 0) : read(key);
+      loaded.put(key, found);
     }
+    return found;
+  }
+
+  private Loaded read(Hash key) {
     byte[] record = records.require(key);
     Frame frame = Frame.of(record);
     Shared value = new RecordReader(frame, this::get).shared(frame.type());
-    Loaded loaded = new Loaded(value, frame.references(), record.length);
-    cache.put(key, loaded);
-    return loaded;
+    if (value instanceof Code code) {
+      cache.put(key, code);
+    }
+    return new Loaded(value, frame.references(), record.length);
   }
 }

@@ -43,7 +43,7 @@ public final class Space {
       return null;
     }
     return first.value() instanceof Stored own
-        ? own.term
+        ? own.term()
         : terms.find(first.number(), first.key().a());
   }
 

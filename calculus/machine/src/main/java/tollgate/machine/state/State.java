@@ -48,7 +48,7 @@ public final class State {
   private byte @Nullable [] countersRecord;
   private long nextSerial;
 
-  /** Reads the counters and the open runs, and nothing else. */
+  /** Reads the counters, the journal of held tokens and the open runs, and nothing else. */
   public State(RecordSource source, long cacheBytes) {
     records = new Records(source);
     pager = new Pager(records, new Cache(cacheBytes), tally);
@@ -58,13 +58,14 @@ public final class State {
     directory = new Directory(pager, terms);
     references = new References(pager, terms, tally);
     made = new Made(pager, terms);
-    held = new Held(pager);
+    held = new Held(pager, records, tally);
     storage = new Storage(terms, tally);
     countersRecord = records.get(COUNTERS_KEY);
     readCounters();
+    held.restore();
     for (var runs = pager.table(Pager.RUNS).from(Part.KEPT.first(), 0); runs.hasNext(); ) {
       Stored stored = (Stored) runs.next().value();
-      Run run = (Run) stored.term;
+      Run run = (Run) stored.term();
       run.deposit = stored.depositOrNone();
       run.isStored = true;
       agenda.add(run);
@@ -154,9 +155,10 @@ public final class State {
 
   /** The tasks that have come since the last commit, are still waiting, and have no deposit. */
   public List<Task> newTasks() {
+    agenda.queues().fileAll();
     List<Task> tasks = new ArrayList<>();
     for (Stored stored : added) {
-      if (!stored.isGone && stored.deposit == null && stored.term instanceof Task task) {
+      if (!stored.isGone && stored.deposit() == null && stored.term() instanceof Task task) {
         tasks.add(task);
       }
     }
@@ -169,8 +171,8 @@ public final class State {
         .allMatch(
             it ->
                 it.isGone
-                    || it.term instanceof Term.Placeholder
-                    || it.term instanceof Term.Retired);
+                    || it.term() instanceof Term.Placeholder
+                    || it.term() instanceof Term.Retired);
   }
 
   /** Whether a committed term refers to the code or names of one of this cut's deployments. */
@@ -185,7 +187,7 @@ public final class State {
 
   /** Reads every term and its deposit from the records, in no particular order. */
   public void forEachTerm(BiConsumer<Term, Stack> action) {
-    pager.forEachStored(stored -> action.accept(stored.term, stored.depositOrNone()));
+    pager.forEachStored(stored -> action.accept(stored.term(), stored.depositOrNone()));
   }
 
   /** Offers the terms of the tables in which a purse's tokens were seen, while more are wanted. */
@@ -194,7 +196,7 @@ public final class State {
       for (Part part : List.of(Part.SOLE, Part.TASK, Part.KEPT, Part.OWNED)) {
         for (Iterator<Table.Entry> all = pager.table(root).from(part.first(), 0); all.hasNext(); ) {
           if (all.next().value() instanceof Stored stored
-              && !wantsMore.test(stored.term, stored.depositOrNone())) {
+              && !wantsMore.test(stored.term(), stored.depositOrNone())) {
             return;
           }
         }
@@ -221,7 +223,11 @@ public final class State {
     stored.isNew = true;
     stored.isIndexed = false;
     added.add(stored);
-    terms.put(stored);
+    if (term instanceof Task task) {
+      agenda.queues().add(task, stored);
+    } else {
+      terms.put(stored);
+    }
     file(term, true);
     storage.noteAdded(term);
   }
@@ -237,7 +243,7 @@ public final class State {
       }
       return;
     }
-    Stored stored = terms.remove(term);
+    Stored stored = term instanceof Task task ? agenda.queues().remove(task) : terms.remove(term);
     stored.isGone = true;
     if (stored.isNew) {
       countStoring(term, -1);
@@ -257,17 +263,21 @@ public final class State {
     }
   }
 
-  /** Files the names in the new terms. It is put off, since most terms are used up at once. */
+  /** Files new tasks, and the names in new terms. It is put off, since most are used up at once. */
   public void indexNames() {
+    agenda.queues().fileAll();
     int kept = indexed;
-    for (Stored stored : added.subList(indexed, added.size())) {
+    for (int at = indexed; at < added.size(); at++) {
+      Stored stored = added.get(at);
       if (!stored.isGone) {
         stored.isIndexed = true;
-        references.file(stored.term, true);
+        references.file(stored.term(), true);
         added.set(kept++, stored);
       }
     }
-    added.subList(kept, added.size()).clear();
+    while (added.size() > kept) {
+      added.removeLast();
+    }
     indexed = kept;
   }
 
@@ -286,8 +296,7 @@ public final class State {
   /** Ends a cut, and returns the records that it writes or, as null, removes. */
   public Map<Hash, byte @Nullable []> finish(Counters next) {
     commit();
-    Encoder body = tally.write(next.write(new Encoder()));
-    byte[] record = RecordType.COUNTERS.frame(List.of(), body.toArray());
+    byte[] record = tally.write(next.write(RecordType.COUNTERS.begin())).toArray();
     boolean isAsAtGenesis = countersRecord == null && next.equals(Counters.GENESIS);
     if (!isAsAtGenesis && !Arrays.equals(record, countersRecord)) {
       records.put(COUNTERS_KEY, record, countersRecord == null);
@@ -303,6 +312,7 @@ public final class State {
   public void undo() {
     touchedRuns.values().forEach(agenda::remove);
     readCounters();
+    agenda.queues().undo();
     storage.undo();
     references.forgetChanges();
     startAfresh();
@@ -318,6 +328,7 @@ public final class State {
   /** Adds a term that is counted already. */
   void load(Term term, Stack deposit) {
     add(term);
+    agenda.queues().fileAll();
     storage.takeArrivals();
     if (term.units() > 0 || deposit.tokens() > 0) {
       storage.put(term, deposit);
@@ -350,7 +361,6 @@ public final class State {
   private void file(Term term, boolean isAdded) {
     tally.heldTokens += isAdded ? term.tokens() : -term.tokens();
     switch (term) {
-      case Task task -> agenda.file(task, isAdded);
       case Message message -> space.file(message, isAdded);
       case Continuation continuation -> space.file(continuation, isAdded);
       case Term.Timer timer -> space.timetable().file(timer, isAdded);
@@ -358,10 +368,11 @@ public final class State {
       case Term.Retired retired -> directory.file(retired, isAdded);
       case Term.Registered registered -> directory.file(registered, isAdded);
       case Term.Suspect suspect -> references.fileSuspect(suspect, isAdded);
-      case Run _, Term.Exposed _, Term.Placeholder _ -> {}
+      case Task _, Run _, Term.Exposed _, Term.Placeholder _ -> {}
     }
     Run maker = term instanceof Task || term.run() == Term.NO_RUN ? null : agenda.run(term.run());
-    if (maker != null) {
+    // Until a run has made a name, nothing that it makes can be its garbage, or lead to any.
+    if (maker != null && (maker.namesMade() > 0 || term instanceof Term.Exposed)) {
       made.file(maker, term, isAdded);
     }
   }

@@ -31,7 +31,7 @@ public final class Storage {
     } else {
       Stored stored = terms.toChange(term);
       tally.heldTokens -= stored.depositOrNone().tokens();
-      stored.deposit = deposit;
+      stored.setDeposit(deposit);
     }
   }
 
@@ -65,11 +65,12 @@ public final class Storage {
   }
 
   void noteRemoved(Stored stored) {
-    if (stored.deposit != null) {
-      tally.heldTokens -= stored.deposit.tokens();
-      departures.add(new Departure(stored.term, stored.deposit));
-    } else if (!(stored.term instanceof Task)) {
-      arrivals.removeIf(arrived -> arrived.serial() == stored.term.serial());
+    Stack deposit = stored.deposit();
+    if (deposit != null) {
+      tally.heldTokens -= deposit.tokens();
+      departures.add(new Departure(stored.term(), deposit));
+    } else if (!(stored.term() instanceof Task)) {
+      arrivals.removeIf(arrived -> arrived.serial() == stored.term().serial());
     }
   }
 

@@ -1,19 +1,39 @@
 package tollgate.machine.state;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
 import tollgate.machine.value.Stack;
 
-/** A term in its table. */
+/**
+ * A term in its table. One that was read is decoded when it is first used, and one that has not
+ * changed is written by copying its bytes. So a call costs what it uses, and not what is beside it.
+ */
 final class Stored {
   private static final int CODE_TICKS_PER_BYTE = 32;
 
-  final Term term;
+  /**
+   * A term and its deposit as a range of bytes, which owes nothing to the page around it.
+   *
+   * @param references the shared records that it names by their place in this list
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Encoded(byte[] bytes, int offset, int length, List<Hash> references, long weight) {}
+
+  private @Nullable Term term;
+  private @Nullable Stack deposit;
+  private @Nullable Encoded encoded;
+
+  /** Where the references lead, until the term is decoded. */
+  private @Nullable SharedRecords shared;
+
+  /** The runs of tokens in the encoded form, once it is decoded. */
+  private List<Stack.Tokens> tokens = List.of();
 
   /** Worked out when it is first weighed. */
   private long termWeight = -1;
-
-  /** Null until the term is counted as kept. */
-  @Nullable Stack deposit;
 
   // These hold between commits only.
   boolean isNew;
@@ -25,15 +45,69 @@ final class Stored {
     this.deposit = deposit;
   }
 
+  Stored(Encoded encoded, SharedRecords shared) {
+    this.encoded = encoded;
+    this.shared = shared;
+  }
+
+  Term term() {
+    decode();
+    return Objects.requireNonNull(term);
+  }
+
+  /** Null until the term is counted as kept. */
+  @Nullable Stack deposit() {
+    decode();
+    return deposit;
+  }
+
+  Stack depositOrNone() {
+    return Objects.requireNonNullElse(deposit(), Stack.EMPTY);
+  }
+
+  /** For one whose encoded form has been {@linkplain #discardEncoded discarded}. */
+  void setDeposit(Stack other) {
+    deposit = other;
+  }
+
   /** What it weighs in its page. Others' programs count, so that a page loads few of them. */
   long weight() {
+    if (encoded != null) {
+      return encoded.weight();
+    }
     if (termWeight < 0) {
-      termWeight = Cost.bytesOf(term) + ForeignCode.ticksOf(term) / CODE_TICKS_PER_BYTE;
+      termWeight = Cost.bytesOf(term()) + ForeignCode.ticksOf(term()) / CODE_TICKS_PER_BYTE;
     }
     return termWeight + Cost.bytesOf(depositOrNone());
   }
 
-  Stack depositOrNone() {
-    return deposit == null ? Stack.EMPTY : deposit;
+  @Nullable Encoded encoded() {
+    return encoded;
+  }
+
+  void setEncoded(Encoded form, List<Stack.Tokens> tokensInIt) {
+    encoded = form;
+    tokens = tokensInIt;
+  }
+
+  /** Returns the runs of tokens that were in it. */
+  List<Stack.Tokens> discardEncoded() {
+    decode();
+    List<Stack.Tokens> were = tokens;
+    encoded = null;
+    tokens = List.of();
+    return were;
+  }
+
+  private void decode() {
+    if (shared != null && encoded != null) {
+      Decoder in = new Decoder(encoded.bytes(), encoded.offset(), encoded.length());
+      RecordReader reader =
+          new RecordReader(in, encoded.references(), shared::get, RecordType.VERSION);
+      deposit = reader.deposit();
+      term = reader.term();
+      tokens = reader.tokens();
+      shared = null;
+    }
   }
 }

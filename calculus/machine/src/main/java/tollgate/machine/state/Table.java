@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * small table is one record, and an empty one is none.
  *
  * <p>Pages are split only at a commit, so what comes and goes within a cut leaves no trace. They
- * are never merged, and go when they are empty.
+ * are never merged, and go when they are empty. A table's {@linkplain TableKey.Part#isWork work} is
+ * a tree of its own.
  */
 final class Table {
   record Entry(TableKey key, Object value) {
@@ -22,28 +22,30 @@ final class Table {
   }
 
   private final Pager pager;
-  private final Page root;
+  private final Page terms;
+  private final Page work;
+  private boolean hasChanges;
 
-  Table(Pager pager, Page root) {
+  Table(Pager pager, Page terms, Page work) {
     this.pager = pager;
-    this.root = root;
+    this.terms = terms;
+    this.work = work;
   }
 
   @Nullable Object get(TableKey key) {
-    Page leaf = leafFor(key, false);
+    Page leaf = leafFor(key);
     int at = leaf.find(key);
-    return at < 0 ? null : leaf.values.get(at);
+    return at < 0 ? null : leaf.valueAt(at);
   }
 
   /** The first entry from a key on, if it has that key's part and first so many numbers. */
   @Nullable Entry first(TableKey from, int numbers) {
-    return first(root, from, numbers);
+    return first(rootFor(from), from, numbers);
   }
 
   /** The last entry up to a key, on the same condition. */
   @Nullable Entry last(TableKey upTo, int numbers) {
-    Entry entry = last(root, upTo);
-    return entry != null && entry.key().shares(upTo, numbers) ? entry : null;
+    return last(rootFor(upTo), upTo, numbers);
   }
 
   /**
@@ -74,19 +76,23 @@ final class Table {
     };
   }
 
+  /** A term that it replaces is encoded afresh, even if it is the same one. */
   void put(TableKey key, Object value) {
-    Page leaf = leafFor(key, true);
-    pager.change(leaf, root);
+    Page leaf = leafFor(key);
+    change(leaf);
     int at = leaf.find(key);
     if (at >= 0) {
-      leaf.values.set(at, value);
+      discard(leaf.valueAt(at));
+      leaf.setValue(at, value);
     } else {
       leaf.insert(-at - 1, key, value);
     }
   }
 
   @Nullable Object remove(TableKey key) {
+    Page root = rootFor(key);
     Object removed = remove(root, key);
+    discard(removed);
     root.isLeaf |= root.size() == 0;
     return removed;
   }
@@ -102,36 +108,63 @@ final class Table {
 
   /** Brings the pages that have changed to their proper sizes, and stores them. */
   void commit() {
+    commit(terms);
+    commit(work);
+    hasChanges = false;
+  }
+
+  private void commit(Page root) {
     while (!root.isLeaf && root.size() == 1) {
-      Page only = pager.page(root.childKey(0));
-      pager.change(only, root);
-      pager.change(root, root);
-      root.takeAllOf(only);
+      Page only = child(root, 0);
+      change(only);
+      change(root);
+      root.takeTailOf(only, 0);
       pager.delete(only);
     }
     commitChildren(root);
     while (root.isDirty && isTooHeavy(root)) {
       Page child = pager.newPage();
-      child.takeAllOf(root);
+      child.takeTailOf(root, 0);
       root.isLeaf = false;
-      root.insert(0, TableKey.FIRST, child.key.w3());
+      root.insert(0, TableKey.Part.OWNED.first(), child);
       store(child, root, 0);
     }
     if (root.isDirty) {
-      pager.store(root, root);
+      pager.store(root, terms.key);
     }
-    root.hasChanges = false;
   }
 
-  private Page leafFor(TableKey key, boolean isToChange) {
-    Page page = root;
+  private Page rootFor(TableKey key) {
+    return key.part().isWork() ? work : terms;
+  }
+
+  private Page child(Page parent, int at) {
+    pager.countVisit();
+    if (parent.valueAt(at) instanceof Long number) {
+      pager.load(number, page -> parent.setValue(at, page));
+    }
+    return (Page) parent.valueAt(at);
+  }
+
+  private void change(Page page) {
+    pager.change(page);
+    if (!hasChanges) {
+      hasChanges = true;
+      pager.noteChanged(this);
+    }
+  }
+
+  private void discard(@Nullable Object value) {
+    if (value instanceof Stored stored && stored.encoded() != null) {
+      pager.sightings().note(terms.key, stored.discardEncoded(), -1);
+    }
+  }
+
+  private Page leafFor(TableKey key) {
+    Page page = rootFor(key);
     pager.countVisit();
     while (!page.isLeaf) {
-      int at = page.childFor(key);
-      if (isToChange) {
-        page.noteChangeUnder(at);
-      }
-      page = pager.page(page.childKey(at));
+      page = child(page, page.childFor(key));
     }
     return page;
   }
@@ -140,31 +173,32 @@ final class Table {
     pager.countVisit();
     if (page.isLeaf) {
       int found = page.find(from);
-      int at = found >= 0 ? found : -found - 1;
-      return at < page.size() && page.keys.get(at).shares(from, numbers)
-          ? new Entry(page.keys.get(at), page.values.get(at))
-          : null;
+      return entryAt(page, found >= 0 ? found : -found - 1, from, numbers);
     }
     int at = page.childFor(from);
-    Entry entry = first(pager.page(page.childKey(at)), from, numbers);
-    while (entry == null && ++at < page.size() && page.keys.get(at).shares(from, numbers)) {
-      entry = first(pager.page(page.childKey(at)), from, numbers);
+    Entry entry = first(child(page, at), from, numbers);
+    while (entry == null && page.shares(++at, from, numbers)) {
+      entry = first(child(page, at), from, numbers);
     }
     return entry;
   }
 
-  private @Nullable Entry last(Page page, TableKey upTo) {
+  private @Nullable Entry last(Page page, TableKey upTo, int numbers) {
     pager.countVisit();
     if (page.isLeaf) {
       int found = page.find(upTo);
-      int at = found >= 0 ? found : -found - 2;
-      return at < 0 ? null : new Entry(page.keys.get(at), page.values.get(at));
+      return entryAt(page, found >= 0 ? found : -found - 2, upTo, numbers);
     }
-    Entry entry = null;
-    for (int at = page.childFor(upTo); entry == null && at >= 0; at--) {
-      entry = last(pager.page(page.childKey(at)), upTo);
+    int at = page.childFor(upTo);
+    Entry entry = last(child(page, at), upTo, numbers);
+    while (entry == null && at > 0 && page.shares(at--, upTo, numbers)) {
+      entry = last(child(page, at), upTo, numbers);
     }
     return entry;
+  }
+
+  private static @Nullable Entry entryAt(Page leaf, int at, TableKey like, int numbers) {
+    return leaf.shares(at, like, numbers) ? new Entry(leaf.keyAt(at), leaf.valueAt(at)) : null;
   }
 
   private @Nullable Object remove(Page page, TableKey key) {
@@ -174,27 +208,23 @@ final class Table {
       if (at < 0) {
         return null;
       }
-      pager.change(page, root);
+      change(page);
       return page.removeAt(at);
     }
     int at = page.childFor(key);
-    Page child = pager.page(page.childKey(at));
+    Page child = child(page, at);
     Object removed = remove(child, key);
     if (child.size() == 0) {
-      pager.change(page, root);
+      change(page);
       page.removeAt(at);
       pager.delete(child);
-    } else if (removed != null) {
-      page.noteChangeUnder(at);
     }
     return removed;
   }
 
   private void commitChildren(Page page) {
-    Set<Object> changed = page.takeChangedChildren();
-    for (int at = page.size() - 1; at >= 0 && !page.isLeaf && !changed.isEmpty(); at--) {
-      if (changed.contains(page.values.get(at))) {
-        Page child = pager.page(page.childKey(at));
+    for (int at = page.size() - 1; at >= 0 && !page.isLeaf; at--) {
+      if (page.valueAt(at) instanceof Page child) {
         commitChildren(child);
         if (child.isDirty) {
           store(child, page, at);
@@ -209,11 +239,11 @@ final class Table {
     for (int start : starts.reversed()) {
       Page sibling = pager.newPage();
       sibling.takeTailOf(child, start);
-      pager.change(parent, root);
-      parent.insert(at + 1, sibling.keys.getFirst(), sibling.key.w3());
-      pager.store(sibling, root);
+      change(parent);
+      parent.insert(at + 1, sibling.keyAt(0), sibling);
+      pager.store(sibling, terms.key);
     }
-    pager.store(child, root);
+    pager.store(child, terms.key);
   }
 
   private static boolean isTooHeavy(Page page) {

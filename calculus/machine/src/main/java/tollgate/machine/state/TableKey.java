@@ -1,10 +1,9 @@
 package tollgate.machine.state;
 
-import tollgate.codec.Decoder;
-import tollgate.codec.Encoder;
+import java.util.Arrays;
 
 /** A place in a {@link Table}: a part, and up to four numbers. */
-record TableKey(Part part, long a, long b, long c, long d) implements Comparable<TableKey> {
+record TableKey(Part part, long a, long b, long c, long d) {
   /**
    * What a table may hold, with the numbers of each entry. An index entry's value is the table that
    * its term is in. Constants may only be appended, since their order is their encoding.
@@ -14,8 +13,7 @@ record TableKey(Part part, long a, long b, long c, long d) implements Comparable
     OWNED,
     /** Serial: any other term that is found by its serial. */
     KEPT,
-    /** Serial: a task of the run. */
-    TASK,
+
     /** The one placeholder that its table has, or a serial: the one term that it points to. */
     SOLE,
     /** None: that the owner has retired. */
@@ -34,6 +32,9 @@ record TableKey(Part part, long a, long b, long c, long d) implements Comparable
     ALARM,
     /** Time, serial, signer: an alarm that the owner's code set. */
     OWN_ALARM,
+    // The parts from here on are work, which seldom outlasts its cut.
+    /** Serial: a task of the run. */
+    TASK,
     /** A key of {@link Made}, and a serial. */
     MADE,
     /** A key of {@link Made}. */
@@ -47,9 +48,16 @@ record TableKey(Part part, long a, long b, long c, long d) implements Comparable
     LONG;
 
     private static final Part[] ALL = values();
+    private static final TableKey[] FIRSTS =
+        Arrays.stream(ALL).map(part -> part.at(0)).toArray(TableKey[]::new);
+
+    /** Whether it is in its table's second tree, so that a passing call changes no stored page. */
+    boolean isWork() {
+      return ordinal() >= TASK.ordinal();
+    }
 
     TableKey first() {
-      return at(0, 0, 0, 0);
+      return FIRSTS[ordinal()];
     }
 
     TableKey at(long a) {
@@ -65,59 +73,47 @@ record TableKey(Part part, long a, long b, long c, long d) implements Comparable
     }
   }
 
-  static final TableKey FIRST = Part.OWNED.first();
-
   /** As a count of shared numbers: not even the part need be the same. */
   static final int ANY_PART = -1;
 
-  private static final int NUMBERS = 4;
+  /** In a page, a key is its part's ordinal and its numbers. */
+  static final int WORDS = 5;
 
-  /** Reads what {@link #write} wrote. */
-  static TableKey read(Decoder in, TableKey before) {
-    Part part = in.tag(Part.ALL);
-    int differing = in.natUpTo((1 << NUMBERS) - 1);
-    return part.at(
-        before.a + ((differing & 1) == 0 ? 0 : in.signed()),
-        before.b + ((differing & 2) == 0 ? 0 : in.signed()),
-        before.c + ((differing & 4) == 0 ? 0 : in.signed()),
-        before.d + ((differing & 8) == 0 ? 0 : in.signed()));
+  /** Reads what {@link #writeTo} wrote. */
+  static TableKey of(long[] words, int at) {
+    return Part.ALL[(int) words[at]].at(words[at + 1], words[at + 2], words[at + 3], words[at + 4]);
   }
 
-  /** Writes it as its difference from the key before it, which is mostly a byte or two. */
-  void write(Encoder out, TableKey before) {
-    long[] steps = {a - before.a, b - before.b, c - before.c, d - before.d};
-    int differing = 0;
-    for (int i = 0; i < NUMBERS; i++) {
-      differing |= steps[i] == 0 ? 0 : 1 << i;
-    }
-    out.tag(part).nat(differing);
-    for (long step : steps) {
-      if (step != 0) {
-        out.signed(step);
-      }
-    }
+  void writeTo(long[] words, int at) {
+    words[at] = part.ordinal();
+    words[at + 1] = a;
+    words[at + 2] = b;
+    words[at + 3] = c;
+    words[at + 4] = d;
   }
 
   /** Whether it has another's part and first so many numbers, at most three. */
-  boolean shares(TableKey other, int numbers) {
-    return (numbers == ANY_PART || part == other.part)
-        && (numbers < 1 || a == other.a)
-        && (numbers < 2 || b == other.b)
-        && (numbers < 3 || c == other.c);
+  boolean shares(long[] other, int at, int numbers) {
+    return (numbers == ANY_PART || part.ordinal() == other[at])
+        && (numbers < 1 || a == other[at + 1])
+        && (numbers < 2 || b == other[at + 2])
+        && (numbers < 3 || c == other[at + 3]);
   }
 
   TableKey next() {
     return part.at(a, b, c, d + 1);
   }
 
-  @Override
-  public int compareTo(TableKey other) {
-    if (part != other.part) {
-      return part.ordinal() - other.part.ordinal();
+  int compareTo(long[] other, int at) {
+    if (part.ordinal() != other[at]) {
+      return part.ordinal() - (int) other[at];
     }
-    if (a != other.a || b != other.b) {
-      return a != other.a ? Long.compare(a, other.a) : Long.compare(b, other.b);
+    if (a != other[at + 1]) {
+      return Long.compare(a, other[at + 1]);
     }
-    return c != other.c ? Long.compare(c, other.c) : Long.compare(d, other.d);
+    if (b != other[at + 2]) {
+      return Long.compare(b, other[at + 2]);
+    }
+    return c != other[at + 3] ? Long.compare(c, other[at + 3]) : Long.compare(d, other[at + 4]);
   }
 }

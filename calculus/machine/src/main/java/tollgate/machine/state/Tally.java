@@ -11,18 +11,38 @@ final class Tally {
   /** Numbers the pages that are not roots, and the nodes of long stacks. */
   long nextRecord;
 
+  /** How many tables have work that is stored. While none has, no cut looks for any. */
+  long tablesWithWork;
+
+  /** The number of the next record of {@link HeldJournal}, and how many before it are kept. */
+  long nextJournal;
+
+  long journalsKept;
+
   // Not stored.
   long ticks;
   long pagesUsed;
+
+  /** During a cut, nothing of a serial from this one on was stored before it. */
+  long firstSerial = Long.MAX_VALUE;
+
   long bulkBytes;
 
   void read(Decoder in) {
     heldTokens = in.nat();
     tasks = in.nat();
     nextRecord = in.nat();
+    tablesWithWork = in.nat();
+    nextJournal = in.nat();
+    journalsKept = in.nat();
   }
 
   Encoder write(Encoder out) {
-    return out.nat(heldTokens).nat(tasks).nat(nextRecord);
+    return out.nat(heldTokens)
+        .nat(tasks)
+        .nat(nextRecord)
+        .nat(tablesWithWork)
+        .nat(nextJournal)
+        .nat(journalsKept);
   }
 }

@@ -25,7 +25,8 @@ final class Terms {
   /** The table that an index entry names for a term. */
   static long homeOf(Term term) {
     return switch (term) {
-      case Message _, Term.Timer _ -> term.ports().getFirst().owner();
+      case Message message -> message.port().owner();
+      case Term.Timer timer -> timer.message().port().owner();
       case Continuation parked -> parked.author().serial();
       case Task _, Term.Exposed _ -> term.run();
       case Term.Published published -> published.name().owner().serial();
@@ -41,7 +42,7 @@ final class Terms {
     Table table = pager.table(home);
     for (Part part : BY_SERIAL) {
       if (table.get(part.at(serial)) instanceof Stored stored) {
-        return stored.term;
+        return stored.term();
       }
     }
     throw new IllegalStateException("an index outlived term " + serial);
@@ -49,7 +50,7 @@ final class Terms {
 
   Task task(long run, long serial) {
     Object stored = pager.table(run).get(Part.TASK.at(serial));
-    return (Task) ((Stored) Objects.requireNonNull(stored, "a queue outlived its task")).term;
+    return (Task) ((Stored) Objects.requireNonNull(stored, "a queue outlived its task")).term();
   }
 
   /** A term's entry, whose page will be stored again. */
@@ -60,7 +61,7 @@ final class Terms {
   }
 
   void put(Stored stored) {
-    tableOf(stored.term).put(keyOf(stored.term), stored);
+    tableOf(stored.term()).put(keyOf(stored.term()), stored);
   }
 
   Stored remove(Term term) {
@@ -71,7 +72,7 @@ final class Terms {
 
   @Nullable Placeholder placeholder(Placeholder.Subject subject) {
     return tableOf(subject).get(keyOf(subject)) instanceof Stored stored
-        ? (Placeholder) stored.term
+        ? (Placeholder) stored.term()
         : null;
   }
 

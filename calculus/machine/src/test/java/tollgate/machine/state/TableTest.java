@@ -2,6 +2,7 @@ package tollgate.machine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,7 +27,8 @@ class TableTest {
     Records records = new Records(RecordSource.of(stored));
     Tally tally = new Tally();
     Pager pager = new Pager(records, new Cache(cacheBytes), tally);
-    TreeMap<TableKey, Long> model = new TreeMap<>();
+    TreeMap<TableKey, Long> model =
+        new TreeMap<>(Comparator.comparingLong(TableKey::a).thenComparingLong(TableKey::c));
     Random random = new Random(3);
     Encoder seen = new Encoder();
     int recordsMax = 0;

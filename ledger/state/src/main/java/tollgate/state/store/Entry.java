@@ -65,6 +65,12 @@ record Entry(byte[] bytes, @Nullable Payload payload) {
     return Arrays.copyOfRange(page, at + BLOB_AT, at + BLOB_AT + blobBytes(page, at));
   }
 
+  /** The same without its header. */
+  static byte[] inlineValue(byte[] page, int at) {
+    return Arrays.copyOfRange(
+        page, at + BLOB_AT + Part.HEADER_BYTES, at + BLOB_AT + blobBytes(page, at));
+  }
+
   Hash key() {
     return Hash.read(bytes, 0);
   }

@@ -264,7 +264,7 @@ final class Page extends Node {
     }
   }
 
-  private boolean hasChild(int at) {
+  boolean hasChild(int at) {
     return childCount() > 0 && !Entry.isInline(Entry.blobBytes(body, at));
   }
 

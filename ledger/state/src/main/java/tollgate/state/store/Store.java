@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
@@ -88,6 +89,9 @@ public final class Store {
 
   /** The balance under each {@link StateTree#purseKey}. */
   public long[] balancesAt(Hash[] keys, Workers workers) {
+    if (keys.length == 1) {
+      return new long[] {balanceIn(tree.pageOf(PURSES, keys[0]), keys[0])};
+    }
     long[] balances = new long[keys.length];
     batch(PURSES, keys).read(workers, (page, i) -> balances[i] = balanceIn(page, keys[i]));
     return balances;
@@ -126,9 +130,18 @@ public final class Store {
   /** The record, as last put, whether or not that was committed. */
   public byte @Nullable [] get(RecordKind kind, Hash key) {
     Part part = new Part(kind, key, 0);
-    byte[] blob = blob(part);
-    if (blob == null || !Part.isFollowed(blob, 0)) {
-      return blob == null ? null : Arrays.copyOfRange(blob, Part.HEADER_BYTES, blob.length);
+    Hash treeKey = part.treeKey();
+    Page page = tree.pageOf(RECORDS, treeKey);
+    int at = page == null ? -1 : page.find(treeKey);
+    if (page == null || at < 0) {
+      return null;
+    }
+    if (!page.hasChild(at)) {
+      return Entry.inlineValue(page.body, at);
+    }
+    byte[] blob = page.blobAt(at, storage.log());
+    if (!Part.isFollowed(blob, 0)) {
+      return Arrays.copyOfRange(blob, Part.HEADER_BYTES, blob.length);
     }
     Encoder value = new Encoder(2 * blob.length);
     while (true) {
@@ -141,11 +154,20 @@ public final class Store {
     }
   }
 
-  /** Loads the pages of records that are about to be read, with their reads under way together. */
-  public void prefetch(RecordKind kind, List<Hash> keys) {
+  /** Loads the pages of some records together, and hands over those records that lie in them. */
+  public void prefetch(
+      RecordKind kind, List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {
     Hash[] treeKeys = new Hash[keys.size()];
     Arrays.setAll(treeKeys, i -> new Part(kind, keys.get(i), 0).treeKey());
-    batch(RECORDS, treeKeys).read(Workers.NONE, (_, _) -> {});
+    batch(RECORDS, treeKeys)
+        .read(
+            Workers.NONE,
+            (page, i) -> {
+              int at = page.find(treeKeys[i]);
+              if (at < 0 || !page.hasChild(at)) {
+                found.accept(keys.get(i), at < 0 ? null : Entry.inlineValue(page.body, at));
+              }
+            });
   }
 
   /** All records of a kind, in the order of their keys. It reads only the pages that have some. */

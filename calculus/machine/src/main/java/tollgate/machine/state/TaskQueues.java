@@ -1,0 +1,172 @@
+package tollgate.machine.state;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.machine.state.Agenda.Tier;
+import tollgate.machine.state.TableKey.Part;
+
+/**
+ * The tasks that wait. Each is filed in its run's table and in its author's queue. But nearly all
+ * are performed as soon as they are made, so the latest few stay in a list until a slice ends.
+ */
+final class TaskQueues {
+  private static final int UNFILED_MAX = 8;
+
+  private record Unfiled(Task task, Run run, Stored stored) {
+    boolean isIn(long author, Tier tier) {
+      return task.author() == author && Tier.of(run, task.isUnderWay()) == tier;
+    }
+  }
+
+  private final List<Unfiled> unfiled = new ArrayList<>(UNFILED_MAX);
+  private final Pager pager;
+  private final Terms terms;
+  private final Tally tally;
+  private final SerialMap<Run> runs;
+
+  TaskQueues(Pager pager, Terms terms, Tally tally, SerialMap<Run> runs) {
+    this.pager = pager;
+    this.terms = terms;
+    this.tally = tally;
+    this.runs = runs;
+  }
+
+  Task oldest(Run run) {
+    Task oldest = null;
+    int seen = 0;
+    for (int i = 0; i < unfiled.size(); i++) {
+      Task task = unfiled.get(i).task;
+      if (task.run() == run.serial()) {
+        oldest = oldest == null || task.serial() < oldest.serial() ? task : oldest;
+        seen++;
+      }
+    }
+    Table.Entry filed = seen == run.tasks ? null : firstFiled(run.serial(), Part.TASK.first(), 0);
+    if (filed != null && (oldest == null || filed.key().a() < oldest.serial())) {
+      return (Task) ((Stored) filed.value()).term();
+    }
+    return Objects.requireNonNull(oldest, "the run has no task");
+  }
+
+  /** The tiers are the last parts of a table. */
+  boolean hasTasks(long author) {
+    for (int i = 0; i < unfiled.size(); i++) {
+      if (unfiled.get(i).task.author() == author) {
+        return true;
+      }
+    }
+    return firstFiled(author, Part.SHORT_UNDER_WAY.first(), TableKey.ANY_PART) != null;
+  }
+
+  boolean hasDeliveries(long author) {
+    for (int i = 0; i < unfiled.size(); i++) {
+      Task task = unfiled.get(i).task;
+      if (task.author() == author && task.work() instanceof Task.Delivery) {
+        return true;
+      }
+    }
+    return firstFiled(author, Part.DELIVERY.first(), 0) != null;
+  }
+
+  /** The first in a tier of an author's queue: of one run's tasks, or with no run of all. */
+  @Nullable Task first(long author, Tier tier, @Nullable Run only) {
+    Table.Entry filed =
+        only == null
+            ? firstFiled(author, tier.part.first(), 0)
+            : firstFiled(author, tier.part.at(only.rank(), only.serial()), 2);
+    Task first = filed == null ? null : terms.task(filed.key().b(), filed.key().d());
+    for (int i = 0; i < unfiled.size(); i++) {
+      Unfiled next = unfiled.get(i);
+      if (next.isIn(author, tier)
+          && (only == null || only.serial() == next.task.run())
+          && (first == null || isBefore(next.task, first))) {
+        first = next.task;
+      }
+    }
+    return first;
+  }
+
+  void add(Task task, Stored stored) {
+    if (unfiled.size() == UNFILED_MAX) {
+      fileAll();
+    }
+    Run run = runOf(task);
+    count(run, 1);
+    unfiled.add(new Unfiled(task, run, stored));
+  }
+
+  Stored remove(Task task) {
+    count(runOf(task), -1);
+    for (int i = 0; i < unfiled.size(); i++) {
+      if (unfiled.get(i).task.serial() == task.serial()) {
+        return unfiled.remove(i).stored;
+      }
+    }
+    queue(task, false);
+    return terms.remove(task);
+  }
+
+  void fileAll() {
+    for (int i = 0; i < unfiled.size(); i++) {
+      terms.put(unfiled.get(i).stored);
+      queue(unfiled.get(i).task, true);
+    }
+    unfiled.clear();
+  }
+
+  /** Moves a run's tasks to the tier that some change puts them in. */
+  void refile(Run run, Runnable change) {
+    List<Task> tasks = new ArrayList<>();
+    for (Iterator<Table.Entry> all = pager.table(run.serial()).from(Part.TASK.first(), 0);
+        all.hasNext(); ) {
+      tasks.add((Task) ((Stored) all.next().value()).term());
+    }
+    tasks.forEach(task -> queue(task, false));
+    change.run();
+    tasks.forEach(task -> queue(task, true));
+  }
+
+  void undo() {
+    unfiled.clear();
+  }
+
+  Run runOf(Task task) {
+    return Objects.requireNonNull(runs.get(task.run()), "a task outlived its run");
+  }
+
+  private Table.@Nullable Entry firstFiled(long table, TableKey from, int numbers) {
+    return tally.tasks == unfiled.size() ? null : pager.table(table).first(from, numbers);
+  }
+
+  /** The order of their keys in a tier. */
+  private boolean isBefore(Task task, Task other) {
+    if (task.run() != other.run()) {
+      long sign = runOf(task).rank() - runOf(other).rank();
+      return sign != 0 ? sign < 0 : task.run() < other.run();
+    }
+    return task.call() != other.call()
+        ? task.call() < other.call()
+        : task.serial() < other.serial();
+  }
+
+  private void count(Run run, int tasks) {
+    run.tasks += tasks;
+    tally.tasks += tasks;
+  }
+
+  private void queue(Task task, boolean isAdded) {
+    if (task.author() == Task.NO_AUTHOR) {
+      return;
+    }
+    Run run = runOf(task);
+    Table queue = pager.table(task.author());
+    Part tier = Tier.of(run, task.isUnderWay()).part;
+    queue.file(tier.at(run.rank(), run.serial(), task.call(), task.serial()), 0, isAdded);
+    if (task.work() instanceof Task.Delivery) {
+      queue.file(Part.DELIVERY.at(task.serial()), 0, isAdded);
+    }
+  }
+}
