@@ -237,7 +237,7 @@ final class Page extends Node {
   /** The offset of the purse that lies so many 2<sup>32</sup>nds of the way along. */
   private int guess(long fraction) {
     long purses = section == Section.PURSES ? length / Entry.PURSE_BYTES : 0;
-    return Entry.PURSE_BYTES * (int) (fraction * purses >>> Integer.SIZE);
+    return Entry.PURSE_BYTES * (int) ((fraction * purses) >>> Integer.SIZE);
   }
 
   private int compare(int at, Hash key) {
