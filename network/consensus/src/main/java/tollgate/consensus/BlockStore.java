@@ -138,7 +138,7 @@ final class BlockStore {
     promisedByView.put(cut.view(), cut);
   }
 
-  /** Whether we have voted for a cut that is not yet delivered, and so hold all its blocks. */
+  /** Whether a cut that is not yet delivered was promised, so that we hold all its blocks. */
   boolean isPromised(Cut cut) {
     Cut promised = promisedByView.get(cut.view());
     return promised != null && promised.link().equals(cut.link());

@@ -116,14 +116,18 @@ final class Gaps {
     missingBlocks.clear();
     wantedBlocks = new HashSet<>();
     for (Cut cut : chain.upcoming().limit(2 * Chain.LOOKAHEAD_CUTS).toList()) {
-      if (blocks.isPromised(cut)) {
+      if (blocks.isPromised(cut) || delivery.isArchived(cut.height())) {
         continue;
       }
       List<Block.Id> missing = cut.blocks().stream().filter(id -> blocks.get(id) == null).toList();
+      if (missing.isEmpty() && cut.view() <= chain.tip().cut().view()) {
+        // A replay would otherwise look up each waiting block at every tick.
+        blocks.promise(cut);
+      }
       boolean isOutOfReach =
           cut.view() > context.terms().reachOf(currentView)
               || (cut.view() > chain.tip().cut().view() && !blocks.hasRoomForProposals());
-      if (missing.isEmpty() || isOutOfReach || delivery.isArchived(cut.height())) {
+      if (missing.isEmpty() || isOutOfReach) {
         continue;
       }
       gaps.add(new Gap(cut.link(), true));
