@@ -27,6 +27,7 @@ import tollgate.host.Network;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
+import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
@@ -60,7 +61,11 @@ final class LoneValidator implements AutoCloseable {
     Host host = new Host(new OneThread(), new NoPeers(), disk, new SplittableRandom(1));
     validator =
         new Validator(
-            host, network.newCommittee(), key, Genesis.forDevelopment(100), Settings.STANDARD);
+            host,
+            network.newCommittee(),
+            key,
+            GenesisSource.of(Genesis.forDevelopment(100)),
+            Settings.STANDARD);
     ApiServer.Options options =
         new ApiServer.Options(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -41,9 +41,9 @@ import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
 import tollgate.node.link.Roster;
 import tollgate.protocol.CommitteeChange;
-import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
+import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
@@ -67,13 +67,17 @@ final class Node {
     this.interposer = interposer;
     config = files.config();
     NetworkFile network = files.network();
-    Genesis genesis = FirstBalances.read(config.network(), network.funding());
+    data = files.openData();
+    GenesisSource genesis =
+        Validator.hasSnapshot(data.disk())
+            ? FirstBalances.readLater(config.network(), network.funding())
+            : GenesisSource.of(FirstBalances.read(config.network(), network.funding()));
     Tariff tariff =
         network
             .tariff()
-            .orElseGet(() -> Founding.usualTariff(genesis, Tariff.CAPACITY_BYTES_DEFAULT));
+            .orElseGet(
+                () -> Founding.usualTariff(genesis.reader().get(), Tariff.CAPACITY_BYTES_DEFAULT));
     Rulebook rulebook = files.rulebook(tariff);
-    data = files.openData();
     Committee committee = network.newCommittee();
     loop = new ThreadLoop(halt);
 

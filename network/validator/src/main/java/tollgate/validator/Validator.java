@@ -24,7 +24,6 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.answer.Answer;
@@ -51,6 +50,7 @@ import tollgate.validator.peers.Peers;
 import tollgate.validator.rules.Announcement;
 import tollgate.validator.rules.Switcher;
 import tollgate.validator.snapshot.Recovery;
+import tollgate.validator.snapshot.SavedSnapshots;
 
 /** One validator. It joins the parts, and holds no rule of its own. */
 public final class Validator implements Network.Receiver {
@@ -85,7 +85,7 @@ public final class Validator implements Network.Receiver {
 
   /** Touches neither disk nor network until {@link #start}. */
   public Validator(
-      Host host, Committee committee, Signer signer, Genesis genesis, Settings settings) {
+      Host host, Committee committee, Signer signer, GenesisSource genesis, Settings settings) {
     Loop loop = host.loop();
     this.host = host;
     this.settings = settings;
@@ -112,10 +112,11 @@ public final class Validator implements Network.Receiver {
             this::isReady);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);
-    recovery = new Recovery(host, peers, keeper.snapshots, metrics, genesis, new Recovering());
+    recovery =
+        new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
     var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper.snapshots);
     succession = new Succession(host, committee, incumbent);
-    var place = new Lane.Place(self, committee.size(), genesis.balances().size());
+    var place = new Lane.Place(self, committee.size(), genesis.listedBalances());
     lane = new Lane(host, place, executor, metrics, new Proposing());
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
     freshness = new Freshness(loop);
@@ -132,6 +133,11 @@ public final class Validator implements Network.Receiver {
   /** Prepares a disk for a network that has never run, and on no other occasion. */
   public static void format(Disk disk) {
     Consensus.format(disk);
+  }
+
+  /** Whether a start from this disk is unlikely to need the genesis. */
+  public static boolean hasSnapshot(Disk disk) {
+    return SavedSnapshots.existOn(disk);
   }
 
   /** Before the start: see {@link Consensus#expectVoteIn}. */

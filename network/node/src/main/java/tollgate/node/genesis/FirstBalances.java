@@ -4,6 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.security.DigestInputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.node.host.SetupException;
@@ -19,6 +21,7 @@ import tollgate.protocol.Amount;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile.Funding;
+import tollgate.validator.GenesisSource;
 
 /** The list of first balances. It lies beside the network file, which holds only its hash. */
 public final class FirstBalances {
@@ -40,6 +43,22 @@ public final class FirstBalances {
     }
     int count = funding.developmentPurses();
     return new Genesis(listed, count == 0 ? null : new DevelopmentPurses(count));
+  }
+
+  /** The same, but the list is checked and read only when it is first needed. */
+  public static GenesisSource readLater(Path networkFile, Funding funding) throws IOException {
+    Path file = networkFile.resolveSibling(NAME);
+    Supplier<Genesis> reader =
+        () -> {
+          try {
+            return read(networkFile, funding);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    return funding.balancesHash().isPresent() && Files.isReadable(file)
+        ? new GenesisSource(new StoredBalances(file).size(), reader)
+        : GenesisSource.of(read(networkFile, funding));
   }
 
   /** Writes the list into a folder, if there is one, and returns what the network file says. */

@@ -1,11 +1,15 @@
 package tollgate.node.genesis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +17,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Genesis;
+import tollgate.validator.GenesisSource;
 
 class FirstBalancesTest {
   @ParameterizedTest
@@ -29,5 +34,18 @@ class FirstBalancesTest {
         .hasBinaryContent(genesis.encode(new Encoder()).toArray());
     Genesis read = FirstBalances.read(folder.resolve("network.json"), funding);
     assertThat(List.copyOf(read.balances())).isEqualTo(balances);
+  }
+
+  @Test
+  void aListThatIsReadLaterIsCheckedThen(@TempDir Path folder) throws IOException {
+    Genesis genesis = Genesis.of(List.of(new Amount(Hash.ZERO, 5), new Amount(Hash.ZERO, 6)));
+    var funding = FirstBalances.write(folder, genesis);
+
+    GenesisSource source = FirstBalances.readLater(folder.resolve("network.json"), funding);
+
+    assertThat(source.listedBalances()).isEqualTo(2);
+    assertThat(source.reader().get().hash()).isEqualTo(genesis.hash());
+    Files.write(folder.resolve(FirstBalances.NAME), new byte[1], StandardOpenOption.APPEND);
+    assertThatThrownBy(source.reader()::get).hasMessageContaining("is damaged");
   }
 }

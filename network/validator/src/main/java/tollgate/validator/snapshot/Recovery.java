@@ -66,7 +66,7 @@ public final class Recovery {
   private final Peers peers;
   private final Snapshots snapshots;
   private final Metrics metrics;
-  private final Genesis genesis;
+  private final Supplier<Genesis> genesis;
   private final Patient patient;
   private final BreakEven breakEven = new BreakEven();
   private State state = State.LOADING;
@@ -89,7 +89,7 @@ public final class Recovery {
       Peers peers,
       Snapshots snapshots,
       Metrics metrics,
-      Genesis genesis,
+      Supplier<Genesis> genesis,
       Patient patient) {
     this.host = host;
     this.peers = peers;
@@ -339,7 +339,7 @@ public final class Recovery {
   }
 
   private void buildGenesis() {
-    load(() -> snapshots.saved().ledgerAt(genesis), () -> {});
+    load(() -> snapshots.saved().ledgerAt(genesis.get()), () -> {});
   }
 
   private void load(Supplier<Ledger> open, Runnable beforeInstalling) {

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
@@ -41,6 +42,10 @@ public final class SavedSnapshots {
     this.rulebook = rulebook;
     this.log = new StateLog(disk, sizes.segmentBytes());
     this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes());
+  }
+
+  public static boolean existOn(Disk disk) {
+    return Stream.of(false, true).anyMatch(kind -> !Snapshot.names(kind).sealed(disk).isEmpty());
   }
 
   /** Finds what the disk has, and clears away what a crash left half written. */

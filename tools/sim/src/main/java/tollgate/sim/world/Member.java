@@ -14,6 +14,7 @@ import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Genesis;
 import tollgate.state.UnsupportedRulesException;
+import tollgate.validator.GenesisSource;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.metrics.Count;
@@ -188,7 +189,12 @@ public final class Member {
     loop.setOnFailure(this::onHalt);
     Host host = new Host(loop, network(), disk, cluster.world().random().split());
     Validator validator =
-        new Validator(host, cluster.committee(), FakeSignatures.signer(index), genesis, settings);
+        new Validator(
+            host,
+            cluster.committee(),
+            FakeSignatures.signer(index),
+            GenesisSource.of(genesis),
+            settings);
     validator.subscribe(
         cut -> cluster.referee().onCertified(index, cut.record().checkpoint(), cluster.nowMs()));
     cluster.links().attach(index, loop, validator);

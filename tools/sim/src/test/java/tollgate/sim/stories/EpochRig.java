@@ -35,6 +35,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Window;
 import tollgate.sim.world.Cluster;
+import tollgate.validator.GenesisSource;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 
@@ -255,7 +256,8 @@ final class EpochRig {
       Committee ours = committees.get(epoch);
       Host host = new Host(loop, networkOf(ours), disk, world.random().split());
       Validator started =
-          new Validator(host, ours, FakeSignatures.signer(key), GENESIS, Rig.SETTINGS);
+          new Validator(
+              host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), Rig.SETTINGS);
       validator = started;
       started.subscribe(
           cut -> {
