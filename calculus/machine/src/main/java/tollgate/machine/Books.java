@@ -99,6 +99,29 @@ final class Books {
     }
   }
 
+  /** Takes over a run that ended in other books, which counted its work. It holds nothing. */
+  void adopt(Report report, List<Instance.Claim> demand) {
+    Progress progress = report.end();
+    Invariant.check(
+        reports.put(report.deployment(), report) == null, "a deployment runs only once");
+    reductions += progress.reductions();
+    spent += progress.charge().spent();
+    for (Instance.Claim claim : demand) {
+      entryOf(claim.purse())[BALANCE] -= claim.amount();
+    }
+    for (Progress.Credit credit : progress.credits()) {
+      entryOf(credit.purse())[BALANCE] += credit.amount();
+    }
+  }
+
+  byte[] pairings() {
+    return pairings.toArray();
+  }
+
+  void addPairings(byte[] ofOtherBooks) {
+    pairings.raw(ofOtherBooks);
+  }
+
   /** Burns a token for each step from the front of a hand, and returns the rest. */
   Stack burn(Stack hand, long steps) {
     report().addReductions(steps);
@@ -320,8 +343,12 @@ final class Books {
    */
   private long[] changeOf(Hash purse) {
     int known = heldChanges.size();
-    long[] change = heldChanges.computeIfAbsent(purse, _ -> new long[2]);
+    long[] change = entryOf(purse);
     meter.count(2L * Cost.RECORD_TICKS * (heldChanges.size() - known));
     return change;
+  }
+
+  private long[] entryOf(Hash purse) {
+    return heldChanges.computeIfAbsent(purse, _ -> new long[2]);
   }
 }

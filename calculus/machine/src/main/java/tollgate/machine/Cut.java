@@ -19,11 +19,15 @@ final class Cut {
   private final Slice slice;
   private final Precedence precedence;
   private final long firstSerial;
+  private final Tariff tariff;
+  private final Purses purses;
 
   Cut(State state, long height, long timeMs, int deployments, Tariff tariff, Purses purses) {
     this.state = state;
     this.height = height;
     this.timeMs = timeMs;
+    this.tariff = tariff;
+    this.purses = purses;
     this.firstSerial = state.nextSerial();
     this.slice = new Slice(meter, state);
     this.queues = new Queues(state);
@@ -43,6 +47,14 @@ final class Cut {
 
   long timeMs() {
     return timeMs;
+  }
+
+  Tariff tariff() {
+    return tariff;
+  }
+
+  Purses purses() {
+    return purses;
   }
 
   Meter meter() {

@@ -21,13 +21,17 @@ final class Launcher {
   private Launcher() {}
 
   static Run launch(Accepted deployment, Cut cut) {
+    return launch(deployment, cut.state().codeOf(deployment.instance().program()), cut);
+  }
+
+  static Run launch(Accepted deployment, Code code, Cut cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
     Run run = Run.ofDeployment(serial, id, cut.height(), cut.timeMs(), Account.of(demand));
-    Code code = cut.state().codeOf(instance.program());
+
     Deposit deposit = deployment.deposit();
     Author author =
         new Author(

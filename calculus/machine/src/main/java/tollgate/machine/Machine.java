@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
@@ -66,9 +67,15 @@ public final class Machine {
    * Runs a cut: the timers that are due, the deployments in order, and then carried work.
    *
    * @param refused the ids to keep of those that were refused. Each has an empty progress
+   * @param workers who may share the deployments that {@linkplain Isolation meet no other}
    */
   public Outcome run(
-      long height, long timeMs, List<Accepted> accepted, List<KeptId> refused, Purses purses) {
+      long height,
+      long timeMs,
+      List<Accepted> accepted,
+      List<KeptId> refused,
+      Purses purses,
+      Workers workers) {
     beginCut();
     Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
     for (KeptId kept : refused) {
@@ -77,7 +84,7 @@ public final class Machine {
       cut.placeholders().keep(kept);
     }
     Scheduler scheduler = new Scheduler(cut, budget);
-    scheduler.run(accepted);
+    scheduler.run(accepted, workers);
     cut.deposits().carry();
     state.commit();
 

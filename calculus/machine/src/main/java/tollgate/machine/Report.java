@@ -31,6 +31,7 @@ final class Report {
   private final List<Notice> notices = new ArrayList<>(0);
   private long reductions;
   private long bytes;
+  private @Nullable Progress ended;
 
   Report(Hash deployment, @Nullable Account account) {
     this.deployment = deployment;
@@ -83,7 +84,16 @@ final class Report {
     return text.getBytes(StandardCharsets.UTF_8).length;
   }
 
+  /** For a run that has ended, and that nothing more can be said of. */
+  Progress end() {
+    ended = toProgress(false);
+    return ended;
+  }
+
   Progress toProgress(boolean isRunning) {
+    if (ended != null) {
+      return ended;
+    }
     List<Progress.Credit> credited = new ArrayList<>(credits.size());
     credits.forEach((purse, amount) -> credited.add(new Progress.Credit(purse, amount[0])));
     Progress.Phase phase = Progress.Phase.LATER;

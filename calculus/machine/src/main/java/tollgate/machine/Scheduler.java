@@ -1,6 +1,8 @@
 package tollgate.machine;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Workers;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Pacing;
 import tollgate.machine.state.Run;
@@ -48,19 +50,11 @@ final class Scheduler {
     this.slowWork = bucket(budget.carryWork(), pacing.slowFullAt());
   }
 
-  void run(List<Accepted> accepted) {
+  void run(List<Accepted> accepted, Workers workers) {
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
     timers.fire(timerWork);
-    long leastTicks = budget.leastTicks(accepted.size());
-    long[] slices = budget.firstSlices(accepted, promptWork.ticks());
-    for (int i = 0; i < slices.length; i++) {
-      long start = slice.ticks();
-      Run run = Launcher.launch(accepted.get(i), cut);
-      long launched = slice.ticks() - start;
-      worker.serve(run, slices[i], false);
-      promptWork.spend(Math.max(0, slice.ticks() - start - launched - leastTicks));
-    }
+    start(accepted, workers);
     servePrompt(0);
     if (slice.ticks() < budget.busyTicks() || cut.height() % BUSY_CUTS_IN_A_ROW == 0) {
       timers.fire(timerWork);
@@ -102,6 +96,26 @@ final class Scheduler {
     long end = slice.ticks() + budget.dryRunTicks();
     for (boolean moved = true; moved && run.hasTasks() && slice.ticks() < end; ) {
       moved = worker.serve(run, end - slice.ticks(), false);
+    }
+  }
+
+  /** Gives each of the cut's deployments its first slice. */
+  private void start(List<Accepted> accepted, Workers workers) {
+    long leastTicks = budget.leastTicks(accepted.size());
+    long[] slices = budget.firstSlices(accepted, promptWork.ticks());
+    Isolation isolation = new Isolation(cut, budget);
+    Isolation.@Nullable Trial[] trials =
+        isolation.run(accepted, slices, promptWork.ticks() / 2, workers);
+    for (int i = 0; i < slices.length; i++) {
+      Isolation.Trial trial = trials[i];
+      long served = trial == null ? 0 : trial.servedTicks();
+      if (trial == null || !isolation.adopt(trial)) {
+        Run run = Launcher.launch(accepted.get(i), cut);
+        long start = slice.ticks();
+        worker.serve(run, slices[i] - served, false);
+        served += slice.ticks() - start;
+      }
+      promptWork.spend(Math.max(0, served - leastTicks));
     }
   }
 

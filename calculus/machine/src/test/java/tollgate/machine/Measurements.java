@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 
@@ -64,7 +65,8 @@ final class Measurements {
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      Outcome outcome = world.machine.run(cut + 2, cut + 100, bids, List.of(), World.PURSES);
+      Outcome outcome =
+          world.machine.run(cut + 2, cut + 100, bids, List.of(), World.PURSES, Workers.NONE);
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
       changes += outcome.changes().size();

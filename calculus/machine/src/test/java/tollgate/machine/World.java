@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
@@ -149,7 +150,8 @@ final class World {
 
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
-    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), List.of(), PURSES);
+    Outcome outcome =
+        machine.run(++height, timeMs, List.copyOf(pending), List.of(), PURSES, Workers.NONE);
     pending.clear();
     Encoder seen =
         new Encoder()

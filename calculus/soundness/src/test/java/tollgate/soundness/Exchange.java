@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Program;
@@ -103,7 +104,13 @@ final class Exchange {
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
     Outcome outcome =
-        machine.run(++height, timeMs, List.copyOf(accepted), List.of(), _ -> Long.MAX_VALUE / 2);
+        machine.run(
+            ++height,
+            timeMs,
+            List.copyOf(accepted),
+            List.of(),
+            _ -> Long.MAX_VALUE / 2,
+            Workers.NONE);
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

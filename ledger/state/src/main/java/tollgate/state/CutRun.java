@@ -66,7 +66,9 @@ final class CutRun {
     }
     List<KeptId> refused = List.copyOf(refusedIds.values());
     Outcome outcome =
-        books.machine().run(cut.height(), cut.timeMs(), accepted, refused, pricing.balances());
+        books
+            .machine()
+            .run(cut.height(), cut.timeMs(), accepted, refused, pricing.balances(), workers);
 
     List<Receipt> receipts = receipts(outcome.progress());
     ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);

@@ -68,6 +68,11 @@ public final class Flow {
     return Objects.requireNonNull(channels.get(send), "not a send of this program").origin();
   }
 
+  /** Whether a send goes to a name that the program made with {@code new}. */
+  public boolean isOnNewName(Proc.Send send) {
+    return Objects.requireNonNull(channels.get(send), "not a send of this program").lock != null;
+  }
+
   /** Whether a send puts the program's state in place, and so is no call. */
   public boolean sendsState(Proc.Send send) {
     Lock lock = Objects.requireNonNull(channels.get(send), "not a send of this program").lock;

@@ -88,6 +88,11 @@ public final class Site {
     return lock != null && lock.isInSight() ? lock : null;
   }
 
+  /** Whether all of its binds are on names that the program made with {@code new}. */
+  public boolean isOnNewNames() {
+    return channels.stream().allMatch(channel -> channel.lock != null);
+  }
+
   /** The receive whose call it serves, if it stands in a published one or a contract. */
   @Nullable Site entry() {
     Site site = called == null ? this : called;

@@ -1,8 +1,10 @@
 package tollgate.machine.value;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -16,11 +18,14 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.flow.Flow;
 
-/** A program, with what the machine works out about it once and keeps. */
+/**
+ * A program, with what the machine works out about it once and keeps. Once it has its profile and
+ * its flow, any threads may run it.
+ */
 public final class Code extends Shared {
   private final VerifiedProgram program;
   private final long footprint;
-  private final IdentityHashMap<Data, Value> constants = new IdentityHashMap<>();
+  private final Map<Data, Value> constants = Collections.synchronizedMap(new IdentityHashMap<>());
   private final TreeMap<Value, ChannelType> declaredOpens = new TreeMap<>(Order::compare);
   private final List<ChannelType> types = new ArrayList<>();
   private final IdentityHashMap<ChannelType, Integer> typeIndexes = new IdentityHashMap<>();

@@ -10,6 +10,13 @@ import java.util.BitSet;
  * @param growth what the rest of its code adds beyond what it takes
  * @param payees the root's slots that hold addresses which the root itself pays
  * @param mayStay whether a term could refer to its code or its names, and so keep the program
+ * @param isIsolated whether it meets no other deployment and keeps nothing: it uses only consoles
+ *     and its own new names, which it gives to no one, and neither sets a time nor retires
  */
 public record Profile(
-    long rootBytes, long rootCopies, Growth growth, BitSet payees, boolean mayStay) {}
+    long rootBytes,
+    long rootCopies,
+    Growth growth,
+    BitSet payees,
+    boolean mayStay,
+    boolean isIsolated) {}

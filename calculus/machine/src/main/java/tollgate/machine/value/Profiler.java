@@ -78,6 +78,7 @@ final class Profiler {
   private long valueBytes;
   private boolean mayStay;
   private boolean looksUp;
+  private boolean reachesOut;
   private boolean isInRoot = true;
 
   /** For each slot of the body in hand, the bits of its value: none if that is small. */
@@ -90,6 +91,7 @@ final class Profiler {
       frame[slot] = bitOf(slot, header.parameters().get(slot).sort());
     }
     mayStay = !header.publications().isEmpty();
+    reachesOut = mayStay || !header.imports().isEmpty() || !header.opens().isEmpty();
   }
 
   static Profile of(Code code) {
@@ -109,7 +111,8 @@ final class Profiler {
         root.copies(),
         profiler.growth.or(new Growth(leastRate, 0, profiler.valueBytes)),
         profiler.payees,
-        profiler.mayStay);
+        profiler.mayStay,
+        !profiler.reachesOut);
   }
 
   private Cost cost(Proc proc) {
@@ -146,7 +149,10 @@ final class Profiler {
       }
       case Proc.Deposit it -> payment(it.stack(), it.address());
       case Proc.Emit it -> branch(it.value()).and(kept(it.audience()).unkept());
-      case Proc.Retire _ -> Cost.STEP;
+      case Proc.Retire _ -> {
+        reachesOut = true;
+        yield Cost.STEP;
+      }
     };
   }
 
@@ -159,12 +165,14 @@ final class Profiler {
         send.timeMs() == null
             && send.channel() instanceof Expr.Apply(_, Op op, _)
             && (op == Op.STDOUT || op == Op.STDERR);
+    reachesOut |= !prints && (send.timeMs() != null || !code.flow().isOnNewName(send));
     return kept(send.channel())
         .unkept()
         .and(prints ? Cost.STEP.and(fields.unkept()) : term(fields));
   }
 
   private Cost cost(Proc.Receive receive) {
+    reachesOut |= receive.deadline() != null || !code.flow().site(receive).isOnNewNames();
     Cost parked = term(captured(receive.body()));
     for (Proc.Bind bind : receive.binds()) {
       parked = parked.and(kept(bind.channel()).unkept());
@@ -261,6 +269,7 @@ final class Profiler {
       all = all.and(next);
     }
     looksUp |= op == Op.LOOKUP;
+    reachesOut |= op == Op.LOOKUP || op == Op.REGISTER;
     return switch (op) {
       case LIST, TUPLE, SET, MAP, CONCAT -> {
         // A value that can double soon weighs all that a value may.
