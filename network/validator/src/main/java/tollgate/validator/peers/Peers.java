@@ -34,6 +34,7 @@ public final class Peers {
 
   private final Host host;
   private final Committee committee;
+  private final int self;
   private final List<Integer> nearestFirst;
   private final Allowance total;
   private final List<Allowance> byPeer;
@@ -45,6 +46,7 @@ public final class Peers {
   public Peers(Host host, Committee committee, int self) {
     this.host = host;
     this.committee = committee;
+    this.self = self;
     long now = host.loop().nowMicros();
     this.total = new Allowance(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
     this.byPeer =
@@ -59,6 +61,10 @@ public final class Peers {
     int near = Math.min(others.size(), Fetcher.SERVERS_IN_TURN);
     Collections.shuffle(others.subList(near, others.size()), host.random());
     this.nearestFirst = List.copyOf(others);
+  }
+
+  public int self() {
+    return self;
   }
 
   public Committee committee() {

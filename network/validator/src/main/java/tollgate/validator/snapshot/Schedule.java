@@ -12,10 +12,17 @@ final class Schedule implements Predicate<Checkpoint> {
   static final int IDLE_INTERVALS_MAX = 10;
 
   private final long intervalMs;
+  private final long shiftMs;
   private Checkpoint last;
   private long receiptsAtLastPick;
 
   Schedule(long intervalMs, Checkpoint start) {
+    this(intervalMs, 0, start);
+  }
+
+  /** With the intervals beginning so much earlier. */
+  Schedule(long intervalMs, long shiftMs, Checkpoint start) {
+    this.shiftMs = shiftMs;
     this.intervalMs = intervalMs;
     this.last = start;
     this.receiptsAtLastPick = start.receiptCount();
@@ -28,7 +35,9 @@ final class Schedule implements Predicate<Checkpoint> {
   @Override
   public boolean test(Checkpoint next) {
     long stepMs = intervalMs * (next.receiptCount() > receiptsAtLastPick ? 1 : IDLE_INTERVALS_MAX);
-    boolean isDue = last.height() > 0 && next.timeMs() / stepMs > last.timeMs() / stepMs;
+    boolean isDue =
+        last.height() > 0
+            && (next.timeMs() + shiftMs) / stepMs > (last.timeMs() + shiftMs) / stepMs;
     last = next;
     if (isDue) {
       receiptsAtLastPick = next.receiptCount();

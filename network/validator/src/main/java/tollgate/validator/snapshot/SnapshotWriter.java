@@ -8,12 +8,14 @@ import tollgate.state.store.NodeLog;
 import tollgate.state.store.SavedRoot;
 
 /**
- * Makes pinned views into snapshots on the disk, one at a time. All validators save the same
- * heights, so a burst would slow a whole quorum at once. Each save is spread over several seconds,
- * by the size of the one before.
+ * Makes pinned views into snapshots on the disk, one at a time. Each save is spread out, by the
+ * size of those before. The longer a view stays open, though, the more pages must be copied for it.
  */
 public final class SnapshotWriter {
-  private static final long SPREAD_MICROS = 6_000_000;
+  /** All validators save these at once, so a burst would slow a whole quorum. */
+  private static final long OFFERED_MICROS = 8_000_000;
+
+  private static final long RESTART_MICROS = 2_500_000;
   private static final double BYTES_PER_MICRO_MIN = 1;
 
   private record Job(Source source, boolean isOffered) {}
@@ -71,20 +73,20 @@ public final class SnapshotWriter {
     long beganOffset = log.end();
     Consumer<SavedRoot> done =
         root -> {
-          lastBytes = log.end() - beganOffset;
+          lastBytes = Math.max(lastBytes * 3 / 4, log.end() - beganOffset);
           onSaved(job, root);
         };
-    new SlicedSave(loop, job.source.view(), () -> bytesPerMicro(beganMicros), done).start();
+    new SlicedSave(loop, job.source.view(), () -> bytesPerMicro(job, beganMicros), done).start();
   }
 
-  private double bytesPerMicro(long beganMicros) {
-    boolean isOverdue = next != null || loop.nowMicros() - beganMicros > SPREAD_MICROS * 5 / 4;
+  private double bytesPerMicro(Job job, long beganMicros) {
+    long spreadMicros = job.isOffered ? OFFERED_MICROS : RESTART_MICROS;
+    boolean isOverdue =
+        (next != null && job.isOffered) || loop.nowMicros() - beganMicros > spreadMicros * 5 / 4;
     return isOverdue || isUrgent.getAsBoolean()
         ? SlicedSave.BYTES_PER_MICRO_MAX
         : Math.clamp(
-            (double) lastBytes / SPREAD_MICROS,
-            BYTES_PER_MICRO_MIN,
-            SlicedSave.BYTES_PER_MICRO_MAX);
+            (double) lastBytes / spreadMicros, BYTES_PER_MICRO_MIN, SlicedSave.BYTES_PER_MICRO_MAX);
   }
 
   private void onSaved(Job job, SavedRoot root) {

@@ -32,6 +32,9 @@ public final class Snapshots {
   /** Restart points are saved this many times as often as the snapshots that are offered. */
   private static final int RESTARTS_PER_OFFER = 6;
 
+  /** By the golden ratio, any run of validators saves its restart points at evenly spread times. */
+  private static final double STAGGER = 0.618;
+
   /** A snapshot that peers are fetching. Only the bulk worker opens and reads its source. */
   private static final class InUse {
     private long untilMicros;
@@ -61,7 +64,9 @@ public final class Snapshots {
   /** What decides after each cut whether to pin a ledger that starts at a checkpoint. */
   public Function<Ledger, Optional<Pin>> pinner(long intervalMs, Checkpoint start) {
     Schedule offered = new Schedule(intervalMs, start);
-    Schedule restarts = new Schedule(Math.ceilDiv(intervalMs, RESTARTS_PER_OFFER), start);
+    long restartMs = Math.ceilDiv(intervalMs, RESTARTS_PER_OFFER);
+    Schedule restarts =
+        new Schedule(restartMs, (long) (peers.self() * STAGGER % 1 * restartMs), start);
     return ledger -> {
       Checkpoint now = ledger.checkpoint();
       long previousTimeMs = offered.lastTimeMs();
