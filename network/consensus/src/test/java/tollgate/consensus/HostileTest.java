@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Ballot;
@@ -19,6 +20,7 @@ import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
 
 /** Validator 0 leads and lies, at sizes that the simulator's liars do not reach. */
+@Isolated("it measures the heap")
 final class HostileTest {
   private final Cluster cluster = new Cluster(1, 16, Tuning.STANDARD);
   private final Signer liar = FakeSignatures.signer(0);
