@@ -59,7 +59,9 @@ public final class Devnet {
   }
 
   public static Devnet open(Path folder) throws IOException {
-    if (!exists(folder) || !Files.exists(folder.resolve(ValidatorProcess.nameOf(0)))) {
+    if (!exists(folder)
+        || Folders.entries(folder).stream()
+            .noneMatch(own -> Files.exists(own.resolve(NodeConfig.NAME)))) {
       throw new SetupException(
           "no-network", folder + " holds no development network. Make one with: devnet up --dir");
     }
@@ -92,9 +94,9 @@ public final class Devnet {
 
   public Shape shape() {
     return new Shape(
-        network.founders().size(),
+        network.validators().size(),
         network.funding().developmentPurses(),
-        ReferenceRegions.NAMES.contains(validator(0).region()));
+        ReferenceRegions.NAMES.contains(network.founders().getFirst().member().region()));
   }
 
   public Fleet fleet() {
@@ -102,12 +104,18 @@ public final class Devnet {
   }
 
   public ValidatorProcess validator(int index) {
-    return fleet.validators().get(index);
+    return fleet.members().stream()
+        .filter(validator -> validator.index() == index)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SetupException(
+                    "no-validator", folder + " has no folder with the key of validator " + index));
   }
 
   /** How long {@link #up} waits by default: far more than a healthy network needs. */
   public Duration patience() {
-    return Duration.ofSeconds(120 + 2L * network.founders().size());
+    return Duration.ofSeconds(120 + 2L * network.validators().size());
   }
 
   /** Starts the validators that are not running, and returns once all serve. */
@@ -119,8 +127,12 @@ public final class Devnet {
   /** Starts the validators that are not running, and does not wait. */
   public void startMissing(Class<?> main) throws IOException {
     try (FileChannel _ = lock(folder)) {
-      moveOffTakenPorts();
-      for (ValidatorProcess validator : fleet.validators()) {
+      // Later committees' addresses are certified, and so cannot move.
+      if (network.handovers().isEmpty()) {
+        moveOffTakenPorts();
+      }
+      for (ValidatorProcess validator : fleet.members()) {
+        shareNetworkFile(validator);
         fleet.start(validator, main, List.of());
       }
     }
@@ -255,14 +267,34 @@ public final class Devnet {
     return new Seat(member, host + ports.take(), URI.create("http://" + host + ports.take()));
   }
 
-  private static Fleet fleetOf(Path folder, NetworkFile network) {
+  /** Once the committee has changed, only a folder's key tells whose it is. */
+  private static Fleet fleetOf(Path folder, NetworkFile network) throws IOException {
     List<ValidatorProcess> validators = new ArrayList<>();
-    for (Seat seat : network.founders()) {
-      int index = validators.size();
-      Path own = folder.resolve(ValidatorProcess.nameOf(index));
-      validators.add(new ValidatorProcess(index, seat.member().region(), seat.api(), own));
+    if (network.handovers().isEmpty()) {
+      for (Seat seat : network.founders()) {
+        int index = validators.size();
+        Path own = folder.resolve(ValidatorProcess.nameOf(index));
+        validators.add(new ValidatorProcess(new Tenure(index, seat, false), seat.api(), own));
+      }
+      return new Fleet(validators);
+    }
+    for (Path own : Folders.entries(folder)) {
+      Path configFile = own.resolve(NodeConfig.NAME);
+      Path keyFile = Files.exists(configFile) ? NodeConfig.read(configFile).key() : configFile;
+      if (Files.exists(keyFile)) {
+        Tenure.of(ValidatorKeyFile.read(keyFile).identity(), network)
+            .ifPresent(it -> validators.add(new ValidatorProcess(it, it.seat().api(), own)));
+      }
     }
     return new Fleet(validators);
+  }
+
+  /** A config that {@code validator-key} made looks for the network file in its own folder. */
+  private void shareNetworkFile(ValidatorProcess validator) throws IOException {
+    Path own = NodeConfig.read(validator.configFile()).network();
+    if (!Files.exists(own)) {
+      Files.createSymbolicLink(own, Path.of("..", NetworkFile.NAME));
+    }
   }
 
   /** Makes two commands on one folder take turns. */

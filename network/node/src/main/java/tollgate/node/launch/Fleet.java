@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,22 @@ public final class Fleet {
   private final Map<ValidatorProcess, Process> children = new HashMap<>();
 
   Fleet(List<ValidatorProcess> validators) {
-    this.validators = List.copyOf(validators);
+    this.validators =
+        validators.stream()
+            .filter(validator -> !validator.tenure().hasLeft() || validator.isRunning())
+            .sorted(
+                Comparator.comparing((ValidatorProcess it) -> it.tenure().hasLeft())
+                    .thenComparing(ValidatorProcess::index))
+            .toList();
   }
 
+  /** The members in their order, and then any that have left the committee and still run. */
   public List<ValidatorProcess> validators() {
     return validators;
+  }
+
+  List<ValidatorProcess> members() {
+    return validators.stream().filter(validator -> !validator.tenure().hasLeft()).toList();
   }
 
   /** Starts one unless it runs, and does not wait. */
@@ -77,7 +89,7 @@ public final class Fleet {
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     Duration nextNews = PROGRESS_PERIOD;
-    List<ValidatorProcess> awaited = new ArrayList<>(validators);
+    List<ValidatorProcess> awaited = new ArrayList<>(members());
     while (!awaited.isEmpty()) {
       ValidatorProcess next = awaited.getFirst();
       if (isDone.test(next)) {

@@ -6,13 +6,17 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
+import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
@@ -34,33 +38,48 @@ public final class HostFolder {
   public record Options(
       Path data, String listen, int coresEach, boolean archive, boolean regionDelays) {}
 
+  private static final String KEY_ENDING = ".key";
+
   private final Path folder;
   private final NetworkFile network;
-  private final List<Integer> indexes;
+
+  /** By the name of the key's file, which also names its data and logs, and never changes. */
+  private final Map<String, Tenure> tenures = new TreeMap<>();
 
   public HostFolder(Path folder) throws IOException {
     this.folder = folder.toRealPath();
     network = NetworkFile.read(folder.resolve(NetworkFile.NAME));
-    indexes =
-        IntStream.range(0, network.validators().size())
-            .filter(index -> Files.exists(keyFile(folder, index)))
-            .boxed()
-            .toList();
-    if (indexes.isEmpty()) {
+    for (Path file : Folders.entries(folder)) {
+      String name = String.valueOf(file.getFileName());
+      if (name.endsWith(KEY_ENDING)) {
+        Tenure.of(ValidatorKeyFile.read(file).identity(), network)
+            .ifPresent(it -> tenures.put(name.substring(0, name.lastIndexOf('.')), it));
+      }
+    }
+    if (tenures.isEmpty()) {
       throw new SetupException(
           "no-keys", folder + " has no validator's key. Name this machine's folder under hosts/.");
     }
   }
 
   static Path keyFile(Path folder, int index) {
-    return folder.resolve(ValidatorProcess.nameOf(index) + ".key");
+    return folder.resolve(ValidatorProcess.nameOf(index) + KEY_ENDING);
   }
 
-  /** Formats the disks of a network that has never run, and returns their folders. */
-  public List<Path> format(Path data) throws IOException {
+  /** The names of the keys that are in the last committee of the folder's network file. */
+  public List<String> members() {
+    return tenures.entrySet().stream()
+        .filter(named -> !named.getValue().hasLeft())
+        .sorted(Comparator.comparing(named -> named.getValue().index()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Formats the disks of keys that have never run, and returns their folders. */
+  public List<Path> format(Path data, List<String> names) throws IOException {
     List<Path> formatted = new ArrayList<>();
-    for (int index : indexes) {
-      NodeConfig config = config(index, new Options(data, EVERY_ADDRESS, 0, false, false));
+    for (String name : names) {
+      NodeConfig config = config(name, new Options(data, EVERY_ADDRESS, 0, false, false));
       NodeFiles.read(config, network).format();
       formatted.add(config.data());
     }
@@ -70,23 +89,23 @@ public final class HostFolder {
   /** Starts the validators that are not running, and does not wait. */
   public Fleet start(Path logs, Options options, Class<?> main) throws IOException {
     List<Integer> cores = options.coresEach() == 0 ? List.of() : allowedCores();
-    if (cores.size() < (long) options.coresEach() * indexes.size()) {
+    if (cores.size() < (long) options.coresEach() * members().size()) {
       throw new SetupException(
           "too-few-cores",
           "%d validators cannot each have %d of this machine's %d cores"
-              .formatted(indexes.size(), options.coresEach(), cores.size()));
+              .formatted(members().size(), options.coresEach(), cores.size()));
     }
     Path real = Files.createDirectories(logs).toRealPath();
-    for (int index : indexes) {
-      ValidatorProcess validator = validator(real, index, options.listen());
+    for (String name : members()) {
+      ValidatorProcess validator = validator(real, name, options.listen());
       if (!validator.isRunning()) {
         Files.createDirectories(validator.folder());
-        Files.writeString(validator.configFile(), config(index, options).toText());
+        Files.writeString(validator.configFile(), config(name, options).toText());
       }
     }
     Fleet fleet = fleet(logs);
     int firstCore = 0;
-    for (ValidatorProcess validator : fleet.validators()) {
+    for (ValidatorProcess validator : fleet.members()) {
       fleet.start(validator, main, cores.subList(firstCore, firstCore + options.coresEach()));
       firstCore += options.coresEach();
     }
@@ -97,29 +116,45 @@ public final class HostFolder {
   public Fleet fleet(Path logs) throws IOException {
     Path real = logs.toRealPath();
     List<ValidatorProcess> validators = new ArrayList<>();
-    for (int index : indexes) {
-      NodeConfig config = NodeConfig.read(validator(real, index, EVERY_ADDRESS).configFile());
-      String listen =
-          config.listen().api().map(InetSocketAddress::getHostString).orElse(EVERY_ADDRESS);
-      validators.add(validator(real, index, listen));
+    for (String name : tenures.keySet()) {
+      Path configFile = validator(real, name, EVERY_ADDRESS).configFile();
+      if (Files.exists(configFile)) {
+        var api = NodeConfig.read(configFile).listen().api();
+        validators.add(
+            validator(real, name, api.map(InetSocketAddress::getHostString).orElse(EVERY_ADDRESS)));
+      }
+    }
+    if (validators.isEmpty()) {
+      throw new SetupException(
+          "never-started", "no validator of " + folder + " has logs in " + logs);
     }
     return new Fleet(validators);
   }
 
-  private ValidatorProcess validator(Path logs, int index, String listen) {
-    Seat seat = network.validators().get(index);
-    String host = listen.equals(EVERY_ADDRESS) ? LoopbackPorts.HOST : listen;
-    URI api = URI.create("http://" + Addresses.toText(at(host, Addresses.of(seat.api()))));
-    return new ValidatorProcess(
-        index, seat.member().region(), api, logs.resolve(ValidatorProcess.nameOf(index)));
+  private Tenure tenureOf(String name) {
+    Tenure tenure = tenures.get(name);
+    if (tenure == null) {
+      throw new SetupException(
+          "not-a-member",
+          "%s has no validator's key named %s. If it joined later, run: committee follow"
+              .formatted(folder, name + KEY_ENDING));
+    }
+    return tenure;
   }
 
-  private NodeConfig config(int index, Options options) {
-    Seat seat = network.validators().get(index);
+  private ValidatorProcess validator(Path logs, String name, String listen) {
+    Tenure tenure = tenureOf(name);
+    String host = listen.equals(EVERY_ADDRESS) ? LoopbackPorts.HOST : listen;
+    URI api = URI.create("http://" + Addresses.toText(at(host, Addresses.of(tenure.seat().api()))));
+    return new ValidatorProcess(tenure, api, logs.resolve(name));
+  }
+
+  private NodeConfig config(String name, Options options) {
+    Seat seat = tenureOf(name).seat();
     return new NodeConfig(
         folder.resolve(NetworkFile.NAME),
-        keyFile(folder, index),
-        options.data().toAbsolutePath().resolve(ValidatorProcess.nameOf(index)),
+        folder.resolve(name + KEY_ENDING),
+        options.data().toAbsolutePath().resolve(name),
         new NodeConfig.Listen(
             Optional.of(at(options.listen(), Addresses.parse(seat.peer()))),
             Optional.of(at(options.listen(), Addresses.of(seat.api()))),

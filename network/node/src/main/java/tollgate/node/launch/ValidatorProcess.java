@@ -25,7 +25,7 @@ import tollgate.node.host.SetupException;
  * @param api the base URL at which this machine reaches it
  * @param folder holds its config file, its log and its process id
  */
-public record ValidatorProcess(int index, String region, URI api, Path folder) {
+public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   /** The variable that adds JVM options for validators. Each {@code %i} becomes the index. */
   public static final String OPTIONS_VARIABLE = "TOLLGATE_NODE_OPTS";
 
@@ -38,6 +38,15 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   /** The usual name of a validator's own folder. */
   static String nameOf(int index) {
     return "validator-" + index;
+  }
+
+  /** Its number in the committee, which after a change may not be its folder's. */
+  public int index() {
+    return tenure.index();
+  }
+
+  public String region() {
+    return tenure.seat().member().region();
   }
 
   public Path configFile() {
@@ -103,7 +112,7 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   public void kill() throws InterruptedException {
     process().ifPresent(ProcessHandle::destroyForcibly);
     if (!awaitExit()) {
-      throw new SetupException("cannot-stop", "validator " + index + " survived SIGKILL");
+      throw new SetupException("cannot-stop", "validator " + index() + " survived SIGKILL");
     }
   }
 
@@ -147,7 +156,7 @@ public record ValidatorProcess(int index, String region, URI api, Path folder) {
   private List<String> jvmOptions(int coreShare) throws IOException {
     try (InputStream in = ValidatorProcess.class.getResourceAsStream("validator.options")) {
       String usual = new String(Objects.requireNonNull(in).readAllBytes(), StandardCharsets.UTF_8);
-      String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index);
+      String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index());
       String collector = "-XX:ParallelGCThreads=" + Math.clamp(coreShare, 1, GC_THREADS_MAX);
       return Stream.concat(usual.lines(), Stream.of((collector + " " + extra).split("\\s+")))
           .filter(option -> !option.isBlank() && !option.startsWith("#"))

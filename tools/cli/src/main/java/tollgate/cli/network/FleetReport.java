@@ -27,7 +27,7 @@ final class FleetReport {
         new StringBuilder(String.format(ROW, "validator", "state", "pid", "region", "api", "data"));
     for (ValidatorProcess validator : fleet.validators()) {
       Optional<Object> pid = validator.process().map(ProcessHandle::pid);
-      String state = pid.isEmpty() ? "stopped" : Fleet.isReady(validator) ? "ready" : "unready";
+      String state = pid.isEmpty() ? "stopped" : stateOfRunning(validator);
       rows.add(
           Json.object(
               "index", validator.index(),
@@ -50,5 +50,9 @@ final class FleetReport {
     }
     console.result(Map.of("validators", rows), text.toString());
     return Action.OK;
+  }
+
+  private static String stateOfRunning(ValidatorProcess validator) {
+    return validator.tenure().hasLeft() ? "left" : Fleet.isReady(validator) ? "ready" : "unready";
   }
 }

@@ -3,6 +3,8 @@ package tollgate.cli.network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,9 +45,17 @@ final class HostCommand {
     @Option(names = "--data", required = true, paramLabel = "D", description = DATA)
     Path data;
 
+    @Option(
+        names = "--only",
+        paramLabel = "NAME",
+        description = "Just the validator that has joined with the key NAME.key.")
+    List<String> only = new ArrayList<>();
+
     @Override
     public int run(Console console) throws IOException {
-      return FormatCommand.report(console, new HostFolder(dir).format(data));
+      HostFolder host = new HostFolder(dir);
+      return FormatCommand.report(
+          console, host.format(data, only.isEmpty() ? host.members() : only));
     }
   }
 

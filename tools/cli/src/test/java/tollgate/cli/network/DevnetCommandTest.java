@@ -47,6 +47,53 @@ class DevnetCommandTest {
   }
 
   @Test
+  void aValidatorThatJoinsLaterIsStartedAndShownAndOneThatLeftIsOnlyStopped() throws IOException {
+    Object leaver = pids(devnet("up")).getFirst();
+    Path joiner = dir.resolve("validator-4");
+    int port = FoundingCommandsTest.freePortPair();
+    ok(
+        "validator-key",
+        "--dir",
+        joiner,
+        "--region",
+        "local",
+        "--peer",
+        "127.0.0.1:" + port,
+        "--api",
+        "http://127.0.0.1:" + (port + 1));
+    Path change = dir.resolve("change.json");
+    ok(
+        "committee",
+        "propose",
+        "--network",
+        dir,
+        "--add",
+        joiner.resolve("card.json"),
+        "--remove",
+        0,
+        "--out",
+        change);
+    for (int each = 0; each < 3; each++) {
+      ok(
+          "committee",
+          "approve",
+          change,
+          "--network",
+          dir,
+          "--key",
+          dir.resolve("validator-" + each + "/validator.key"));
+    }
+    ok("committee", "submit", change, "--network", dir);
+
+    Call up = devnet("up");
+    assertThat(states(up)).containsExactly("ready", "ready", "ready", "ready", "left");
+    assertThat(pids(up).getLast()).isEqualTo(leaver);
+    assertThat(Devnet.open(dir).validator(3).folder()).isEqualTo(joiner.toRealPath());
+    assertThat(states(devnet("down"))).hasSize(5).containsOnly("stopped");
+    assertThat(states(devnet("status"))).hasSize(4);
+  }
+
+  @Test
   void aValidatorThatCannotStartIsReportedWithItsReason() throws IOException {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
     Files.delete(devnet.validator(0).folder().resolve("validator.key"));
@@ -63,6 +110,11 @@ class DevnetCommandTest {
           .isEqualTo(2);
     }
     assertThat(dir).isEmptyDirectory();
+  }
+
+  static void ok(Object... words) {
+    Call call = Call.of(words);
+    assertThat(call.exitCode()).as(call.toString()).isZero();
   }
 
   private Call devnet(String verb) {

@@ -113,10 +113,18 @@ class FoundingCommandsTest {
       Call start =
           host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--ready");
       assertThat(DevnetCommandTest.states(start)).containsExactly("ready");
+
+      addToTheHost("joiner");
+      assertThat(host("format", "--data", data, "--only", "other").errorCode())
+          .isEqualTo("not-a-member");
+      assertThat(host("format", "--data", data, "--only", "joiner").exitCode()).isZero();
+      start = host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--ready");
+      assertThat(DevnetCommandTest.states(start)).containsExactly("ready", "ready");
     } finally {
       host("stop", "--logs", logs);
     }
-    assertThat(DevnetCommandTest.states(host("status", "--logs", logs))).containsExactly("stopped");
+    assertThat(DevnetCommandTest.states(host("status", "--logs", logs)))
+        .containsExactly("stopped", "stopped");
     assertThat(host("format", "--data", data).errorCode()).isEqualTo("already-formatted");
   }
 
@@ -134,6 +142,42 @@ class FoundingCommandsTest {
   private Call genesis(Path out, Path... cards) throws IOException {
     Path sheet = Files.writeString(dir.resolve("b.csv"), "purse;balance\n" + PURSE + ";1.500.000");
     return call(List.of("genesis", "--balances", sheet, "--out", out), (Object[]) cards);
+  }
+
+  private void addToTheHost(String name) throws IOException {
+    Path host = dir.resolve("net/hosts/localhost");
+    Path own = dir.resolve(name);
+    Path change = dir.resolve("change.json");
+    int port = freePortPair();
+    DevnetCommandTest.ok(
+        "validator-key",
+        "--dir",
+        own,
+        "--region",
+        "here",
+        "--peer",
+        "localhost:" + port,
+        "--api",
+        "http://localhost:" + (port + 1));
+    Files.move(own.resolve("validator.key"), host.resolve(name + ".key"));
+    DevnetCommandTest.ok(
+        "committee",
+        "propose",
+        "--network",
+        host,
+        "--add",
+        own.resolve("card.json"),
+        "--out",
+        change);
+    DevnetCommandTest.ok(
+        "committee",
+        "approve",
+        change,
+        "--network",
+        host,
+        "--key",
+        host.resolve("validator-0.key"));
+    DevnetCommandTest.ok("committee", "submit", change, "--network", host);
   }
 
   private Call inventory(String table, int basePort, int perHost) throws IOException {
