@@ -236,7 +236,7 @@ final class Agreement {
   /** Does whatever the rules now allow. */
   void act() {
     if (!wasVoting || !recovery.mayVote()) {
-      if (recovery.standing() != Standing.READY && recovery.hasUnlostQuorum()) {
+      if (recovery.shouldResign()) {
         pacemaker.resign();
       }
       return;
@@ -332,7 +332,7 @@ final class Agreement {
   private boolean isWorthHolding(Cut cut) {
     long view = cut.view();
     return view > order.chain().tip().cut().view()
-        && cut.height() <= view
+        && cut.height() - context.committee().start().height() <= view
         && context.terms().isNear(view, certificates.currentView())
         && (certificates.isNotarized(cut.link())
             || (!certificates.isSkipped(view)

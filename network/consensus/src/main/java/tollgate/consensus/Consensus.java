@@ -20,6 +20,7 @@ public final class Consensus {
   private final Application application;
   private @Nullable Run run;
   private long votedView;
+  private boolean isUnbroken;
   private final BitSet survivors = new BitSet();
 
   public Consensus(
@@ -51,7 +52,7 @@ public final class Consensus {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor);
-    run.begin(votedView, survivors);
+    run.begin(votedView, survivors, isUnbroken);
   }
 
   /**
@@ -60,6 +61,14 @@ public final class Consensus {
    */
   public void expectVoteIn(long view) {
     votedView = view;
+  }
+
+  /**
+   * Before the start: says that this very process was ready in the epoch before, and ran its last
+   * cut. So its key has cast no vote in this one, and it needs no fence.
+   */
+  public void carryOn() {
+    isUnbroken = true;
   }
 
   /**

@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Answer;
@@ -26,6 +27,9 @@ final class Recovery {
   /** How long to wait for peers that are silent, when everyone who answers may have an old disk. */
   private static final long DOUBT_MICROS = 10_000_000;
 
+  /** At an epoch's start, how long a quorum waits for a leader that has yet to move on. */
+  private static final long FIRST_LEADER_MICROS = 300_000;
+
   /** How far history has come here. */
   interface Progress {
     /** Whether all up to a view is delivered, run and durable, and little is left beyond it. */
@@ -49,6 +53,7 @@ final class Recovery {
   private long fence = NO_FENCE;
   private @Nullable Long passingView;
   private boolean isTrustingDisk;
+  private boolean isUnbroken;
   private final BitSet unheardSurvivors = new BitSet();
   private boolean reliesOnSurvivors;
   private long firstVotableView;
@@ -99,6 +104,16 @@ final class Recovery {
     }
   }
 
+  /** See {@link Consensus#carryOn}. */
+  void carryOn() {
+    isUnbroken = standing == Standing.INTACT && hasEpochJustBegun();
+  }
+
+  /** Whether a term of ours would pass before we may vote. */
+  boolean shouldResign() {
+    return standing != Standing.READY && hasUnlostQuorum() && !isUnbroken;
+  }
+
   /** Counts an answer whose certificates we have already taken in. */
   void onAnswer(int peer, Answer answer) {
     if (answer.nonce() != nonce) {
@@ -130,6 +145,7 @@ final class Recovery {
   /** Takes proof that the disk lacks a vote which our key has cast. */
   void onOldDisk(String evidence) {
     if (standing == Standing.INTACT && !isCoveredBySurvivors()) {
+      isUnbroken = false;
       // Peers whose answers did for an intact disk do not for a lost one.
       fence = NO_FENCE;
       passingView = null;
@@ -147,6 +163,10 @@ final class Recovery {
     if (standing == Standing.LOST && isCoveredBySurvivors()) {
       LOG.log(Level.WARNING, "every survivor has answered, so their disks stand in for ours");
       standing = Standing.INTACT;
+    }
+    if (isUnbroken) {
+      joinTheEpoch();
+      return;
     }
     if (!hasUnlostQuorum()) {
       quorumMicros = context.nowMicros();
@@ -166,6 +186,19 @@ final class Recovery {
     }
   }
 
+  /** Only so that our first votes are not sent to those who are still moving on. */
+  private void joinTheEpoch() {
+    context.peers().send(takePeersToAsk(0), new Ask(nonce, true));
+    IntPredicate isHeard = peer -> context.peers().isHeardSince(peer, startMicros);
+    long heard = IntStream.range(0, context.committee().size()).filter(isHeard).count();
+    if (heard < context.committee().quorum()) {
+      quorumMicros = context.nowMicros();
+    } else if (isHeard.test(context.terms().leaderOf(certificates.currentView()))
+        || context.microsSince(quorumMicros) > FIRST_LEADER_MICROS) {
+      becomeReady();
+    }
+  }
+
   /**
    * Liars who vote but never answer would keep us out for ever, with any peer that waits as we do.
    * These answers are enough: if our disk is current its log binds us, and if it is old we are
@@ -179,7 +212,7 @@ final class Recovery {
     return reliesOnSurvivors && unheardSurvivors.isEmpty();
   }
 
-  boolean hasUnlostQuorum() {
+  private boolean hasUnlostQuorum() {
     return answeredUnlost.cardinality() >= context.committee().quorum() - 1;
   }
 
@@ -211,7 +244,7 @@ final class Recovery {
     Ask ask = new Ask(nonce, true);
     boolean isInDoubt = standing == Standing.INTACT && !hasHeardEveryQuorum();
     if (fence == NO_FENCE || isInDoubt) {
-      context.peers().send(takePeersToAsk(), ask);
+      context.peers().send(takePeersToAsk(REPEATED_ASKS_MAX), ask);
     }
     if (fence != NO_FENCE && !mayVote()) {
       context.peers().send(context.terms().leaderOf(certificates.currentView()), ask);
@@ -219,7 +252,7 @@ final class Recovery {
   }
 
   /** Those newly linked, and in turn some of the others whose answer we still need. */
-  private int[] takePeersToAsk() {
+  private int[] takePeersToAsk(int repeatsMax) {
     BitSet done = standing == Standing.LOST ? answeredReady : answeredUnlost;
     int size = context.committee().size();
     int first = nextToAskAgain;
@@ -230,7 +263,7 @@ final class Recovery {
       boolean isWanted = context.peers().isLinked(peer) && !done.get(peer);
       if (isWanted && !asked.get(peer)) {
         peers.add(peer);
-      } else if (isWanted && repeats++ < REPEATED_ASKS_MAX) {
+      } else if (isWanted && repeats++ < repeatsMax) {
         peers.add(peer);
         nextToAskAgain = peer + 1;
       }

@@ -72,10 +72,13 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
-  void begin(long votedView, BitSet survivors) {
+  void begin(long votedView, BitSet survivors, boolean isUnbroken) {
     recovery.relyOn(survivors);
     isAfterDisaster = !survivors.isEmpty();
     vigil.expectVoteIn(votedView);
+    if (isUnbroken) {
+      recovery.carryOn();
+    }
     context.loop().after(0, this::onTick);
   }
 

@@ -26,11 +26,14 @@ final class EpochWatch {
   private static final Duration ANSWER_TIME_MAX = Duration.ofSeconds(10);
   private static final int ASKING_MAX = 4;
 
+  /** The network in its later epoch, and whether to {@link Succession#carryOn} there. */
+  record Move(NetworkFile network, boolean isUnbroken) {}
+
   private final Loop loop;
   private final Validator validator;
   private final Succession succession;
   private final NodeFiles files;
-  private final Consumer<NetworkFile> moveOn;
+  private final Consumer<Move> moveOn;
   private NetworkFile newest;
   private long height = -1;
   private long askMicros;
@@ -38,7 +41,7 @@ final class EpochWatch {
   private boolean hasSaidFarewell;
 
   /** {@code moveOn} is called at most once, on the loop, with the later epoch prepared. */
-  EpochWatch(Loop loop, Validator validator, NodeFiles files, Consumer<NetworkFile> moveOn) {
+  EpochWatch(Loop loop, Validator validator, NodeFiles files, Consumer<Move> moveOn) {
     this.loop = loop;
     this.validator = validator;
     this.succession = validator.succession();
@@ -53,14 +56,13 @@ final class EpochWatch {
     }
     if (succession.mayMoveOn()) {
       if (newest.indexOf(files.key().identity()).isPresent()) {
-        succession.prepareFor(newest.newCommittee());
-        moveOn.accept(newest);
+        moveOn.accept(new Move(newest, succession.prepareFor(newest.newCommittee())));
         return;
       }
       sayFarewell();
     }
     askIfStill();
-    loop.after(TICK_MICROS, this::tick);
+    loop.after(succession.handover().isEmpty() ? TICK_MICROS : TICK_MICROS / 10, this::tick);
   }
 
   private int epochsAhead() {

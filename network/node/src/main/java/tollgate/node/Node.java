@@ -60,9 +60,9 @@ final class Node {
   private final ApiServer api;
   private final NodeConfig config;
   private final Interposer interposer;
-  private final CompletableFuture<NetworkFile> nextEpoch = new CompletableFuture<>();
+  private final CompletableFuture<EpochWatch.Move> nextEpoch = new CompletableFuture<>();
 
-  private Node(NodeFiles files, Interposer interposer, Consumer<Throwable> halt)
+  private Node(NodeFiles files, boolean isUnbroken, Interposer interposer, Consumer<Throwable> halt)
       throws IOException {
     this.interposer = interposer;
     config = files.config();
@@ -122,6 +122,9 @@ final class Node {
         () -> {
           validator.expectVoteIn(mark.read());
           recovery.ifPresent(validator.succession()::recover);
+          if (isUnbroken) {
+            validator.succession().carryOn();
+          }
           validator.start();
           keepMarking(mark);
           mesh.start(validator);
@@ -143,7 +146,7 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      return new Node(files, interposer, halt);
+      return new Node(files, /* isUnbroken= */ false, interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -163,9 +166,9 @@ final class Node {
   Node moveOn(Consumer<Throwable> halt) throws IOException, InterruptedException {
     silence();
     loop.awaitClosed();
-    EnteredEpoch.write(config.data(), nextEpoch.join());
+    EnteredEpoch.write(config.data(), nextEpoch.join().network());
     data.close();
-    return new Node(NodeFiles.read(config), interposer, halt);
+    return new Node(NodeFiles.read(config), nextEpoch.join().isUnbroken(), interposer, halt);
   }
 
   /** Stops serving, lets the validator put its files in order, and releases everything. */

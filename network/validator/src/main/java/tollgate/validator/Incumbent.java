@@ -38,6 +38,16 @@ record Incumbent(
   }
 
   @Override
+  public boolean isReadyToVote() {
+    return consensus.isReady();
+  }
+
+  @Override
+  public void carryOn() {
+    consensus.carryOn();
+  }
+
+  @Override
   public void relyOn(BitSet survivors) {
     consensus.relyOn(survivors);
   }

@@ -151,6 +151,9 @@ public final class Validator implements Network.Receiver {
       return;
     }
     EpochDisk.clearBefore(host.disk(), committee);
+    if (!committee.isFounding()) {
+      onRules(Succession.RULES_MIN);
+    }
     forkWatch.start();
     recovery.start();
     keeper.history.open();

@@ -88,6 +88,15 @@ class PlantedBugsTest {
     assertFails("LyingLeaderTest", "aRegionThatIsShownNoCutsAtAllFetchesThem");
   }
 
+  @Test
+  void anyValidatorThatCarriesOnAtAHandover() throws Exception {
+    plant(
+        "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
+        "return incumbent.isReadyToVote()",
+        "return true || incumbent.isReadyToVote()");
+    assertFails("ChangingCommitteeTest", "anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce");
+  }
+
   /** Runs one scripted story on the patched code. */
   private void assertFails(String test, String story) throws ReflectiveOperationException {
     Class<?> stories = new Patching().loadClass("tollgate.sim.stories." + test);

@@ -40,7 +40,12 @@ public final class Succession {
     /** Whether it is sure of every vote that its key has cast. */
     boolean remembersVotes();
 
+    boolean isReadyToVote();
+
     long savedHeight();
+
+    /** See {@link Consensus#carryOn}. */
+    void carryOn();
 
     /** See {@link Consensus#relyOn}. */
     void relyOn(BitSet survivors);
@@ -162,17 +167,27 @@ public final class Succession {
         : host.loop().nowMicros() - busyMicros >= STRANDED_MICROS;
   }
 
+  /** Before the start, if {@link #prepareFor} has said so in this process. */
+  public void carryOn() {
+    incumbent.carryOn();
+  }
+
   /**
    * Prepares the vote log of a later epoch. The caller then makes the move durable, and only after
    * that starts a validator there. It may be repeated until then.
+   *
+   * @return whether that validator may {@link #carryOn}
    */
-  public void prepareFor(Committee later) {
+  public boolean prepareFor(Committee later) {
     var disk = EpochDisk.of(host.disk(), later);
     disk.names().forEach(disk::delete);
     disk.syncNames();
     if (incumbent.remembersVotes()) {
       Consensus.format(disk);
     }
+    return incumbent.isReadyToVote()
+        && last != null
+        && last.hash().equals(later.start().checkpoint());
   }
 
   private void learn(Handover ended) {

@@ -4,25 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
+import tollgate.consensus.Standing;
+import tollgate.consensus.Status;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
+import tollgate.sim.faults.Lie;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.Phase;
 
@@ -49,6 +55,67 @@ final class ChangingCommitteeTest {
       rig.awaitEpoch(epoch);
       rig.world.runFor(SECOND);
     }
+    rig.audit();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void receiptsHardlyPauseThoughTheNewcomerHasYetToStart(long seed) {
+    EpochRig rig = new EpochRig(seed, 7);
+    rig.propose(3, rig.change(List.of(0, 1, 2, 3, 4, 5, 7)));
+    rig.awaitEpoch(1);
+    rig.audit();
+    assertThat(rig.longestSilenceMicros).isLessThan(SECOND * 6 / 10);
+    assertThat(rig.at(0).validator().status().consensus())
+        .as("views start again in each epoch, though heights go on")
+        .matches(status -> status.view() < Rig.SETTINGS.tuning().termViews());
+  }
+
+  /**
+   * Two of seven lie, one of them the leader. One leaves, and the other is the next first leader.
+   */
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"TWINS", "SKEW_TIME"})
+  void liarsNeitherStopAChangeNorLoseAReceipt(Lie lie) {
+    EpochRig rig = new EpochRig(lie.ordinal(), 7);
+    int leader = Objects.requireNonNull(rig.at(0).validator().status().consensus()).leader();
+    int stays = (leader + 1) % 7;
+    List.of(leader, stays).forEach(key -> rig.at(key).turn(lie));
+    List<Integer> next =
+        new ArrayList<>(IntStream.range(0, 7).map(i -> (stays + i) % 7).boxed().toList());
+    next.set(6, 7);
+    rig.propose(next.get(1), rig.change(next));
+    rig.await("the handover", () -> rig.handovers.size() == 1);
+    rig.at(7).join();
+    rig.awaitEpoch(1);
+    rig.at(leader).losePower();
+    rig.propose(7, rig.change(next.reversed()));
+    rig.awaitEpoch(2);
+    rig.audit();
+  }
+
+  /** It runs the last cut again, from a disk that has forgotten its votes in the next epoch. */
+  @Test
+  void anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce() {
+    EpochRig rig = new EpochRig(6, 4);
+    rig.propose(1, rig.change(List.of(3, 2, 1, 0)));
+    Machine restored = rig.at(0);
+    rig.await("the last cut", () -> restored.validator().succession().mayMoveOn());
+    Runnable restore = restored.backUp();
+    rig.awaitEpoch(1);
+    restored.losePower();
+    rig.world.runFor(SECOND / 2);
+    // Or else the others would show it its forgotten votes.
+    rig.machines.subList(1, 4).forEach(Machine::start);
+    rig.awaitEpoch(1);
+    restore.run();
+    rig.await("it moves on again", () -> restored.epoch() == 1);
+    rig.world.runFor(SECOND / 4);
+    assertThat(restored.validator().status().consensus())
+        .extracting(Status::standing)
+        .isNotEqualTo(Standing.READY);
     rig.audit();
   }
 

@@ -34,6 +34,9 @@ import tollgate.protocol.Lineup;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Window;
+import tollgate.sim.faults.Insider;
+import tollgate.sim.faults.Liar;
+import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Validator;
@@ -59,10 +62,14 @@ final class EpochRig {
   /** Machines whose frames, and questions about handovers, are lost. */
   final BitSet cutOff = new BitSet();
 
+  /** The longest time without a new receipt. */
+  long longestSilenceMicros;
+
   private final List<Committee> committees = new ArrayList<>();
   private final FakeLinks links;
   private final Deployments deployments = new Deployments();
   private final Map<Long, Checkpoint> certified = new HashMap<>();
+  private long savedMicros;
   private int sent;
   private boolean isPaying = true;
 
@@ -80,6 +87,7 @@ final class EpochRig {
     awaitEpoch(0);
     pay();
     world.runFor(2 * SECOND);
+    longestSilenceMicros = 0;
   }
 
   Committee committee() {
@@ -117,7 +125,7 @@ final class EpochRig {
     for (Machine machine : members()) {
       await(
           "machine " + machine.key + " is ready in epoch " + epoch,
-          () -> !machine.isUp() || (machine.epoch == epoch && machine.validator().isReady()));
+          () -> !machine.isJudged() || (machine.epoch == epoch && machine.validator().isReady()));
     }
   }
 
@@ -134,7 +142,7 @@ final class EpochRig {
     world.runFor(SECOND);
     Checkpoint last = certified.get(certified.keySet().stream().max(Long::compare).orElseThrow());
     assertThat(last.receiptCount()).isEqualTo(sent);
-    for (Machine machine : members().stream().filter(Machine::isUp).toList()) {
+    for (Machine machine : members().stream().filter(Machine::isJudged).toList()) {
       List<CertifiedReceipt> shown = new ArrayList<>();
       for (CertifiedReceipt held : saved.values()) {
         assertThat(held.isValid(committee())).isTrue();
@@ -185,6 +193,10 @@ final class EpochRig {
   private void keep(CertifiedReceipt proof) {
     machines.forEach(Machine::publish);
     assertThat(proof.isValid(committee())).isTrue();
+    if (!saved.containsKey(proof.receipt().id())) {
+      longestSilenceMicros = Math.max(longestSilenceMicros, world.nowMicros() - savedMicros);
+      savedMicros = world.nowMicros();
+    }
     assertThat(saved.computeIfAbsent(proof.receipt().id(), _ -> proof).receipt())
         .isEqualTo(proof.receipt());
   }
@@ -206,6 +218,8 @@ final class EpochRig {
     private MemoryDisk disk = new MemoryDisk();
     private FakeLoop loop = new FakeLoop(world);
     private @Nullable Validator validator;
+    private @Nullable Lie lie;
+    private @Nullable Liar liar;
     private int epoch;
     private boolean isRecovering;
 
@@ -220,6 +234,10 @@ final class EpochRig {
 
     boolean isUp() {
       return loop.isAlive();
+    }
+
+    private boolean isJudged() {
+      return isUp() && lie == null;
     }
 
     int epoch() {
@@ -238,6 +256,17 @@ final class EpochRig {
       disk.losePower(world.random());
     }
 
+    /** Returns what starts it again from its disk as that is now. */
+    Runnable backUp() {
+      MemoryDisk copy = disk.copy();
+      int epochThen = epoch;
+      return () -> {
+        disk = copy;
+        epoch = epochThen;
+        start();
+      };
+    }
+
     /** With an empty disk and the network file of an epoch, it stays down. */
     void wipe(int fileEpoch) {
       loop.kill();
@@ -250,6 +279,17 @@ final class EpochRig {
     }
 
     void start(@Nullable CommitteeChange recovery) {
+      start(recovery, /* isUnbroken= */ false);
+    }
+
+    /** From now on, and in every later epoch. Nothing that it does is judged. */
+    void turn(Lie told) {
+      lie = told;
+      liar = null;
+    }
+
+    private void start(@Nullable CommitteeChange recovery, boolean isUnbroken) {
+      liar = null;
       loop.kill();
       loop = new FakeLoop(world);
       isRecovering = recovery != null;
@@ -278,6 +318,9 @@ final class EpochRig {
       if (recovery != null) {
         started.succession().recover(recovery);
       }
+      if (isUnbroken) {
+        started.succession().carryOn();
+      }
       started.start();
       loop.after(0, this::watch);
     }
@@ -297,6 +340,23 @@ final class EpochRig {
       return new Network() {
         @Override
         public void send(int peer, byte[] frame) {
+          if (lie != null && liar == null) {
+            var signer = FakeSignatures.signer(key);
+            liar =
+                new Liar(
+                    new Insider(
+                        ours,
+                        signer,
+                        Rig.SETTINGS.tuning(),
+                        world.random(),
+                        () -> world.nowMicros() / 1000),
+                    lie);
+          }
+          (liar == null ? List.of(frame) : liar.say(peer, frame))
+              .forEach(said -> carry(peer, said));
+        }
+
+        private void carry(int peer, byte[] frame) {
           byte[] tagged = new byte[frame.length + 1];
           tagged[0] = linkTag();
           System.arraycopy(frame, 0, tagged, 1, frame.length);
@@ -334,9 +394,9 @@ final class EpochRig {
         succession.onHandover(handovers.get(epoch));
       }
       if (succession.mayMoveOn() && sitsIn(committee())) {
-        succession.prepareFor(committee());
+        boolean isUnbroken = succession.prepareFor(committee());
         epoch = handovers.size();
-        start();
+        start(null, isUnbroken);
       }
     }
   }
