@@ -45,6 +45,11 @@ final class Delivery implements Dispatch.Job {
   private final BitSet sayPruned = new BitSet(0);
   private final BitSet sayInvalid = new BitSet(0);
   private @Nullable Peer current;
+  private @Nullable Attempt newest;
+
+  /** The first attempt that was admitted, and then overdue. */
+  private @Nullable Attempt late;
+
   private @Nullable ScheduledFuture<?> timer;
   private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private @Nullable Problem pruned;
@@ -109,12 +114,17 @@ final class Delivery implements Dispatch.Job {
 
   void onReceipt(Attempt attempt, CertifiedReceipt proof) {
     Peer peer = attempt.peer();
-    learn(dispatch.waitsAt(peer).receipt(), attempt);
+    if (!result.isDone() && late != null && newest != null && hasServed(newest)) {
+      late.peer().onOvertaken(late);
+    } else {
+      learn(dispatch.waitsAt(peer).receipt(), attempt);
+    }
     if (proof.receipt().status() != Receipt.Status.REFUSED) {
       dispatch.onProgramRun(deployment.programHash());
     }
     if (!isLate && !result.isDone()) {
       dispatch.onPromptReceipt();
+      peer.onPromptReceipt();
     }
     if (!result.isDone()) {
       dispatch.retries().onReceipt();
@@ -260,6 +270,14 @@ final class Delivery implements Dispatch.Job {
     }
   }
 
+  /** Whether a receipt that comes now is about when this copy's own would. */
+  private boolean hasServed(Attempt copy) {
+    long overdueMs = dispatch.waitsAt(copy.peer()).receipt().overdueMs();
+    return !copy.equals(late)
+        && copy.ageMs() < overdueMs
+        && copy.ageMs() >= (overdueMs - UsualWait.MARGIN_MS) / 3;
+  }
+
   /** What a validator says on waking, after another has answered, tells nothing of the usual. */
   private void learn(UsualWait usual, Attempt attempt) {
     if (!result.isDone()) {
@@ -311,6 +329,7 @@ final class Delivery implements Dispatch.Job {
           overdueMs,
           () -> {
             isLate = true;
+            late = attempt;
             if (!tryEarlyCopy(attempt.peer())) {
               awaitHedge(attempt);
             }
@@ -353,6 +372,7 @@ final class Delivery implements Dispatch.Job {
     Bytes bytes = Bytes.wrap(copy.toBytes());
     Attempt attempt =
         new Attempt(this, peer, bytes, copy.programBytes().isPresent(), System.nanoTime());
+    newest = attempt;
     awaitAdmission(attempt);
     peer.send(attempt);
   }

@@ -68,7 +68,7 @@ final class Itinerary {
   private int rank(Peer peer) {
     return (tried.get(peer.index()) ? 8 : 0)
         + (wantsArchive && !peer.isArchive() ? 4 : 0)
-        + (peer.isTrusted() ? 0 : 2)
+        + (peer.isTrusted() && !peer.idles() ? 0 : 2)
         + (doubtedRegions.contains(peer.region()) ? 1 : 0);
   }
 

@@ -23,6 +23,8 @@ final class Peer {
   /** A liar may well pass a probe, so it gets none for a while. */
   private static final long LIAR_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  private static final long IDLER_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final Set<ErrorCode> OWN_FAULTS =
       Set.of(
           ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.INTERNAL, ErrorCode.FALSE_ANSWER);
@@ -39,6 +41,9 @@ final class Peer {
   private boolean isArchive;
   private long nextProbeNanos;
   private long heardNanos;
+  private boolean wasOvertaken;
+  private long overtakenNanos;
+  private boolean isIdler;
 
   Peer(int index, String region, Endpoint endpoint, Threads threads) {
     this.index = index;
@@ -64,6 +69,30 @@ final class Peer {
       probe();
     }
     return !suspected;
+  }
+
+  /**
+   * Whether it has lately admitted deployments and left the work to others. No probe shows that.
+   */
+  boolean idles() {
+    return isIdler && System.nanoTime() - overtakenNanos < IDLER_NANOS;
+  }
+
+  /**
+   * A copy elsewhere did what this attempt did not. One stall of the network does that to all that
+   * are under way, so it takes another that was sent afterwards.
+   */
+  void onOvertaken(Attempt attempt) {
+    if (!wasOvertaken || attempt.sentNanos() - overtakenNanos > 0) {
+      isIdler = wasOvertaken;
+      wasOvertaken = true;
+      overtakenNanos = System.nanoTime();
+    }
+  }
+
+  void onPromptReceipt() {
+    wasOvertaken = false;
+    isIdler = false;
   }
 
   void onHeard() {

@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,27 @@ class SubmitTest {
     Result result = submit();
     receiptOf(result);
     assertThat(result.validator()).isEqualTo(2);
+  }
+
+  /** It is heard from all the time, and would pass any probe. */
+  @Test
+  void aValidatorThatLeavesItsWorkToCopiesIsPassedOver() {
+    reopen(PATIENT.withOnly(List.of(0, 2)).withPatienceMs(30_000));
+    network.get(0).admitsFirst = true;
+    network.get(2).admitsFirst = true;
+    network.get(2).onSubmit = network.get(0).onSubmit = after(100, network.get(0).onSubmit);
+    for (int i = 0; i < UsualWait.SAMPLES_MIN; i++) {
+      submit();
+    }
+    network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
+    assertThat(Stream.generate(this::submit).limit(20).map(Result::attempts)).contains(1);
+  }
+
+  private static MockNetwork.Script after(long delayMs, MockNetwork.Script script) {
+    return deployment -> {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMs));
+      return script.apply(deployment);
+    };
   }
 
   @Test
