@@ -182,8 +182,9 @@ def page(
     is_last: bool = False,
     cursor: str = "",
     after: str = "",
+    end: str = "",
 ) -> Exchange:
     """Of the shared purse's history."""
     items = [{"id": i.hex(), "height": at, "cursor": f"{cursor}{at}"} for i, at in receipts]
-    body = json.dumps({"receipts": items, "more": not is_last}).encode()
+    body = json.dumps({"receipts": items, "more": not is_last, "cursor": end}).encode()
     return Exchange("history", 1, SHARED.hex() + (after and f"@{after}"), at_ms, at_ms, 200, body)

@@ -100,6 +100,13 @@ class PromisesTest(unittest.TestCase):
             self.story.lines = [page(20_300, whole[:1]), second]
             self.assert_breaks(*([] if start == 1 else ["pages-leave-nothing-out"]))
 
+    def test_the_same_after_a_page_that_ends_between_receipts(self) -> None:
+        whole = [(LATER, 4), (REFUSED, 2), (PAID, 1)]
+        for start in range(3):
+            second = page(20_400, whole[start:], is_last=True, after="3")
+            self.story.lines = [page(20_300, whole[:1], end="3"), second]
+            self.assert_breaks(*([] if start == 1 else ["pages-leave-nothing-out"]))
+
     def test_an_emitter_that_is_unknown_refused_to_come_resigned_or_left_out(self) -> None:
         for spoiled in (bytes(64), REFUSED + PAYER, LATER + PAYER, PAID + PAYEE, b""):
             self.story.cuts[2] = [replace(transfer(OTHER, 1), emitters=(PAID + PAYER, spoiled))]

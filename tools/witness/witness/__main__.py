@@ -20,7 +20,7 @@ from witness.closing import Closer, StalledError, await_ready, await_receipt
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
 from witness.load import Load
-from witness.nemesis import CHANGE_ROUNDS, ROUNDS, Nemesis
+from witness.nemesis import NAMED_ROUNDS, ROUNDS, Nemesis
 from witness.network import Api, Network
 from witness.probes import Probes, Programs
 from witness.record import Header, Recorder, now_ms
@@ -46,6 +46,7 @@ def run_faults(options: argparse.Namespace) -> bool:
     folder.mkdir(parents=True)
     print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
     devnet = Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
+    devnet.may_lie = "lie" in (options.rounds or [])
     has_finished = False
     try:
         programs = Programs(_program(_TRANSFER), _program(_ECHO))
@@ -173,7 +174,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
     faults.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
     faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
-    rounds = ROUNDS + CHANGE_ROUNDS
+    rounds = ROUNDS + NAMED_ROUNDS
     faults.add_argument("--rounds", nargs="+", choices=rounds, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")
     recording.set_defaults(run=run_record)

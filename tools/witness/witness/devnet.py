@@ -31,6 +31,8 @@ class Devnet:
         self.folder = folder
         self.releases = [release] * validators
         """What each validator is next started from."""
+        self.may_lie = False
+        """Whether those that start from now on obey `lie`."""
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         try:
             shape = "--validators", validators, "--purses", purses, "--regions", "four"
@@ -42,7 +44,8 @@ class Devnet:
         for validator in validators:
             own = self._own(validator)
             command = self.releases[validator], "node", "--config", own / "config.json"
-            self._processes[validator] = launch(own / "node.log", *command)
+            options = ["--may-lie"] if self.may_lie else []
+            self._processes[validator] = launch(own / "node.log", *command, *options)
 
     def signal(self, validators: Iterable[int], number: signal.Signals) -> None:
         for validator in validators:
@@ -65,6 +68,20 @@ class Devnet:
 
     def heal(self) -> None:
         tollgate("devnet", "heal", "--dir", self.folder)
+
+    def lie(self, validator: int, lie: str) -> None:
+        draft = self._own(validator) / "lie.new"
+        draft.write_text(lie)
+        draft.rename(self._own(validator) / "lie")
+
+    def stop_lying(self, validator: int) -> None:
+        """Raises unless it did lie."""
+        own = self._own(validator)
+        lie = (own / "lie").read_text()
+        (own / "lie").unlink()
+        said = (own / "node.log").read_text(errors="replace").lower().replace("_", "-")
+        if f"lying: {lie}" not in said:
+            raise ValueError(f"validator {validator} did not tell the lie {lie}")
 
     def propose_move(self, validator: int) -> None:
         """A change of committee that keeps every seat, but moves one to another region."""

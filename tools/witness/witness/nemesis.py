@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from itertools import cycle
 
 from witness.closing import PATIENCE_S, StalledError, await_ready, await_receipt
 from witness.devnet import ROOT, Devnet
@@ -49,7 +50,32 @@ ROUNDS = [
     "wipe-one",
     "rot",
 ]
-CHANGE_ROUNDS = ["upgrade", "switch", "handover", "handover-missed"]
+NAMED_ROUNDS = ["upgrade", "switch", "handover", "handover-missed", "lie"]
+
+_LEADERS_LIES = [
+    "equivocate",
+    "censor",
+    "future-time",
+    "withhold-blocks",
+    "shun-a-region",
+    "invalid-votes",
+]
+_OTHER_LIES = [
+    "silence",
+    "withhold-votes",
+    "vote-twice",
+    "fork-lane",
+    "invalid-entries",
+    "bad-relay",
+    "replay",
+    "false-answers",
+    "bad-snapshots",
+    "garble",
+    "withhold-answers",
+    "edge-values",
+]
+# How long its peers ignore one that they have caught.
+_IGNORED_S = 10
 
 
 def _wait() -> None:
@@ -64,6 +90,10 @@ class Nemesis:
         self._random = random.Random(seed)
         self._everyone = list(range(api.size))
         self._limit = fault_limit(api.size)
+        dealer = random.Random(seed)
+        self._leaders_lies, self._other_lies = (
+            cycle(dealer.sample(lies, len(lies))) for lies in (_LEADERS_LIES, _OTHER_LIES)
+        )
 
     def do(self, name: str) -> None:
         """Does one round, and waits until every validator is ready and receipts come again."""
@@ -92,6 +122,7 @@ class Nemesis:
             "blackout-late": self._black_out_late,
             "handover": partial(self._hand_over, []),
             "handover-missed": partial(self._hand_over, few),
+            "lie": self._lie,
             "upgrade": self._upgrade,
             "switch": self._switch,
             "blackout-and-wipe": partial(
@@ -159,6 +190,20 @@ class Nemesis:
         _wait()
         return fault
 
+    def _lie(self, name: str) -> Fault:
+        """As many as may be out, the leader among them. Each round deals the next lies."""
+        (leader,) = self._coming_leaders(1)
+        others = self._random.sample([i for i in self._everyone if i != leader], self._limit - 1)
+        lies = {leader: next(self._leaders_lies)} | {i: next(self._other_lies) for i in others}
+        print(f"{name}: {lies}", file=sys.stderr)
+        for liar, lie in lies.items():
+            self._devnet.lie(liar, lie)
+        fault = self._hold(f"{name} {lies[leader]}", [], _wait)
+        for liar in lies:
+            self._devnet.stop_lying(liar)
+        time.sleep(_IGNORED_S)
+        return fault
+
     def _upgrade(self, name: str) -> Fault:
         """As many as may be out, but never the last old one."""
         return self._crash(self._old()[1:][: self._limit], name, self._devnet.upgrade)
@@ -224,13 +269,16 @@ class Nemesis:
 
     def _leaders(self) -> list[int]:
         """As many as may be out: the leader, the next two, and others."""
+        leaders = self._coming_leaders(min(_LEADERS, self._limit))
+        others = [each for each in self._everyone if each not in leaders]
+        return sorted(leaders + self._random.sample(others, self._limit - len(leaders)))
+
+    def _coming_leaders(self, count: int) -> list[int]:
         if not self._probes.view:
             raise ValueError("no validator's metrics have told its view")
         while self._probes.view % TERM_VIEWS > TERM_VIEWS - _VIEWS_LEFT_MIN:
             await_receipt(self._probes.confirmed, now_ms())
-        leaders = self._api.rota.coming(self._probes.view, min(_LEADERS, self._limit))
-        others = [each for each in self._everyone if each not in leaders]
-        return sorted(leaders + self._random.sample(others, self._limit - len(leaders)))
+        return self._api.rota.coming(self._probes.view, count)
 
     def _some(self, count: int) -> list[int]:
         return sorted(self._random.sample(self._everyone, count))

@@ -74,6 +74,7 @@ def gaps_are_filled(evidence: Evidence) -> Iterator[Finding]:
 def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
     """No page of a purse's history has or leaves a gap, and cursors are the same everywhere."""
     cursors: dict[tuple[str, int], str] = {}
+    ends: dict[tuple[str, str], int] = {}
     newest_first = [r for cut in evidence.history for r in cut.receipts][::-1]
     for purse in {asked.subject.partition("@")[0] for asked in evidence.pages}:
         address = bytes.fromhex(purse)
@@ -84,10 +85,13 @@ def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
             starts = (at for at, each in enumerate(expected) if each in given)
             if after:
                 starts = (at + 1 for at, each in enumerate(expected) if cursors.get(each) == after)
-            start = next(starts, 0)
+            start = ends.get((purse, after), next(starts, 0))
             end = start + len(given) if page["more"] else None
             is_whole = list(given) == expected[start:end]
             agrees = all(cursors.setdefault(each, own) == own for each, own in given.items())
+            # A page that has read its fill ends between receipts, at a cursor of its own.
+            if page["more"] and page.get("cursor"):
+                agrees &= ends.setdefault((purse, page["cursor"]), start + len(given)) == end
             yield expect(is_whole and agrees, f"validator {asked.validator}'s history of {purse}")
 
 
