@@ -36,29 +36,24 @@ final class Evaluator {
   }
 
   Value evaluate(Expr expr) {
-    if (flow.standsForOuterCaller(expr)) {
-      return activation.outerCaller(compute(expr));
-    }
-    return compute(expr);
-  }
-
-  private Value compute(Expr expr) {
-    return switch (expr) {
-      case Expr.Var variable -> activation.take(variable.slot());
-      case Expr.Const constant -> author.code().constant(constant.value());
-      case Expr.Apply apply -> apply(apply);
-      case Expr.Matches matches -> {
-        Value target = evaluate(matches.target());
-        activation.step(matches.at(), Steps.BRANCH);
-        yield Value.of(patterns.test(matches.pattern(), target));
-      }
-      case Expr.Quote quote -> {
-        activation.step(quote.at(), Steps.QUOTE);
-        Rope captures = activation.capture(quote.body().captures());
-        Quoted.Closure closure = new Quoted.Closure(author, quote, captures);
-        yield Quoted.of(closure, activation.cut().meter()::charge).withinLimits();
-      }
-    };
+    Value value =
+        switch (expr) {
+          case Expr.Var variable -> activation.take(variable.slot());
+          case Expr.Const constant -> author.code().constant(constant.value());
+          case Expr.Apply apply -> apply(apply);
+          case Expr.Matches matches -> {
+            Value target = evaluate(matches.target());
+            activation.step(matches.at(), Steps.BRANCH);
+            yield Value.of(patterns.test(matches.pattern(), target));
+          }
+          case Expr.Quote quote -> {
+            activation.step(quote.at(), Steps.QUOTE);
+            Rope captures = activation.capture(quote.body().captures());
+            Quoted.Closure closure = new Quoted.Closure(author, quote, captures);
+            yield Quoted.of(closure, activation.cut().meter()::charge).withinLimits();
+          }
+        };
+    return flow.standsForOuterCaller(expr) ? activation.outerCaller(value) : value;
   }
 
   Value[] evaluateAll(List<Expr> exprs) {
