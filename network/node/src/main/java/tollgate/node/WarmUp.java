@@ -12,6 +12,7 @@ import tollgate.validator.Phase;
  */
 final class WarmUp {
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration FIRST_REPLAY = Duration.ofSeconds(3);
   private static final Duration CALM_SPAN = Duration.ofSeconds(1);
   private static final Duration CALM_COMPILING_MAX = Duration.ofMillis(200);
   private static final int CALM_WAITS_MAX = 60;
@@ -39,16 +40,22 @@ final class WarmUp {
   }
 
   /**
-   * Building or fetching a state is mostly hashing, which is fast only once it is optimised. The
-   * replay after a fetch is a race with the network, and has no time for the compiler.
+   * Building or fetching a state is mostly hashing, which is fast only once it is optimised. A
+   * replay races the network, and each of its cold reads would wait out the compiler's turn. So it
+   * gives the compiler only the time in which it may yet be left for a fetch.
    */
   private static void awaitState(Supplier<Phase> phase) throws InterruptedException {
-    boolean hasFetched = false;
-    Phase now = phase.get();
-    while (!isServing(now) && !(hasFetched && now == Phase.CATCHING_UP)) {
-      hasFetched |= now == Phase.RESTORING;
+    Duration replayLeft = FIRST_REPLAY;
+    for (Phase now = phase.get(); !isServing(now); now = phase.get()) {
+      if (now == Phase.RESTORING) {
+        replayLeft = Duration.ZERO;
+      } else if (now == Phase.CATCHING_UP) {
+        replayLeft = replayLeft.minus(POLL);
+      }
+      if (replayLeft.isNegative()) {
+        return;
+      }
       Thread.sleep(POLL);
-      now = phase.get();
     }
   }
 
