@@ -89,9 +89,13 @@ final class LiveSnapshot {
         !isSpilling
             && (loop.nowMicros() - usedMicros > IDLE_MICROS_MAX || ageMicros() > AGE_MICROS_MAX);
     if (isSpent) {
-      replaceSource(() -> null);
+      close();
     }
     return isSpent;
+  }
+
+  void close() {
+    replaceSource(() -> null);
   }
 
   private @Nullable Source reopened(Source pinned, SavedRoot root) {

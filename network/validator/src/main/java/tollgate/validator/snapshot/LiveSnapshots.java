@@ -22,7 +22,8 @@ final class LiveSnapshots {
   /** Enough for one at each mark until the oldest has been spilled. */
   private static final int IN_MEMORY_MAX = 6;
 
-  private static final int HELD_MAX = 32;
+  /** Past this a view ends when it is due to spill. So readers cannot keep new ones from others. */
+  private static final int SPILLED_MAX = 16;
 
   private final Loop loop;
   private final SavedSnapshots saved;
@@ -72,7 +73,7 @@ final class LiveSnapshots {
       byHeight.values().stream()
           .filter(LiveSnapshot::isDueToSpill)
           .findFirst()
-          .ifPresent(LiveSnapshot::spill);
+          .ifPresent(this::spillOrClose);
     }
     saved.keepLogFrom(
         byHeight.values().stream()
@@ -80,8 +81,20 @@ final class LiveSnapshots {
             .reduce(Long.MAX_VALUE, Math::min));
   }
 
+  private void spillOrClose(LiveSnapshot due) {
+    if (byHeight.size() - inMemoryCount() < SPILLED_MAX) {
+      due.spill();
+    } else {
+      due.close();
+      byHeight.values().remove(due);
+    }
+  }
+
   private boolean hasRoom() {
-    return byHeight.size() < HELD_MAX
-        && byHeight.values().stream().filter(LiveSnapshot::isInMemory).count() < IN_MEMORY_MAX;
+    return inMemoryCount() < IN_MEMORY_MAX;
+  }
+
+  private long inMemoryCount() {
+    return byHeight.values().stream().filter(LiveSnapshot::isInMemory).count();
   }
 }

@@ -32,6 +32,9 @@ public final class Recovery {
   /** After this many failed fetches, a ledger is no longer dropped for a live snapshot. */
   private static final int FAILURES_MAX = 2;
 
+  /** More than the network makes while a live snapshot is on offer. */
+  private static final long PRESENT_HEIGHTS = 200;
+
   /** The validator, as recovery sees it. */
   public interface Patient {
     /** Drops the ledger, if any. The next final cut follows the anchor. */
@@ -255,8 +258,15 @@ public final class Recovery {
     if (state == State.RUNNING && failures >= FAILURES_MAX) {
       return 0;
     }
-    return snapshots.newestOfferedLive(
-        failures == 0 ? fewServers() : peers.committee().faultsMax() + 1);
+    long byFew = snapshots.newestOfferedLive(fewServers());
+    return failures == 0 && isPresent(byFew)
+        ? byFew
+        : snapshots.newestOfferedLive(peers.committee().faultsMax() + 1);
+  }
+
+  /** A few liars could otherwise leave us a true state with as long a replay as they liked. */
+  private boolean isPresent(long height) {
+    return patient.networkHeight() > 0 && height >= patient.networkHeight() - PRESENT_HEIGHTS;
   }
 
   private boolean areDisksUseful() {

@@ -3,6 +3,10 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
@@ -78,6 +82,47 @@ class FarBehindTest {
     assertThat(rig.at(0).phase()).isEqualTo(Phase.CATCHING_UP);
     heal.run();
     rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void fourLiarsCannotPassOffAnOldSnapshotAsThePresent() {
+    rig = new Rig(1, 13, Settings.STANDARD.withSnapshotIntervalMs(15_000));
+    rig.payFor(34);
+    long old =
+        Long.parseLong(
+            Collections.min(rig.files(1, "snapshot-")).replaceFirst("snapshot-v\\d+-", ""));
+    for (int liar = 1; liar <= 4; liar++) {
+      rig.lie(
+          liar,
+          said ->
+              said instanceof Message.Offers ? new Message.Offers(List.of(), old, false) : said);
+    }
+    long height = rig.at(1).status().height();
+    rig.wipe(0);
+    rig.await("a snapshot is fetched", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+
+    assertThat(rig.at(0).status().snapshotHeight()).isGreaterThanOrEqualTo(height);
+  }
+
+  @Test
+  void aPeerThatKeepsEveryViewOpenLeavesOthersThePresent() {
+    rig = new Rig(1, 4, Settings.STANDARD);
+    SortedSet<Long> views = new TreeSet<>();
+    rig.lie(
+        1,
+        said -> {
+          if (said instanceof Message.Offers it && it.liveHeight() > 0) {
+            views.add(it.liveHeight());
+          }
+          return said;
+        });
+    for (int second = 0; second < 80; second++) {
+      rig.at(1).onFrame(3, new Message.Offers(List.of(), 0, true).toFrame());
+      views.forEach(it -> rig.at(1).onFrame(3, new Message.PieceRequest(it, 0, 0).toFrame()));
+      rig.world.runFor(SECOND);
+    }
+
+    assertThat(views).hasSizeGreaterThan(35);
   }
 
   @Test
