@@ -26,6 +26,8 @@ final class Backlog {
   private final long[] inAllLanes = new long[Shares.RANKS];
   private final long[] inOurLane = new long[Shares.RANKS];
   private final DecayingSum lastWait = new DecayingSum(WAIT_MICROS);
+  private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
+  private final RankedSum ourLastJourney = new RankedSum(Gate.JOURNEY_MICROS);
   private final DecayingSum slow = new DecayingSum(10 * WAIT_MICROS);
 
   Backlog(Loop loop, int lanes) {
@@ -42,18 +44,34 @@ final class Backlog {
   boolean hasRoomFor(int rank, long lateMicros) {
     double least = COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(loop.nowMicros()));
     double room = Math.max(least, lastWait.get(loop.nowMicros()));
-    return upTo(rank, inAllLanes) < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
+    long heard = upTo(rank, inAllLanes);
+    double underWay = heard + (heard < room / 2 ? 0 : unheardUpTo(rank));
+    return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
         || upTo(rank, inOurLane) < room * OWN_PART / lanes;
   }
 
   void add(int rank, long cost, boolean isOurs) {
     inAllLanes[rank] += cost;
     inOurLane[rank] += isOurs ? cost : 0;
+    if (isOurs && cost > 0) {
+      ourLastJourney.add(rank, cost, loop.nowMicros());
+    }
   }
 
-  void onCertified(long cost, long waitedMicros) {
+  void onCertified(long cost, boolean isOurs, long waitedMicros) {
     slow.add(waitedMicros > 2 * WAIT_MICROS ? cost : 0, loop.nowMicros());
     lastWait.add(cost, loop.nowMicros());
+    ourLastWait.add(isOurs ? cost : 0, loop.nowMicros());
+  }
+
+  /**
+   * What the other doors have taken that we have yet to hear of, if they did as we did, each in its
+   * usual measure. Without it, all would let their whole crowds in whenever some room came free.
+   */
+  private double unheardUpTo(int rank) {
+    long now = loop.nowMicros();
+    double ours = ourLastJourney.upTo(rank, now);
+    return ours * (Math.clamp(lastWait.get(now) / (1 + ourLastWait.get(now)), 1, lanes) - 1);
   }
 
   private static long upTo(int rank, long[] costs) {

@@ -2,53 +2,122 @@ package tollgate.validator.door;
 
 import tollgate.codec.Recent;
 import tollgate.host.Loop;
+import tollgate.validator.pace.Allowance;
 import tollgate.validator.pace.DecayingSum;
 
 /**
  * How each connection's deployments have lately fared in their checks. It is all that a door knows
- * of a flood that spreads itself over many payers, and it can only put a sender last.
+ * of a flood that spreads itself over many payers, and it counts only while that door is flooded.
  */
 final class Connections {
-  /** A new program of 6 KiB costs less. */
-  static final long NEWCOMERS_COST_MAX = 1_000;
+  /** A new program of 6 KiB costs less. Above it, a deployment is large. */
+  static final long SMALL_COST_MAX = 1_000;
+
+  /** A record gains one for each deployment that passes, and loses two for each that fails. */
+  static final int PROVEN_RECORD = 8;
+
+  private static final int FAILURE = -2;
+
+  /** So that a sender who has mended its ways is soon through. */
+  private static final int RECORD_MIN = -16;
+
+  /** What all doors together check for failing connections, so that those can mend a record. */
+  private static final double FAILING_COST_PER_SECOND = 1_000;
+
+  /** A door that sees more than its even part of so many failures a second is flooded. */
+  static final double FAILURES_MAX = 100;
+
+  /** And stays so for this long. */
+  static final long FLOODED_MICROS = 5_000_000;
 
   private static final int TRACKED_MAX = 16_384;
 
-  /** A door that turns away more than this in about a second is being flooded. */
-  private static final int FAILURES_MAX = 2;
+  /** When a deployment is served. */
+  enum Turn {
+    USUAL,
+    /** Only while next to nothing else in the network wants spare room. */
+    LAST,
+    NEVER
+  }
 
   private final Loop loop;
-  private final Recent<Long, DecayingSum> passesLessFailures = new Recent<>(TRACKED_MAX);
+  private final int lanes;
+  private final Recent<Long, DecayingSum> records = new Recent<>(TRACKED_MAX);
   private final DecayingSum failures = new DecayingSum(1_000_000);
+  private final Allowance forFailing;
+  private long floodedFromMicros;
+  private long floodedUntilMicros = Long.MIN_VALUE;
 
-  Connections(Loop loop) {
+  Connections(Loop loop, int lanes) {
     this.loop = loop;
+    this.lanes = lanes;
+    double costPerSecond = FAILING_COST_PER_SECOND / lanes;
+    this.forFailing = new Allowance(costPerSecond, 10 * costPerSecond, loop.nowMicros());
   }
 
   /** Whether its check is likely to pass, or at least to be cheap. */
   boolean isPromising(long source, long cost) {
-    long balance = balanceOf(source);
-    return balance > 0 || (balance == 0 && cost <= Cost.ORDINARY);
+    long record = recordOf(source);
+    return record > 0 || (record == 0 && cost <= Cost.ORDINARY);
   }
 
-  /** A failing connection comes last. During a flood, so does a large first deployment. */
-  boolean comesLast(long source, long cost) {
-    long balance = balanceOf(source);
-    return balance < 0
-        || (balance == 0
-            && cost > NEWCOMERS_COST_MAX
-            && failures.get(loop.nowMicros()) > FAILURES_MAX);
+  /** Asked once for each submission. What is not even checked keeps the door flooded. */
+  boolean grantsCheck(long source, long cost) {
+    if (!isFlooded() || recordOf(source) >= 0) {
+      return true;
+    }
+    if (cost <= SMALL_COST_MAX && forFailing.left(loop.nowMicros()) > 0) {
+      forFailing.spend(cost, loop.nowMicros());
+      return true;
+    }
+    countFailure();
+    return false;
   }
 
-  void onChecked(long source, boolean hasPassed) {
-    passesLessFailures
+  /** One that has been waiting {@code sinceMicros}, from before the flood, may be part of it. */
+  Turn turnOf(long source, long cost, long sinceMicros) {
+    if (cost <= SMALL_COST_MAX || !isFlooded()) {
+      return Turn.USUAL;
+    }
+    long record = recordOf(source);
+    if (record >= PROVEN_RECORD) {
+      return Turn.USUAL;
+    }
+    return record >= 0 && floodedFromMicros <= sinceMicros ? Turn.LAST : Turn.NEVER;
+  }
+
+  /** During a flood only small ones count, or a few lucky draws would prove a part of it. */
+  void onPassed(long source, long cost) {
+    if (cost <= SMALL_COST_MAX || !isFlooded()) {
+      addToRecord(source, 1);
+    }
+  }
+
+  void onFailed(long source) {
+    addToRecord(source, Math.max(FAILURE, RECORD_MIN - recordOf(source)));
+    countFailure();
+  }
+
+  private void addToRecord(long source, long change) {
+    records
         .getOrAdd(source, () -> new DecayingSum(Shares.MEMORY_MICROS))
-        .add(hasPassed ? 1 : -1, loop.nowMicros());
-    failures.add(hasPassed ? 0 : 1, loop.nowMicros());
+        .add(change, loop.nowMicros());
   }
 
-  private long balanceOf(long source) {
-    DecayingSum record = passesLessFailures.get(source);
+  private void countFailure() {
+    failures.add(1, loop.nowMicros());
+    if (lanes * failures.get(loop.nowMicros()) > FAILURES_MAX) {
+      floodedFromMicros = isFlooded() ? floodedFromMicros : loop.nowMicros();
+      floodedUntilMicros = loop.nowMicros() + FLOODED_MICROS;
+    }
+  }
+
+  private boolean isFlooded() {
+    return loop.nowMicros() < floodedUntilMicros;
+  }
+
+  private long recordOf(long source) {
+    DecayingSum record = records.get(source);
     return record == null ? 0 : Math.round(record.get(loop.nowMicros()));
   }
 }

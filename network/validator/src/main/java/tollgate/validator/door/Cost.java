@@ -15,18 +15,23 @@ final class Cost {
   static final long ORDINARY = 400;
 
   /** Keeping a program, beside carrying its bytes. It makes every new program dear. */
-  static final long NEW_PROGRAM = 300;
+  private static final long NEW_PROGRAM = 300;
+
+  /** The bytes past these cost more, so that a flood of large programs stays under 0.5 MB/s. */
+  private static final long PROGRAM_BYTES_INCLUDED = 8 << 10;
+
+  private static final long PROGRAM_BYTES_PER_MICRO = 2;
 
   private static final long BASE = 50;
   private static final long PER_SIGNATURE = 50;
   private static final long BYTES_PER_MICRO = 12;
-  private static final long STEPS_PER_MICRO = 4;
+  private static final long STEPS_PER_MICRO = 3;
 
   /** The base covers so many, which is a payout of 50 rows. */
   private static final long STEPS_INCLUDED = 600;
 
   /** A cut's budget spreads a longer run over time, and the largest must be able to enter. */
-  private static final long STEPS_MAX = 400_000;
+  private static final long STEPS_MAX = 300_000;
 
   private Cost() {}
 
@@ -36,12 +41,18 @@ final class Cost {
    * @param bytes the size of its encoding, whose program counts only if it {@code isNew}
    */
   static long of(Deployment deployment, int bytes, long bound, boolean isNew) {
-    int carried = isNew ? bytes : bytes - programBytes(deployment);
+    int programBytes = deployment.programBytes().map(Bytes::length).orElse(0);
     return BASE
         + PER_SIGNATURE * deployment.intent().signers().size()
-        + carried / BYTES_PER_MICRO
+        + (bytes - programBytes) / BYTES_PER_MICRO
         + ofSteps(bound)
-        + (isNew ? NEW_PROGRAM : 0);
+        + (isNew ? ofProgram(programBytes) : 0);
+  }
+
+  static long ofProgram(int bytes) {
+    return NEW_PROGRAM
+        + bytes / BYTES_PER_MICRO
+        + Math.max(0, bytes - PROGRAM_BYTES_INCLUDED) / PROGRAM_BYTES_PER_MICRO;
   }
 
   /** The steps that a run set off beyond its own fuel. One that is carried has more to come. */
@@ -50,12 +61,8 @@ final class Cost {
     return ofSteps(receipt.status() == Receipt.Status.RUNNING ? 4 * woken : woken);
   }
 
-  private static long ofSteps(long steps) {
+  static long ofSteps(long steps) {
     return Math.clamp(steps - STEPS_INCLUDED, 0, STEPS_MAX) / STEPS_PER_MICRO;
-  }
-
-  private static int programBytes(Deployment deployment) {
-    return deployment.programBytes().map(Bytes::length).orElse(0);
   }
 
   /** The fuel that a call reserves, or 0 if it does not fit. Most programs' is a constant. */

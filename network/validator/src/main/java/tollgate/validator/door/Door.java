@@ -65,7 +65,7 @@ public final class Door {
     this.history = history;
     this.lane = lane;
     this.metrics = metrics;
-    this.connections = new Connections(loop);
+    this.connections = lane.gate().connections;
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
     this.prompt = new CheckQueue(loop, PROMPT, this::check, evict);
     this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict);
@@ -140,17 +140,14 @@ public final class Door {
     if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
       return Optional.of(Denial.LAGGING);
     }
-    return mustGiveWay(submission, 0) ? Optional.of(Denial.FAILING) : lane.denialOf(submission, 0);
+    return connections.grantsCheck(submission.source(), submission.checkCost())
+        ? lane.denialOf(submission, 0, 0)
+        : Optional.of(Denial.FAILING);
   }
 
   private void queue(Submission submission) {
     boolean isPromising = connections.isPromising(submission.source(), submission.checkCost());
     (isPromising ? prompt : doubtful).add(submission);
-  }
-
-  private boolean mustGiveWay(Submission submission, long bound) {
-    long cost = submission.claim(bound, !submission.isProgramKnown()).cost();
-    return connections.comesLast(submission.source(), cost) && !lane.gate().isQuiet();
   }
 
   private void deny(Submission submission, Denial denial) {
@@ -210,10 +207,7 @@ public final class Door {
       return new Admission.Admitted(pending.id(), false);
     }
     lane.gate().shares.onBalance(submission.payer(), balance);
-    Optional<Denial> denial =
-        mustGiveWay(submission, pending.fuel)
-            ? Optional.of(Denial.FAILING)
-            : lane.admit(submission, pending);
+    Optional<Denial> denial = lane.admit(submission, pending);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       return new Admission.NotAdmitted(denial.get().answer);
@@ -252,22 +246,17 @@ public final class Door {
 
   private void note(long source, Admission admission) {
     switch (admission) {
-      case Admission.Admitted(_, boolean isNew) -> {
-        if (isNew) {
-          metrics.count(Count.ADMITTED);
-          connections.onChecked(source, true);
-        }
-      }
+      case Admission.Admitted(_, boolean isNew) -> metrics.count(Count.ADMITTED, isNew ? 1 : 0);
       case Admission.Rejected _ -> {
         metrics.count(Count.INVALID);
-        connections.onChecked(source, false);
+        connections.onFailed(source);
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
         metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
         if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
           metrics.count(Count.DENIED_UNFUNDED);
-          connections.onChecked(source, false);
+          connections.onFailed(source);
         }
       }
       case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);

@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.host.Host;
+import tollgate.validator.door.Connections.Turn;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
 import tollgate.validator.pace.DecayingSum;
 
 /**
@@ -18,7 +21,16 @@ import tollgate.validator.pace.DecayingSum;
  */
 final class Gate {
   /** About how long a block takes to reach the other doors. */
-  private static final long JOURNEY_MICROS = 150_000;
+  static final long JOURNEY_MICROS = 150_000;
+
+  /** And to reach the farthest. Pauses go by this where an overshoot would be large. */
+  private static final long LONG_JOURNEY_MICROS = 300_000;
+
+  /** That is, for a payer past its share at a door where this much has just asked to enter. */
+  private static final long CROWD_COST = 20_000;
+
+  /** Past a long payout, one counts as several, so that the first to go are the small ones. */
+  private static final double LUMP_COST = 3_500;
 
   private static final int EXECUTED_IDS_MAX = 32_768;
 
@@ -30,10 +42,12 @@ final class Gate {
   private record Landed(Flight flight, long height) {}
 
   final Shares shares;
+  final Connections connections;
   private final Host host;
   private final int self;
   private final int lanes;
   private final LongSupplier lateMicros;
+  private final Metrics metrics;
   private final Backlog backlog;
   private final SpareRoom spare;
   private final DecayingSum dearHere = new DecayingSum(JOURNEY_MICROS);
@@ -42,21 +56,33 @@ final class Gate {
   private final Queue<Landed> uncertified = new ArrayDeque<>();
 
   /** {@code lateMicros} tells how long the oldest final cut has waited to run here. */
-  Gate(Host host, int self, int lanes, LongSupplier lateMicros) {
+  Gate(Host host, int self, int lanes, LongSupplier lateMicros, Metrics metrics) {
     this.host = host;
     this.self = self;
     this.lanes = lanes;
     this.lateMicros = lateMicros;
+    this.metrics = metrics;
     this.shares = new Shares(host.loop());
+    this.connections = new Connections(host.loop(), lanes);
     this.backlog = new Backlog(host.loop(), lanes);
     this.spare = new SpareRoom(host.loop());
   }
 
-  /** Charges nothing, so it may be asked before the payer's signature is checked. */
-  Optional<Denial> denialOf(Claim claim) {
+  /**
+   * Charges nothing, so it may be asked before the payer's signature is checked.
+   *
+   * <p>The room must have been there throughout a pause. Otherwise all whose pauses had run on
+   * while it was gone would enter together.
+   */
+  Optional<Denial> denialOf(Claim claim, long source, long pausedMicros) {
     forgetLost();
+    long since = now() - pausedMicros;
+    Turn turn = connections.turnOf(source, claim.cost(), since);
+    if (turn == Turn.NEVER || (turn == Turn.LAST && !spare.ofTheLast().hasHadRoomSince(since))) {
+      return Optional.of(Denial.FAILING);
+    }
     int rank = shares.rankOf(claim);
-    if (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank)) {
+    if (needsSpareRoom(claim, rank) && !spare.of(rank).hasHadRoomSince(since)) {
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
     return backlog.hasRoomFor(rank, lateMicros.getAsLong())
@@ -69,15 +95,23 @@ final class Gate {
    * with its length, so that a few doors go first and the rest hear of them in time, however many
    * they are. That keeps them from all taking the same spare room, or all sending the same copy.
    */
-  long drawPauseMicros(Claim claim) {
+  long drawPauseMicros(Claim claim, long source) {
     double contenders = shares.sendsCopies(claim.payer()) ? lanes : 0;
+    long growthMicros = JOURNEY_MICROS;
     if (claim.isDear()) {
+      double asked = dearHere.get(now());
+      if (asked > CROWD_COST && shares.rankOf(claim) >= Shares.FIRST_RANK_PAST_SHARE) {
+        growthMicros = LONG_JOURNEY_MICROS;
+      }
       dearHere.add(claim.cost(), now());
-      contenders = Math.max(contenders, lanes * dearHere.get(now()) / SpareRoom.BURST);
+      boolean isLast = connections.turnOf(source, claim.cost(), now()) != Turn.USUAL;
+      double room = isLast ? SpareRoom.LAST_COST_PER_SECOND : SpareRoom.BURST;
+      double lump = Math.max(1, claim.cost() / LUMP_COST);
+      contenders = Math.max(contenders, lump * lanes * (asked + claim.cost()) / room);
     }
     return contenders <= 1
         ? 0
-        : (long) (JOURNEY_MICROS * StrictMath.log(Math.max(1, contenders * draw())));
+        : (long) (growthMicros * StrictMath.log(Math.max(1, contenders * draw())));
   }
 
   boolean isUnderWay(Hash id) {
@@ -94,8 +128,9 @@ final class Gate {
       unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now(), new BitSet(0)));
       shares.countPending(claim, 1);
       backlog.add(rank, claim.cost(), lane == self);
+      metrics.count(Count.COST, claim.cost());
       if (needsSpareRoom(claim, rank)) {
-        spare.take(rank, claim.cost());
+        takeSpareRoom(rank, Math.max(claim.cost(), Cost.ORDINARY));
       }
     }
   }
@@ -113,21 +148,16 @@ final class Gate {
   void onWoke(Claim claim, long cost) {
     if (cost > 0) {
       shares.onWoke(claim.payer(), cost);
-      spare.take(shares.rankOf(claim), cost);
+      takeSpareRoom(shares.rankOf(claim), cost);
     }
-  }
-
-  /** Whether next to nothing asks for spare room. */
-  boolean isQuiet() {
-    return spare.isQuiet();
   }
 
   void onCertified(long height) {
     forgetLost();
     while (!uncertified.isEmpty() && uncertified.element().height() <= height) {
-      Landed landed = uncertified.remove();
-      release(landed.flight());
-      backlog.onCertified(landed.flight().claim().cost(), now() - landed.flight().sinceMicros());
+      Flight flight = uncertified.remove().flight();
+      release(flight);
+      backlog.onCertified(flight.claim().cost(), flight.isOurs(), now() - flight.sinceMicros());
     }
   }
 
@@ -142,12 +172,17 @@ final class Gate {
 
   /** A copy takes no room from anyone who is within their share. */
   private void onCopy(Flight first, int lane) {
-    spare.take(Math.max(first.rank(), Shares.FIRST_RANK_PAST_SHARE), first.claim().excess());
+    takeSpareRoom(Math.max(first.rank(), Shares.FIRST_RANK_PAST_SHARE), first.claim().excess());
     first.copiers().set(lane);
     // Liars hold under a third of the lanes, and an honest client may fail over once more.
     if (first.copiers().cardinality() > lanes / 3 + 1) {
       shares.onCopied(first.claim().payer());
     }
+  }
+
+  private void takeSpareRoom(int rank, long cost) {
+    metrics.count(Count.SPARE_COST, cost);
+    spare.take(rank, cost);
   }
 
   private static boolean needsSpareRoom(Claim claim, int rank) {

@@ -68,7 +68,7 @@ public final class Lane {
     this.listener = listener;
     this.mempool = new Mempool(loop, metrics);
     this.conduct = new LaneConduct(loop, place.lanes(), metrics);
-    this.gate = new Gate(host, self, place.lanes(), executor::waitedMicros);
+    this.gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
     this.bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
   }
 
@@ -148,9 +148,10 @@ public final class Lane {
   }
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
-  Optional<Denial> denialOf(Submission submission, long bound) {
-    Hash id = submission.deployment().id();
-    return gate.isUnderWay(id) ? Optional.empty() : gate.denialOf(claimOf(submission, bound));
+  Optional<Denial> denialOf(Submission submission, long bound, long pausedMicros) {
+    return gate.isUnderWay(submission.deployment().id())
+        ? Optional.empty()
+        : gate.denialOf(claimOf(submission, bound), submission.source(), pausedMicros);
   }
 
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
@@ -158,13 +159,14 @@ public final class Lane {
     Claim claim = claimOf(submission, pending.fuel);
     boolean isFull = claim.isDear() && dearPausing == DEAR_PAUSING_MAX;
     Optional<Denial> denial =
-        isFull ? Optional.of(Denial.NO_SPARE_ROOM) : denialOf(submission, pending.fuel);
+        isFull ? Optional.of(Denial.NO_SPARE_ROOM) : denialOf(submission, pending.fuel, 0);
     if (denial.isPresent()) {
       return denial;
     }
+    gate.connections.onPassed(submission.source(), claim.cost());
     mempool.add(pending);
     pending.watch(submission.withdrawn());
-    long pauseMicros = gate.drawPauseMicros(claim);
+    long pauseMicros = gate.drawPauseMicros(claim, submission.source());
     metrics.time(Stage.PAUSE, pauseMicros);
     if (pauseMicros == 0) {
       enter(claim, pending);
@@ -196,7 +198,8 @@ public final class Lane {
     if (!mempool.holds(pending)) {
       return;
     }
-    Optional<Denial> denial = denialOf(submission, pending.fuel);
+    Optional<Denial> denial =
+        denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       mempool.remove(pending);

@@ -24,6 +24,9 @@ final class Shares {
   static final long MEMORY_MICROS = 20_000_000;
   private static final long SECOND_MICROS = 1_000_000;
 
+  /** A run makes up for this much waste, which is eight refused payments. */
+  private static final long RUN_CREDIT = 1_000;
+
   /** Even what ran and paid counts for this much, so that busy payers come after quiet ones. */
   private static final double PAID_FRACTION = 0.01;
 
@@ -31,12 +34,11 @@ final class Shares {
 
   private static final class Payer {
     final DecayingSum lastSecond = new DecayingSum(SECOND_MICROS);
-    final DecayingSum unpaid = new DecayingSum(MEMORY_MICROS);
+    final DecayingSum excess = new DecayingSum(MEMORY_MICROS);
+    final DecayingSum waste = new DecayingSum(MEMORY_MICROS);
     final DecayingSum runs = new DecayingSum(MEMORY_MICROS);
 
-    /** What is in some lane, and in no final cut yet. */
-    long pendingCost;
-
+    /** Of what is in some lane, and in no final cut yet. */
     long pendingExcess;
 
     /** In average balances. It is read when a payer comes to this door, or has a load. */
@@ -58,12 +60,11 @@ final class Shares {
   int rankOf(Claim claim) {
     Payer payer = find(claim.payer());
     long now = loop.nowMicros();
-    double load =
-        Math.max(
-            Math.max(
-                (double) claim.excess(),
-                payer.unpaid.get(now) + payer.pendingExcess + claim.excess()),
-            PAID_FRACTION * (payer.lastSecond.get(now) + payer.pendingCost + claim.cost()));
+    double rate = payer.lastSecond.get(now) + claim.cost();
+    double load = Math.max(PAID_FRACTION * rate, payer.waste.get(now));
+    if (claim.isDear()) {
+      load += payer.excess.get(now) + payer.pendingExcess + claim.excess();
+    }
     double weight = payer.stake + Math.min(1, (1 + payer.runs.get(now)) / RUNS_PER_WEIGHT);
     return Math.clamp(Math.getExponent(load / weight) + 1, 0, RANKS - 1);
   }
@@ -98,21 +99,20 @@ final class Shares {
   /** A claim has entered a lane ({@code sign} 1), or has left it (-1). */
   void countPending(Claim claim, int sign) {
     Payer payer = open(claim.payer());
-    payer.pendingCost = Math.max(0, payer.pendingCost + sign * claim.cost());
+    payer.lastSecond.add(Math.max(0, sign * claim.cost()), loop.nowMicros());
     payer.pendingExcess = Math.max(0, payer.pendingExcess + sign * claim.excess());
   }
 
-  /** A run pays for an ordinary cost, and what it leaves of that covers the payer's refusals. */
   void onJudged(Claim claim, boolean hasRun) {
     Payer payer = open(claim.payer());
     long now = loop.nowMicros();
-    payer.lastSecond.add(claim.cost(), now);
-    payer.unpaid.add(claim.cost() - (hasRun ? Cost.ORDINARY : 0), now);
+    payer.excess.add(claim.excess(), now);
+    payer.waste.add(hasRun ? -RUN_CREDIT : claim.cost(), now);
     payer.runs.add(hasRun ? 1 : 0, now);
   }
 
   void onWoke(Hash payer, long cost) {
-    open(payer).unpaid.add(cost, loop.nowMicros());
+    open(payer).waste.add(cost, loop.nowMicros());
   }
 
   /** Anyone can copy a deployment, so copies add nothing to its payer's load. */

@@ -1,38 +1,46 @@
 package tollgate.validator.door;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import tollgate.host.Loop;
 
 /**
  * The rate at which all doors together take dear deployments and payers past their share.
  *
  * <p>Each rank has a leaky bucket, which fills with what is ranked as well or better in any lane.
- * The rate follows how long final cuts take to be checked and run: it falls while they are slow,
- * and passes the usual rate only while they are quick and it is used up. It is never saved up, so a
- * flood always starts from what honest traffic was using.
+ * The rate passes the usual one only while it is used up and final cuts are checked and run
+ * promptly. It is never saved up, so a flood always starts from what honest traffic was using. Nor
+ * does it fall below the usual one: when validators cannot keep up, the {@link Backlog} says so.
  */
 final class SpareRoom {
-  static final long COST_PER_SECOND_USUAL = 165_000;
-  static final long COST_PER_SECOND_MIN = 20_000;
+  static final long COST_PER_SECOND_USUAL = 200_000;
   static final long BURST = 100_000;
+
+  /** A payer that has lately had several bursts to itself gets half of one. */
+  private static final int FIRST_GREEDY_RANK = 19;
+
+  /** Those who come last get in only while all ranks together take less. */
+  static final long LAST_COST_PER_SECOND = 20_000;
 
   /** Doors overshoot before they hear of each other. They repay that, up to this much. */
   private static final long DEBT_MAX = 1_000_000;
 
   static final long PROMPT_MICROS = 15_000;
 
-  static final long SLOW_MICROS = 100_000;
-
   private static final long SECOND_MICROS = 1_000_000;
-  private static final double GROWTH = 1.1;
+
+  /** Slow, since what uses the room up is more often a flood than not. */
+  private static final double GROWTH = 1.03;
+
   private static final double SHRINKING = 0.7;
 
   private final Loop loop;
-  private final double[] buckets = new double[Shares.RANKS];
+  private final List<LeakyBucket> buckets =
+      IntStream.range(0, Shares.RANKS)
+          .mapToObj(rank -> new LeakyBucket(rank < FIRST_GREEDY_RANK ? BURST : BURST / 2, DEBT_MAX))
+          .toList();
+  private final LeakyBucket all = new LeakyBucket(LAST_COST_PER_SECOND, 10 * LAST_COST_PER_SECOND);
   private double costPerSecond = COST_PER_SECOND_USUAL;
-
-  /** Fills with every rank, and leaks at the least rate. */
-  private double all;
-
   private long drainedMicros;
 
   // The second that is being measured.
@@ -45,23 +53,22 @@ final class SpareRoom {
     this.loop = loop;
   }
 
-  boolean hasRoomFor(int rank) {
+  LeakyBucket of(int rank) {
     drain();
-    return buckets[rank] < BURST;
+    return buckets.get(rank);
   }
 
-  boolean isQuiet() {
+  /** For those who come after every rank. It fills with all of them, and leaks slowly. */
+  LeakyBucket ofTheLast() {
     drain();
-    return all < BURST;
+    return all;
   }
 
   void take(int rank, long cost) {
     drain();
-    all = Math.min(all + cost, (double) DEBT_MAX);
     taken += cost;
-    for (int worse = rank; worse < buckets.length; worse++) {
-      buckets[worse] = Math.min(buckets[worse] + cost, (double) DEBT_MAX);
-    }
+    all.fill(cost);
+    buckets.subList(rank, Shares.RANKS).forEach(bucket -> bucket.fill(cost));
   }
 
   /** Hears how long a final deployment took to be checked and run. */
@@ -80,24 +87,20 @@ final class SpareRoom {
   }
 
   private void adjust(double waitMicros, double takenPerSecond) {
-    double wanted;
-    if (waitMicros > SLOW_MICROS) {
-      wanted = COST_PER_SECOND_MIN;
-    } else if (waitMicros > PROMPT_MICROS) {
-      wanted = COST_PER_SECOND_USUAL;
-    } else {
-      double used = Math.min(GROWTH * costPerSecond, takenPerSecond / SHRINKING);
-      wanted = Math.max((double) COST_PER_SECOND_USUAL, used);
-    }
-    costPerSecond = Math.clamp(wanted, SHRINKING * costPerSecond, costPerSecond / SHRINKING);
+    double wanted = waitMicros > PROMPT_MICROS ? 0 : takenPerSecond / SHRINKING;
+    costPerSecond =
+        Math.max(
+            (double) COST_PER_SECOND_USUAL,
+            Math.clamp(wanted, SHRINKING * costPerSecond, GROWTH * costPerSecond));
   }
 
   private void drain() {
-    double seconds = (double) (loop.nowMicros() - drainedMicros) / SECOND_MICROS;
-    all = Math.max(0, all - seconds * COST_PER_SECOND_MIN);
-    drainedMicros = loop.nowMicros();
-    for (int rank = 0; rank < buckets.length; rank++) {
-      buckets[rank] = Math.max(0, buckets[rank] - seconds * costPerSecond);
+    long now = loop.nowMicros();
+    if (now > drainedMicros) {
+      double seconds = (double) (now - drainedMicros) / SECOND_MICROS;
+      drainedMicros = now;
+      all.leak(seconds * LAST_COST_PER_SECOND, now);
+      buckets.forEach(bucket -> bucket.leak(seconds * costPerSecond, now));
     }
   }
 }

@@ -14,6 +14,8 @@ public enum Count {
   DENIED_FAILING(
       "submissions turned away because their connection is failing, or is new in a flood"),
   DENIED_UNFUNDED("submissions turned away because their payer lacks the fuel"),
+  COST("the cost of what has entered any lane, in microseconds of a slow core"),
+  SPARE_COST("the spare room that all lanes have taken, in the same units"),
   PROPOSED_AGAIN("admitted deployments proposed once more"),
   CUTS("cuts executed"),
   RECEIPTS("receipts certified"),

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.validator.door.Traffic.Flow;
 
 /** Whole committees of doors, before validators that have one core each. */
@@ -25,6 +25,7 @@ class CommitteeTest {
     return Stream.of(
         flood("bloated, many keys", it -> it.bloated(FLOOD, 1_000)),
         flood("bloated, one key", it -> it.bloated(FLOOD, 1)),
+        flood("long runs", it -> it.longRuns(FLOOD, 1_000)),
         flood("refused, many keys", it -> it.payments(FLOOD, 1_000, AVERAGE_BALANCE, false)),
         flood("refused, one rich key", it -> it.payments(FLOOD, 1, 1_000 * AVERAGE_BALANCE, false)),
         flood("refused, dust", it -> it.payments(FLOOD, 10_000, 1_000, false)),
@@ -55,17 +56,7 @@ class CommitteeTest {
 
   @ParameterizedTest
   @MethodSource("floods")
-  void aFloodTakesUnderHalfOfTheCoreAndFreightKeepsItsWait(Function<Traffic, Flow> start) {
-    assertBoundsOfAFloodBesideFreight(start, CORE / 2, 1.2);
-  }
-
-  @Test
-  void aFloodOfLongRunsTakesUnderTwoThirdsOfTheCoreAndAddsUnderHalfToTheWait() {
-    assertBoundsOfAFloodBesideFreight(it -> it.longRuns(FLOOD, 1_000), CORE * 2 / 3, 1.5);
-  }
-
-  private static void assertBoundsOfAFloodBesideFreight(
-      Function<Traffic, Flow> start, long costMax, double slowingMax) {
+  void aFloodTakesUnderTwoFifthsOfTheCoreAndFreightKeepsItsWait(Function<Traffic, Flow> start) {
     Traffic traffic = new Traffic(1, 16, CORE);
     Flow atFirst = traffic.freight(PEAK);
     Flow flood = start.apply(traffic);
@@ -75,15 +66,14 @@ class CommitteeTest {
     traffic.run(6);
     traffic.finish();
 
-    assertThat(atFirst.waitMicros(0.99)).isLessThan(2 * SECOND);
-    assertThat(later.waitMicros(0.99)).isLessThan((long) (slowingMax * QUIET_WAIT_MICROS));
-    assertThat(flood.costPerSecond(4, 10)).isLessThan(costMax);
+    assertThat(atFirst.waitMicros(0.99)).isLessThan(SECOND);
+    assertThat(later.waitMicros(0.99)).isLessThan((long) (1.2 * QUIET_WAIT_MICROS));
+    assertThat(flood.costPerSecond(4, 10)).isLessThan(CORE * 2 / 5);
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 1400000, 3", "300, 1000000, 2", "1000, 1000000, 2"})
-  void aFloodThatNoDoorNoticesIsBoundedFromItsFirstSecond(
-      int size, long firstCostMax, int slowingMax) {
+  @ValueSource(ints = {16, 300, 1000})
+  void aFloodThatNoDoorNoticesIsBoundedFromItsFirstSecond(int size) {
     Traffic traffic = new Traffic(size, size, CORE);
     Flow payments = traffic.occasionalPayments(20);
     Flow programs = traffic.newPrograms(2);
@@ -91,16 +81,17 @@ class CommitteeTest {
     traffic.run(8);
     traffic.finish();
 
-    assertThat(flood.costPerSecond(0, 1)).isLessThan(firstCostMax);
-    assertThat(flood.costPerSecond(4, 8)).isLessThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 3);
-    assertThat(payments.waitMicros(1)).isLessThan(slowingMax * QUIET_WAIT_MICROS);
+    assertThat(flood.costPerSecond(0, 1)).isLessThan(CORE);
+    assertThat(flood.costPerSecond(4, 8)).isLessThan(275_000);
+    assertThat(payments.waitMicros(1)).isLessThan(2 * QUIET_WAIT_MICROS);
     assertThat(programs.waitMicros(1)).isLessThan(2 * SECOND);
   }
 
   @Test
   void aLonePublisherOfTheDearestProgramWaitsUnderTwoSeconds() {
     Traffic traffic = new Traffic(1, 300, CORE);
-    Flow dearest = traffic.fromAnyUser(1, 106_000);
+    Flow dearest =
+        traffic.fromAnyUser(1, Traffic.newProgram(65_000) + Cost.ofSteps(Long.MAX_VALUE));
     traffic.run(50);
     traffic.finish();
 

@@ -13,6 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
+import tollgate.validator.metrics.Metrics;
 
 /**
  * A whole committee's real gates, before a model of the rest: blocks take a journey to the other
@@ -60,7 +61,10 @@ final class Doors {
     this.random = world.random();
     this.costPerSecond = costPerSecond;
     Host host = new Host(new FakeLoop(world), null, null, random);
-    gates = IntStream.range(0, size).mapToObj(i -> new Gate(host, i, size, () -> 0)).toList();
+    gates =
+        IntStream.range(0, size)
+            .mapToObj(i -> new Gate(host, i, size, () -> 0, new Metrics()))
+            .toList();
     gates.forEach(gate -> gate.shares.setAverageBalance(AVERAGE_BALANCE));
     world.after(CUT_MICROS, this::runCut);
   }
@@ -76,31 +80,63 @@ final class Doors {
 
   /** {@code onEntered} hears what the entry costs. Then one of the other two is run. */
   void submit(
-      int door, Order order, LongConsumer onEntered, Runnable onReceipt, Runnable onDenied) {
+      int door,
+      long source,
+      Order order,
+      LongConsumer onEntered,
+      Runnable onReceipt,
+      Runnable onDenied) {
     Gate gate = gates.get(door);
     Claim claim = order.claim();
+    long sentMicros = world.nowMicros();
     Runnable enter =
         () -> {
           if (gate.isUnderWay(claim.id()) || judged.contains(claim.id())) {
             return;
-          } else if (gate.denialOf(claim).isPresent()) {
+          } else if (gate.denialOf(claim, source, world.nowMicros() - sentMicros).isPresent()) {
             onDenied.run();
           } else {
             onEntered.accept(claim.cost());
             ship(door, order, onReceipt);
           }
         };
-    if (gate.denialOf(claim).isPresent()) {
+    if (!passes(door, source, claim)) {
       onDenied.run();
       return;
     }
     gate.shares.onBalance(claim.payer(), order.balance());
-    long pauseMicros = gate.drawPauseMicros(claim);
+    long pauseMicros = gate.drawPauseMicros(claim, source);
     if (pauseMicros == 0) {
       enter.run();
     } else {
       world.after(pauseMicros, enter);
     }
+  }
+
+  /** Whether a valid deployment is checked. No more follows from this alone. */
+  boolean passes(int door, long source, Claim claim) {
+    boolean isChecked = getsChecked(gates.get(door), source, claim);
+    if (isChecked) {
+      gates.get(door).connections.onPassed(source, claim.cost());
+    }
+    return isChecked;
+  }
+
+  /** Sends bytes that are no deployment. */
+  void junk(int door, long source) {
+    gates.get(door).connections.onFailed(source);
+  }
+
+  /** Sends a deployment that fails its check, if it gets one. */
+  void offend(int door, long source, Claim claim) {
+    if (getsChecked(gates.get(door), source, claim)) {
+      junk(door, source);
+    }
+  }
+
+  private static boolean getsChecked(Gate gate, long source, Claim claim) {
+    return gate.connections.grantsCheck(source, claim.cost())
+        && gate.denialOf(claim, source, 0).isEmpty();
   }
 
   /** Puts an entry in a lane whatever its door says, as a liar can. */

@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
+import tollgate.validator.metrics.Metrics;
 
 class SharesTest {
   private static final long PAYMENT = 125;
@@ -19,7 +20,12 @@ class SharesTest {
 
   private final World world = new World(1);
   private final Gate gate =
-      new Gate(new Host(new FakeLoop(world), null, null, world.random()), 0, LANES, () -> 0);
+      new Gate(
+          new Host(new FakeLoop(world), null, null, world.random()),
+          0,
+          LANES,
+          () -> 0,
+          new Metrics());
   private final Shares shares = gate.shares;
   private long ids;
 
@@ -29,12 +35,29 @@ class SharesTest {
   }
 
   @Test
-  void aRunCoversTwoRefusalsAndNotThree() {
+  void aRunCoversEightRefusalsAndNotNine() {
     judge(ANN, 100, true);
-    judge(ANN, 200, false);
+    judge(ANN, 800, false);
     assertThat(rankOf(ANN)).isLessThan(FIRST_RANK_PAST_SHARE);
     judge(ANN, 100, false);
     assertThat(rankOf(ANN)).isGreaterThanOrEqualTo(FIRST_RANK_PAST_SHARE);
+  }
+
+  @Test
+  void aLongPayoutCountsAgainstItsPayersDearDeploymentsAndNotItsPayments() {
+    shares.onJudged(new Claim(Hash.ofText("payout"), ANN, 3_400), true);
+    assertThat(dearRankOf(ANN)).isGreaterThanOrEqualTo(FIRST_RANK_PAST_SHARE);
+    assertThat(rankOf(ANN)).isLessThan(FIRST_RANK_PAST_SHARE);
+  }
+
+  @Test
+  void aSlowNetworkDoesNotTakeABackendPastItsShare() {
+    judge(ANN, 100, true);
+    for (int i = 0; i < 3_000; i++) {
+      gate.onEntered(payment(ANN), 1);
+      world.runFor(1_200);
+    }
+    assertThat(rankOf(ANN)).isLessThan(FIRST_RANK_PAST_SHARE);
   }
 
   @Test
@@ -72,24 +95,25 @@ class SharesTest {
   void liarsThatCopyAndReplayAPayersDeploymentsChangeNeitherItsRankNorItsPause() {
     Claim copied = new Claim(Hash.ofText("copied"), ANN, 5_000);
     gate.onEntered(copied, 1);
-    int rank = rankOf(ANN);
+    int rank = dearRankOf(ANN);
     for (int i = 0; i < 1_000; i++) {
       gate.onEntered(copied, 2 + i % (LANES / 3));
     }
-    assertThat(rankOf(ANN)).isEqualTo(rank);
+    assertThat(dearRankOf(ANN)).isEqualTo(rank).isGreaterThan(dearRankOf(BOB));
     assertThat(shares.sendsCopies(ANN)).isFalse();
 
     assertThat(gate.onExecuted(copied.id(), 1, 0)).contains(copied);
     gate.onEntered(copied, 2);
-    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
+    world.runFor(5 * Doors.SECOND);
+    assertThat(dearRankOf(ANN)).isEqualTo(dearRankOf(BOB));
   }
 
   @Test
   void askingInAPayersNameChargesItNothing() {
     for (int i = 0; i < 1_000; i++) {
-      assertThat(gate.denialOf(new Claim(new Hash(i, 0, 0, 0), ANN, 50_000))).isEmpty();
+      assertThat(gate.denialOf(new Claim(new Hash(i, 0, 0, 0), ANN, 50_000), 0, 0)).isEmpty();
     }
-    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
+    assertThat(dearRankOf(ANN)).isEqualTo(dearRankOf(BOB));
   }
 
   @Test
@@ -97,17 +121,24 @@ class SharesTest {
     gate.onEntered(new Claim(Hash.ofText("lost"), ANN, 5_000), 1);
     world.runFor(Gate.LOST_MICROS + 1);
     gate.onCertified(1);
-    assertThat(rankOf(ANN)).isEqualTo(rankOf(BOB));
+    assertThat(dearRankOf(ANN)).isEqualTo(dearRankOf(BOB));
   }
 
   private void judge(Hash payer, int count, boolean hasRun) {
     for (int i = 0; i < count; i++) {
-      shares.onJudged(payment(payer), hasRun);
+      Claim claim = payment(payer);
+      shares.countPending(claim, 1);
+      shares.countPending(claim, -1);
+      shares.onJudged(claim, hasRun);
     }
   }
 
   private int rankOf(Hash payer) {
     return shares.rankOf(payment(payer));
+  }
+
+  private int dearRankOf(Hash payer) {
+    return shares.rankOf(new Claim(new Hash(++ids, 0, 0, 0), payer, Cost.ORDINARY + 1));
   }
 
   private Claim payment(Hash payer) {

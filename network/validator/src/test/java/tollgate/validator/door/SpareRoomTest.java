@@ -12,28 +12,28 @@ class SpareRoomTest {
   private final SpareRoom room = new SpareRoom(new FakeLoop(world));
 
   @Test
-  void itsRateFollowsHowLongCutsTake() {
-    assertThat(settledRate(SpareRoom.SLOW_MICROS + 1))
-        .isCloseTo(SpareRoom.COST_PER_SECOND_MIN, withPercentage(10));
-    assertThat(settledRate(SpareRoom.SLOW_MICROS))
-        .isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
+  void itGrowsOnlyWhileCutsArePromptAndNeverFallsBelowTheUsualRate() {
     assertThat(settledRate(SpareRoom.PROMPT_MICROS))
-        .isGreaterThan(2 * SpareRoom.COST_PER_SECOND_USUAL);
+        .isGreaterThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 4);
+    assertThat(settledRate(SpareRoom.PROMPT_MICROS + 1))
+        .isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
+    assertThat(settledRate(Backlog.WAIT_MICROS))
+        .isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
   }
 
   @Test
   void aWorseRankTakesNothingFromABetter() {
     room.take(12, 10 * SpareRoom.BURST);
-    assertThat(room.hasRoomFor(11)).isTrue();
-    assertThat(room.hasRoomFor(12)).isFalse();
-    assertThat(room.isQuiet()).isFalse();
+    assertThat(room.of(11).hasHadRoomSince(0)).isTrue();
+    assertThat(room.of(12).hasHadRoomSince(0)).isFalse();
+    assertThat(room.ofTheLast().hasHadRoomSince(0)).isFalse();
   }
 
   /** What a flood gets in the tenth second of such waits. */
   private long settledRate(long waitMicros) {
     long taken = 0;
     for (int ms = 0; ms < 10_000; ms++) {
-      while (room.hasRoomFor(12)) {
+      while (room.of(12).hasHadRoomSince(world.nowMicros())) {
         room.take(12, 500);
         taken += ms >= 9_000 ? 500 : 0;
       }

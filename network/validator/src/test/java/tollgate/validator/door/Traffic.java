@@ -15,6 +15,9 @@ final class Traffic {
   static final int PEAK = 833;
   static final long PAYMENT = 125;
 
+  /** No check fails here, so connections make no difference. */
+  private static final long SOURCE = 0;
+
   private static final int USERS = 40_000;
   private static final int COMPANIES = 64;
   private static final long PATIENCE_MICROS = 30 * SECOND;
@@ -81,7 +84,7 @@ final class Traffic {
   }
 
   Flow longPayouts(int perSecond) {
-    return fromAnyUser(perSecond, 3_050);
+    return fromAnyUser(perSecond, 3_400);
   }
 
   Flow occasionalPayments(int perSecond) {
@@ -98,15 +101,20 @@ final class Traffic {
         perSecond,
         () -> {
           int bytes = 2048 << doors.random.nextInt(6);
-          return order(hostileKey(keys), newProgram(bytes) + bytes, AVERAGE_BALANCE, true);
+          return order(
+              hostileKey(keys),
+              newProgram(bytes) + Cost.ofSteps(4L * bytes),
+              AVERAGE_BALANCE,
+              true);
         });
   }
 
+  /** All are dear. Ordinary ones that run and pay are load like any other. */
   Flow longRuns(int perSecond, int keys) {
     return hostile(
         perSecond,
         () -> {
-          long cost = PAYMENT + (1L << doors.random.nextInt(7, 17));
+          long cost = PAYMENT + (1L << doors.random.nextInt(9, 17));
           return order(hostileKey(keys), cost, AVERAGE_BALANCE, true);
         });
   }
@@ -140,7 +148,7 @@ final class Traffic {
         () -> {
           Order order = order(hostileKey(keys), PAYMENT, AVERAGE_BALANCE, true);
           for (int door = 0; door < doors.size(); door++) {
-            doors.submit(door, order, cost -> count(flow, cost), () -> {}, () -> {});
+            doors.submit(door, SOURCE, order, cost -> count(flow, cost), () -> {}, () -> {});
           }
         });
   }
@@ -186,6 +194,7 @@ final class Traffic {
   private void deliver(Flow flow, Order order, int door, long sentMicros, int setbacks) {
     doors.submit(
         door,
+        SOURCE,
         order,
         cost -> count(flow, cost),
         () -> flow.waitsMicros.add(elapsedMicros() - sentMicros),
@@ -204,7 +213,9 @@ final class Traffic {
     return start(
         flow,
         perSecond,
-        () -> doors.submit(anyDoor(), next.get(), cost -> count(flow, cost), () -> {}, () -> {}));
+        () ->
+            doors.submit(
+                anyDoor(), SOURCE, next.get(), cost -> count(flow, cost), () -> {}, () -> {}));
   }
 
   private Flow start(Flow flow, int perSecond, Runnable sendOne) {
@@ -226,8 +237,8 @@ final class Traffic {
     return new Order(new Claim(key(9, ++ids), payer, cost), balance, runs);
   }
 
-  private static long newProgram(int bytes) {
-    return PAYMENT + Cost.NEW_PROGRAM + bytes / 12;
+  static long newProgram(int bytes) {
+    return PAYMENT + Cost.ofProgram(bytes);
   }
 
   private Hash hostileKey(int keys) {

@@ -29,11 +29,8 @@ class FloodTest {
   private static final int STEPS_PER_SECOND = 50;
   private static final int SECONDS = 3;
 
-  /** The spare room's usual rate, after growing by a tenth in each second of a test. */
-  private static final long SPARE_COST = 265_000;
-
-  private static final long SPARE_BYTES = 12 * SPARE_COST;
-  private static final long SPARE_PAYMENTS = SPARE_COST / 118;
+  /** What the spare room holds. Honest company purses may have 420 a second refused. */
+  private static final long SPARE_PAYMENTS = 600;
 
   private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
 
@@ -59,7 +56,7 @@ class FloodTest {
                         hostileUser(),
                         rig.window(30_000))));
 
-    assertThat(leak.bytes()).isLessThan(SPARE_BYTES);
+    assertThat(leak.bytes()).isLessThan(500_000);
   }
 
   @Test
@@ -71,7 +68,7 @@ class FloodTest {
                 door,
                 rig.deployments.run(
                     Bytes.wrap(Family.reseed(bloated, sent)), hostileUser(), rig.window(30_000)));
-    assertThat(flood(600, hostile).entries()).isLessThan(SPARE_COST / 2_300);
+    assertThat(flood(600, hostile).entries()).isLessThan(100);
 
     Bytes fresh = Deployments.payProgram("new");
     rig.deploy(0, rig.deployments.pay(fresh, 1, Hash.ZERO, 1, rig.window(30_000)));
@@ -92,7 +89,7 @@ class FloodTest {
               }
             });
 
-    assertThat(leak.bytes()).isLessThan(SPARE_BYTES);
+    assertThat(leak.bytes()).isLessThan(500_000);
   }
 
   @Test
@@ -132,7 +129,7 @@ class FloodTest {
                     door,
                     rig.deployments.pay(FIRST_HOSTILE_USER, Hash.ZERO, 1, rig.window(30_000))));
 
-    assertThat(leak.entries()).isBetween(1200L, SPARE_PAYMENTS + 200);
+    assertThat(leak.entries()).isBetween(1200L, 1200 + SPARE_PAYMENTS);
   }
 
   @Test
@@ -143,7 +140,7 @@ class FloodTest {
             1000,
             door -> send(door, rig.deployments.run(program, hostileUser(), rig.window(30_000))));
 
-    assertThat(leak.entries()).isLessThan(2 * SPARE_COST / 25_000);
+    assertThat(leak.entries()).isLessThan(10);
   }
 
   @Test
