@@ -56,6 +56,7 @@ final class Scheduler {
     timers.fire(timerWork);
     start(accepted, workers);
     servePrompt(0);
+    serveLongArrivals(accepted);
     if (slice.ticks() < budget.busyTicks() || cut.height() % BUSY_CUTS_IN_A_ROW == 0) {
       timers.fire(timerWork);
       credit.lend();
@@ -134,6 +135,26 @@ final class Scheduler {
       long start = slice.ticks();
       worker.serve(run, budget.sliceTicks(), false);
       promptWork.spend(Math.max(1, slice.ticks() - start));
+    }
+  }
+
+  /**
+   * What prompt runs have left goes to this cut's own long ones, less a reserve for the next cut's.
+   * Most then end at once, as a long payout does, and take nothing from carried work.
+   */
+  private void serveLongArrivals(List<Accepted> accepted) {
+    long ticksKept = Budget.ticks(budget.promptWork()) / 8;
+    for (int i = 0; i < accepted.size() && agenda.slowRuns() > 0; i++) {
+      Run run = agenda.firstRun(accepted.get(i).id());
+      if (run == null || run.standing() != Run.Standing.LONG) {
+        continue;
+      }
+      boolean moved = true;
+      while (moved && promptWork.ticks() > ticksKept && slice.ticks() < budget.busyTicks()) {
+        long start = slice.pacedTicks();
+        moved = worker.serve(run, budget.sliceTicks(), false);
+        promptWork.spend(Math.max(1, slice.pacedTicks() - start));
+      }
     }
   }
 

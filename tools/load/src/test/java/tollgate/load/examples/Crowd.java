@@ -69,6 +69,10 @@ final class Crowd {
     return ledger.balance(address(user)) - BALANCE;
   }
 
+  long height() {
+    return ledger.checkpoint().height();
+  }
+
   long held() {
     return ledger.checkpoint().supply().held();
   }
