@@ -41,12 +41,22 @@ final class Cost {
    * @param bytes the size of its encoding, whose program counts only if it {@code isNew}
    */
   static long of(Deployment deployment, int bytes, long bound, boolean isNew) {
-    int programBytes = deployment.programBytes().map(Bytes::length).orElse(0);
+    int programBytes = programBytes(deployment);
     return BASE
         + PER_SIGNATURE * deployment.intent().signers().size()
         + (bytes - programBytes) / BYTES_PER_MICRO
         + ofSteps(bound)
         + (isNew ? ofProgram(programBytes) : 0);
+  }
+
+  /** The part of that which a door pays whether or not it admits it. */
+  static long ofChecking(Deployment deployment, int bytes, boolean isNew) {
+    return of(deployment, bytes, 0, false)
+        + (isNew ? NEW_PROGRAM + programBytes(deployment) / BYTES_PER_MICRO : 0);
+  }
+
+  private static int programBytes(Deployment deployment) {
+    return deployment.programBytes().map(Bytes::length).orElse(0);
   }
 
   static long ofProgram(int bytes) {

@@ -1,6 +1,7 @@
 package tollgate.validator.door;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import tollgate.host.Host;
 import tollgate.validator.door.Connections.Turn;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
+import tollgate.validator.metrics.Stage;
 import tollgate.validator.pace.DecayingSum;
 
 /**
@@ -31,6 +33,9 @@ final class Gate {
 
   /** Past a long payout, one counts as several, so that the first to go are the small ones. */
   private static final double LUMP_COST = 3_500;
+
+  /** Of a rank or better. Each may hold a program of 64 KiB that the mempool does not count. */
+  private static final int DEAR_PAUSING_MAX = 128;
 
   private static final int EXECUTED_IDS_MAX = 32_768;
 
@@ -51,6 +56,7 @@ final class Gate {
   private final Backlog backlog;
   private final SpareRoom spare;
   private final DecayingSum dearHere = new DecayingSum(JOURNEY_MICROS);
+  private final int[] dearPausing = new int[Shares.RANKS];
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
   private final Recent<Hash, Boolean> executed = new Recent<>(EXECUTED_IDS_MAX);
   private final Queue<Landed> uncertified = new ArrayDeque<>();
@@ -82,7 +88,11 @@ final class Gate {
       return Optional.of(Denial.FAILING);
     }
     int rank = shares.rankOf(claim);
-    if (needsSpareRoom(claim, rank) && !spare.of(rank).hasHadRoomSince(since)) {
+    boolean isCrowded =
+        claim.isDear()
+            && pausedMicros == 0
+            && Arrays.stream(dearPausing, 0, rank + 1).sum() >= DEAR_PAUSING_MAX;
+    if (isCrowded || (needsSpareRoom(claim, rank) && !spare.of(rank).hasHadRoomSince(since))) {
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
     return backlog.hasRoomFor(rank, lateMicros.getAsLong())
@@ -90,12 +100,32 @@ final class Gate {
         : Optional.of(Denial.BACKLOG);
   }
 
+  /** Runs one of the two, the second after listening to the other doors. */
+  void pause(Claim claim, long source, Runnable atOnce, Runnable afterPause) {
+    long pauseMicros = drawPauseMicros(claim, source);
+    metrics.time(Stage.PAUSE, pauseMicros);
+    if (pauseMicros == 0) {
+      atOnce.run();
+      return;
+    }
+    int rank = shares.rankOf(claim);
+    int dear = claim.isDear() ? 1 : 0;
+    dearPausing[rank] += dear;
+    host.loop()
+        .after(
+            pauseMicros,
+            () -> {
+              dearPausing[rank] -= dear;
+              afterPause.run();
+            });
+  }
+
   /**
    * How long to listen to the other doors before entering. The odds of a wait grow exponentially
    * with its length, so that a few doors go first and the rest hear of them in time, however many
    * they are. That keeps them from all taking the same spare room, or all sending the same copy.
    */
-  long drawPauseMicros(Claim claim, long source) {
+  private long drawPauseMicros(Claim claim, long source) {
     double contenders = shares.sendsCopies(claim.payer()) ? lanes : 0;
     long growthMicros = JOURNEY_MICROS;
     if (claim.isDear()) {

@@ -30,9 +30,6 @@ public final class Lane {
    */
   static final int DEFERRED_CUTS = 12;
 
-  /** Each may hold a program of 64 KiB that no limit on the mempool counts. */
-  private static final int DEAR_PAUSING_MAX = 128;
-
   private static final int SWEEP_HEIGHTS = 64;
 
   /** Who hears from the lane. */
@@ -58,7 +55,6 @@ public final class Lane {
   private final Gate gate;
   private final Bookkeeper bookkeeper;
   private final Queue<Awaited> awaitingCertificate = new ArrayDeque<>();
-  private int dearPausing;
 
   public Lane(Host host, Place place, Executor executor, Metrics metrics, Listener listener) {
     this.loop = host.loop();
@@ -157,29 +153,18 @@ public final class Lane {
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
   Optional<Denial> admit(Submission submission, Pending pending) {
     Claim claim = claimOf(submission, pending.fuel);
-    boolean isFull = claim.isDear() && dearPausing == DEAR_PAUSING_MAX;
-    Optional<Denial> denial =
-        isFull ? Optional.of(Denial.NO_SPARE_ROOM) : denialOf(submission, pending.fuel, 0);
+    Optional<Denial> denial = denialOf(submission, pending.fuel, 0);
     if (denial.isPresent()) {
       return denial;
     }
     gate.connections.onPassed(submission.source(), claim.cost());
     mempool.add(pending);
     pending.watch(submission.withdrawn());
-    long pauseMicros = gate.drawPauseMicros(claim, submission.source());
-    metrics.time(Stage.PAUSE, pauseMicros);
-    if (pauseMicros == 0) {
-      enter(claim, pending);
-    } else {
-      int dear = claim.isDear() ? 1 : 0;
-      dearPausing += dear;
-      loop.after(
-          pauseMicros,
-          () -> {
-            dearPausing -= dear;
-            afterPause(submission, pending);
-          });
-    }
+    gate.pause(
+        claim,
+        submission.source(),
+        () -> enter(claim, pending),
+        () -> afterPause(submission, pending));
     return Optional.empty();
   }
 

@@ -21,9 +21,8 @@ record Submission(
     Consumer<Admission> answer,
     Consumer<Unavailable> withdrawn) {
 
-  /** What it costs before its fuel is known. */
   long checkCost() {
-    return Cost.of(deployment, bytes.length(), 0, !isProgramKnown && isProgramAttached());
+    return Cost.ofChecking(deployment, bytes.length(), !isProgramKnown && isProgramAttached());
   }
 
   Claim claim(long bound, boolean isProgramNew) {

@@ -105,12 +105,7 @@ final class Doors {
       return;
     }
     gate.shares.onBalance(claim.payer(), order.balance());
-    long pauseMicros = gate.drawPauseMicros(claim, source);
-    if (pauseMicros == 0) {
-      enter.run();
-    } else {
-      world.after(pauseMicros, enter);
-    }
+    gate.pause(claim, source, enter, enter);
   }
 
   /** Whether a valid deployment is checked. No more follows from this alone. */
