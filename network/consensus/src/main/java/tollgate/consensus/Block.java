@@ -12,7 +12,11 @@ import tollgate.crypto.Signer;
 
 /** A payload that a validator proposes in its own lane. Blocks compare by identity. */
 public final class Block {
-  public static final int PAYLOAD_BYTES_MAX = 256 << 10;
+  /** Room for 2,000 ordinary deployments. */
+  public static final int PAYLOAD_BYTES_MAX = 704 << 10;
+
+  /** A lane can always take this much. Release 0.3.0 takes no more. */
+  public static final int SURE_PAYLOAD_BYTES = 256 << 10;
 
   /**
    * A block's name in a cut. A lane's sequence numbers rise, and may leave gaps. The size is here

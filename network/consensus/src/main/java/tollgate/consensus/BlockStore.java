@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockStore {
   static final int LANE_BLOCKS_MAX = 256;
 
-  private static final int LANE_BYTES_MIN = 1 << 20;
+  private static final int LANE_BYTES_MIN = 2 * Block.PAYLOAD_BYTES_MAX;
   private static final int ALL_LANES_BYTES = 32 << 20;
 
   /** Beside what liars can put in their own lanes: six terms' worth of cuts that are voted for. */
@@ -89,6 +89,7 @@ final class BlockStore {
   boolean hasRoomFor(Block block) {
     Lane lane = lanes.get(block.lane());
     return !lane.bySequence.containsKey(block.id().sequence())
+        && block.id().payloadBytes() <= context.payloadBytesMax()
         && lane.bySequence.size() < LANE_BLOCKS_MAX
         && lane.bytes + block.sizeBytes() <= laneBytesMax();
   }

@@ -172,14 +172,17 @@ final class OwnLane {
       propose(passedOver.remove());
     }
     if (hasRoom()) {
-      application.nextPayload(Block.PAYLOAD_BYTES_MAX).ifPresent(this::propose);
+      application.nextPayload((int) Math.min(context.payloadBytesMax(), roomBytes())).ifPresent(this::propose);
     }
   }
 
-  /** We fill only half our lane's room, since peers learn of finality later than we may. */
   private boolean hasRoom() {
-    long roomBytes = Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
-    return roomBytes >= Block.PAYLOAD_BYTES_MAX && pending.size() < BlockStore.LANE_BLOCKS_MAX / 2;
+    return roomBytes() >= Block.SURE_PAYLOAD_BYTES && pending.size() < BlockStore.LANE_BLOCKS_MAX / 2;
+  }
+
+  /** We fill only half our lane's room, since peers learn of finality later than we may. */
+  private long roomBytes() {
+    return Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
   }
 
   private void propose(byte[] payload) {

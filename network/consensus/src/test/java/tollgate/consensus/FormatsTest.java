@@ -85,7 +85,7 @@ final class FormatsTest {
 
   @Test
   void aCutOverItsLimitIsRefusedBeforeAnyBlockIsFetched() {
-    Block.Id largest = block(new byte[Block.PAYLOAD_BYTES_MAX]).id();
+    Block.Id largest = block(new byte[Block.SURE_PAYLOAD_BYTES]).id();
     Message fits = new Message.Cuts(List.of(cut(Collections.nCopies(7, largest))), 0);
     Message tooLarge = new Message.Cuts(List.of(cut(Collections.nCopies(8, largest))), 0);
     assertThat(Message.fromFrame(fits.toFrame())).isInstanceOf(Message.Cuts.class);
