@@ -333,6 +333,7 @@ final class Agreement {
     long view = cut.view();
     return view > order.chain().tip().cut().view()
         && cut.height() - context.committee().start().height() <= view
+        && cut.blocks().stream().allMatch(id -> id.payloadBytes() <= context.payloadBytesMax())
         && context.terms().isNear(view, certificates.currentView())
         && (certificates.isNotarized(cut.link())
             || (!certificates.isSkipped(view)

@@ -172,12 +172,15 @@ final class OwnLane {
       propose(passedOver.remove());
     }
     if (hasRoom()) {
-      application.nextPayload((int) Math.min(context.payloadBytesMax(), roomBytes())).ifPresent(this::propose);
+      application
+          .nextPayload((int) Math.min(context.payloadBytesMax(), roomBytes()))
+          .ifPresent(this::propose);
     }
   }
 
   private boolean hasRoom() {
-    return roomBytes() >= Block.SURE_PAYLOAD_BYTES && pending.size() < BlockStore.LANE_BLOCKS_MAX / 2;
+    return roomBytes() >= Block.SURE_PAYLOAD_BYTES
+        && pending.size() < BlockStore.LANE_BLOCKS_MAX / 2;
   }
 
   /** We fill only half our lane's room, since peers learn of finality later than we may. */

@@ -70,7 +70,8 @@ final class Picker {
       Iterator<Block> lane = turns.removeFirst();
       Block block = lane.next();
       // A large one may run over, or small ones would keep it out for ever.
-      if (block.sizeBytes() <= roomBytes || (roomBytes > 0 && block.sizeBytes() > CUT_BYTES_MAX / 2)) {
+      if (block.sizeBytes() <= roomBytes
+          || (roomBytes > 0 && block.sizeBytes() > CUT_BYTES_MAX / 2)) {
         roomBytes -= block.sizeBytes();
         picked.add(block);
         if (lane.hasNext()) {

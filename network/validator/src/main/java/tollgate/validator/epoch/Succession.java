@@ -97,8 +97,8 @@ public final class Succession {
 
   private void queue(CommitteeChange change) {
     byte[] payload = change.toPayload();
-    if (payload.length > Block.PAYLOAD_BYTES_MAX) {
-      throw new MalformedException("a change has at most " + Block.PAYLOAD_BYTES_MAX + " bytes");
+    if (payload.length > Block.SURE_PAYLOAD_BYTES) {
+      throw new MalformedException("a change has at most " + Block.SURE_PAYLOAD_BYTES + " bytes");
     }
     // Consensus proposes a payload until it is final, and the first ends the epoch.
     if (!hasProposed) {
