@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
@@ -31,6 +32,9 @@ public final class Lane {
   static final int DEFERRED_CUTS = 12;
 
   private static final int SWEEP_HEIGHTS = 64;
+
+  /** The ledger may let a delayed one with a long window go with no receipt. */
+  private static final long PENDING_MICROS_MAX = 1_000 * (Window.BRIEF_MS_MAX + 60_000);
 
   /** Who hears from the lane. */
   public interface Listener {
@@ -110,7 +114,7 @@ public final class Lane {
     }
     if (cut.height() % SWEEP_HEIGHTS == 0) {
       long timeMs = cut.checkpoint().timeMs();
-      mempool.removeIf(pending -> pending.byHash.deployment().window().judgedUntilMs() < timeMs);
+      mempool.removeIf(pending -> pending.byHash.deployment().window().judgedUntilMs() < timeMs || loop.nowMicros() - pending.submittedMicros > PENDING_MICROS_MAX);
     }
     mempool.queueDeferred(cut.height());
     offer();
