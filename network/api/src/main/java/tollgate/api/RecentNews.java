@@ -78,10 +78,14 @@ final class RecentNews {
     if (all == null) {
       return List.of();
     }
-    return all.reversed().stream()
-        .takeWhile(news -> news.cursor().compareTo(cursor) > 0)
-        .toList()
-        .reversed();
+    List<News> later = new ArrayList<>(1);
+    for (News news : all.reversed()) {
+      if (news.cursor().compareTo(cursor) <= 0) {
+        break;
+      }
+      later.add(news);
+    }
+    return later.reversed();
   }
 
   private void forgetOldest() {

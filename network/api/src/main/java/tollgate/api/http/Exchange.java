@@ -228,16 +228,20 @@ public final class Exchange {
     write(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)), piece.length, () -> run(written));
   }
 
-  /** Sends a piece of an endless response. {@code next} runs once it is written and paid for. */
+  /**
+   * Sends a piece of an endless response. {@code next} runs once it is written and paid for, in a
+   * task of its own, so that the other streams that await the same news get it first.
+   */
   public void feed(byte[] piece, Runnable next) {
     connection.enter(Phase.SENDING);
-    send(
-        MediaType.EVENTS,
-        piece,
+    long costMicros = PUSH_MICROS + piece.length / PUSH_BYTES_PER_MICRO;
+    Runnable follow =
         () -> {
           connection.enter(Phase.FOLLOWING);
-          connection.payForPush(PUSH_MICROS + piece.length / PUSH_BYTES_PER_MICRO, () -> run(next));
-        });
+          connection.payForPush(costMicros, () -> run(next));
+        };
+    send(
+        MediaType.EVENTS, piece, () -> connection.channel().eventLoop().execute(() -> run(follow)));
   }
 
   /** Ends the response with its last piece, which may be its first, and is never held back. */

@@ -114,7 +114,10 @@ public final class Lane {
     }
     if (cut.height() % SWEEP_HEIGHTS == 0) {
       long timeMs = cut.checkpoint().timeMs();
-      mempool.removeIf(pending -> pending.byHash.deployment().window().judgedUntilMs() < timeMs || loop.nowMicros() - pending.submittedMicros > PENDING_MICROS_MAX);
+      mempool.removeIf(
+          pending ->
+              pending.byHash.deployment().window().judgedUntilMs() < timeMs
+                  || loop.nowMicros() - pending.submittedMicros > PENDING_MICROS_MAX);
     }
     mempool.queueDeferred(cut.height());
     offer();
