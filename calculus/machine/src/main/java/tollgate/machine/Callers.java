@@ -1,9 +1,9 @@
 package tollgate.machine;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.machine.flow.Flow;
 import tollgate.machine.flow.Origin;
@@ -129,23 +129,37 @@ final class Callers {
             : flow.isRecursion(send.term()));
   }
 
-  /** In a join, another deployment's call counts first, and the program's own state last. */
+  /** The message of a join that is most like a call, and of those the first. */
   private static Message callIn(Task.Firing firing) {
-    Continuation continuation = firing.continuation();
-    Author author = continuation.author();
-    List<Message> messages = firing.messages();
-    Message call = messages.getFirst();
+    Message call = firing.messages().getFirst();
     int best = -1;
-    for (int bind = 0; bind < messages.size(); bind++) {
-      Message.Sender sender = messages.get(bind).sender();
-      boolean isForAnother = !sender.isMeant() || !sender.deployer().equals(author.deployer());
-      int rank = sender.author() != author.serial() ? 2 : isForAnother ? 1 : 0;
-      if (rank > best && isCalling(continuation, bind)) {
+    for (int bind = 0; bind < firing.messages().size(); bind++) {
+      Message message = firing.messages().get(bind);
+      int rank = rank(firing.continuation(), bind, message.sender());
+      if (rank > best && isCalling(firing.continuation(), bind)) {
         best = rank;
-        call = messages.get(bind);
+        call = message;
       }
     }
     return call;
+  }
+
+  /** Another deployment's message counts first. State and entries keep no one's authority. */
+  private static int rank(Continuation continuation, int bind, Message.Sender sender) {
+    Author author = continuation.author();
+    if (sender.author() != author.serial()) {
+      return 5;
+    }
+    if (continuation.site().takesState(bind)) {
+      return 0;
+    }
+    Proc.Bind written = continuation.receive().binds().get(bind);
+    boolean isEntry =
+        written.peek()
+            || continuation.site().refills(bind)
+            || written.patterns().stream().anyMatch(Pattern.Same.class::isInstance);
+    boolean isForAnother = !sender.isMeant() || !sender.deployer().equals(author.deployer());
+    return (isEntry ? 1 : 3) + (isForAnother ? 1 : 0);
   }
 
   /** A program speaks for its callers only to itself, even if it lets others listen. */

@@ -27,21 +27,17 @@ final class LateJoins {
    */
   boolean meansCallerOf(Site join, Variable used, Proc statement, int index, boolean isTwin) {
     if (!join.isLateJoin
+        || used.callerOf == null
         || used.callerOf == join
         || !(used.definition instanceof Expr.Apply(int firstAt, Op op, _) && op == Op.CALLER)) {
       return false;
     }
-    // Its position is that of the first `caller()`, so no `let` before the join can have named it.
-    if (firstAt > join.at) {
-      return true;
-    }
-    if (source.isEmpty()) {
-      return isTwin;
-    }
     if (mentions == null) {
       mentions = new Mentions(source);
     }
-    return mentions.origin(positionOf(statement), index, firstAt) > join.at;
+    int origin = mentions.origin(positionOf(statement), index, used.callerOf.at);
+    // With no source: its position is the first `caller()`'s, so no earlier `let` has named it.
+    return origin == Position.NONE ? isTwin || firstAt > join.at : origin > join.at;
   }
 
   private static int positionOf(Proc statement) {

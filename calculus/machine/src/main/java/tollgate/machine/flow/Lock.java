@@ -20,7 +20,6 @@ public final class Lock {
   private final Set<Site> senders = new HashSet<>();
   private final Set<Integer> arities = new HashSet<>();
   private boolean hasTimer;
-  private boolean isStocked;
   private boolean hasContract;
   private @Nullable Set<Site> refillers;
 
@@ -41,7 +40,6 @@ public final class Lock {
     senders.add(sender);
     arities.add(arity);
     hasTimer |= isTimer;
-    isStocked |= !isTimer && (sender == maker || sender.isInsideReceiveOn(name));
   }
 
   /** The bodies that call on it. */
@@ -54,9 +52,9 @@ public final class Lock {
     hasContract = true;
   }
 
-  /** Whether its maker fills it, or a taker puts a message back, and no contract answers on it. */
+  /** Whether only the root and those who took its message send on it, and it is no contract. */
   boolean holdsState() {
-    return isStocked && !hasContract;
+    return maker.isRoot() && !hasContract && refillers().isEmpty();
   }
 
   /** Whether all that is sent on it is known, is of one kind, and arrives at once. */

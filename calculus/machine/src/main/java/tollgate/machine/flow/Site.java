@@ -82,6 +82,11 @@ public final class Site {
         || captures.stream().anyMatch(captured -> captured.callerOf != null);
   }
 
+  /** Whether one of its binds takes the program's state. */
+  public boolean takesState(int bind) {
+    return channels.get(bind).lock instanceof Lock lock && lock.holdsState();
+  }
+
   /** The {@link Lock} that one of its binds is on, if it is on one. */
   public @Nullable Lock lockOf(int bind) {
     Lock lock = channels.get(bind).lock;
@@ -102,12 +107,8 @@ public final class Site {
     return site;
   }
 
-  boolean isInsideReceiveOn(Variable name) {
-    Site site = this;
-    while (site != null && !site.channels.contains(name)) {
-      site = site.outer;
-    }
-    return site != null;
+  boolean isRoot() {
+    return outer == null;
   }
 
   Site outer() {

@@ -174,6 +174,7 @@ final class Tracer {
     Tracer inner = enter(receive.body());
     flow.sites.put(receive, inner.site);
     inner.site.isContract = receive.persistent();
+    inner.site.at = receive.at();
     for (Proc.Bind bind : receive.binds()) {
       Variable channel = evaluate(bind.channel());
       inner.site.channels.add(channel);
@@ -187,7 +188,6 @@ final class Tracer {
     if (channels.stream().anyMatch(it -> it.isPublished)) {
       inner.site.called = inner.site;
       inner.site.isLateJoin = !channels.getFirst().isPublished;
-      inner.site.at = receive.at();
     }
     if (receive.persistent()
         && channels.size() == 1

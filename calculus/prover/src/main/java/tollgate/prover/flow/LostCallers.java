@@ -1,12 +1,14 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -14,8 +16,9 @@ import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
 /**
- * Objects where anyone can make a program call a published name of its own that asks who is
- * calling. That send speaks for the deployer, so a test that the deployer is calling would pass.
+ * Objects where {@code caller()} would be the deployer although anyone set the code off, so that a
+ * test for the deployer would pass: after a send on the program's own published name, and in a loop
+ * that the root started.
  */
 public final class LostCallers {
   private static final Set<Op> TESTS = Set.of(Op.EQUAL, Op.NOT_EQUAL, Op.CONTAINS);
@@ -35,25 +38,58 @@ public final class LostCallers {
         callers.follow(listener);
       }
     }
+    callers.checkLoops();
   }
 
-  /** Follows a call through the private contracts that it sets off. */
-  private void follow(Flow.Listener entry) {
-    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Deque<Proc> due = new ArrayDeque<>(List.of(entry.receive().body().proc()));
-    Set<Proc> ownBody = Collections.newSetFromMap(new IdentityHashMap<>());
-    Terms.forEachProc(due.getFirst(), ownBody::add);
-    while (!due.isEmpty()) {
-      Proc proc = due.remove();
-      if (!seen.add(proc)) {
-        continue;
+  /**
+   * In a private contract that only the root and its own turns call, {@code caller()} is always the
+   * deployer. That misleads inside a {@code for} that takes others' messages.
+   */
+  private void checkLoops() {
+    Set<Proc> forOthers = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Flow.Listener listener : flow.listeners) {
+      if (!routes.isClosed(routes.of(listener.bind()))
+          && (listener.receive().persistent() || isPublished(listener.bind().channel()))) {
+        reach(listener.receive(), _ -> true).forEach(forOthers::add);
       }
-      due.addAll(Terms.children(proc));
-      if (proc instanceof Proc.Send send && !isPublished(send.channel())) {
-        routes.of(send).receives().stream()
-            .filter(it -> it.persistent() && it.binds().size() == 1 && !testsItsCaller(it))
-            .forEach(due::add);
-      } else if (proc instanceof Proc.Send send) {
+    }
+    for (Flow.Listener loop : flow.listeners) {
+      Route calls = routes.of(loop.bind());
+      Expr caller = Balances.callerOf(loop.receive());
+      if (caller instanceof Expr.Var(int variable)
+          && loop.receive().persistent()
+          && routes.isClosed(calls)
+          && loop.receive().binds().size() == 1
+          && !forOthers.contains(loop.receive().body().proc())) {
+        Terms.forEachProc(loop.receive().body().proc(), it -> checkWait(it, variable, forOthers));
+      }
+    }
+  }
+
+  private void checkWait(Proc proc, int caller, Set<Proc> forOthers) {
+    if (proc instanceof Proc.Receive wait
+        && wait.binds().stream()
+            .map(routes::of)
+            .anyMatch(it -> !routes.isClosed(it) || it.sends.stream().anyMatch(forOthers::contains))) {
+      Terms.forEachUse(
+          wait.body().proc(),
+          used -> {
+            if (used == caller) {
+              throw new Objection(
+                  "caller-lost",
+                  wait.at(),
+                  "`caller()` in this `for` is that of the contract around it, which is always the deployer, whoever sent the message",
+                  "Take the messages with a contract in place of the `for`, or on a published name. If you mean the deployer, write `deployer()`.");
+            }
+          });
+    }
+  }
+
+  private void follow(Flow.Listener entry) {
+    Set<Proc> ownBody = Collections.newSetFromMap(new IdentityHashMap<>());
+    Terms.forEachProc(entry.receive().body().proc(), ownBody::add);
+    for (Proc proc : reach(entry.receive(), it -> !testsItsCaller(it))) {
+      if (proc instanceof Proc.Send send && isPublished(send.channel())) {
         // A contract that calls itself keeps its caller.
         boolean isRecursion =
             ownBody.contains(send) && send.channel().equals(entry.bind().channel());
@@ -62,6 +98,26 @@ public final class LostCallers {
         }
       }
     }
+  }
+
+  /** The code that a call runs, through those private contracts that pass a test. */
+  private List<Proc> reach(Proc.Receive entry, Predicate<Proc.Receive> isFollowed) {
+    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Proc> reached = new ArrayList<>();
+    for (Deque<Proc> due = new ArrayDeque<>(List.of(entry.body().proc())); !due.isEmpty(); ) {
+      Proc proc = due.remove();
+      if (!seen.add(proc)) {
+        continue;
+      }
+      reached.add(proc);
+      due.addAll(Terms.children(proc));
+      if (proc instanceof Proc.Send send && !isPublished(send.channel())) {
+        routes.of(send).receives().stream()
+            .filter(it -> it.persistent() && it.binds().size() == 1 && isFollowed.test(it))
+            .forEach(it -> due.add(it.body().proc()));
+      }
+    }
+    return reached;
   }
 
   private boolean isPublished(Expr channel) {
