@@ -187,7 +187,13 @@ final class Grammar {
                   "now() + <$n>",
                   "sum(rows)",
                   "<$l>.nth(<N>)")),
-          entry("draw", List.of("()", "draw(payer, step * end / 100)", "draw(payer, <N>)")),
+          entry(
+              "draw",
+              List.of(
+                  "()",
+                  "draw(payer, step * end / 100)",
+                  "draw(payer, <N>)",
+                  "draw(payer, <N>, step)")),
           entry("op", List.of("+", "-", "*", "/", "%")),
           entry(
               "L",
@@ -302,7 +308,9 @@ final class Grammar {
       scope.get(name.substring(0, 1)).add(name);
     }
     List<String> choices = RULES.get(word);
-    boolean ends = depth <= 0 || (word.equals("draw") && contracts > 0);
-    return expand(choices.get(ends ? 0 : random.nextInt(choices.size())), depth - 1);
+    if (word.equals("draw") && contracts > 0 && depth > 0) {
+      return expand(random.nextBoolean() ? choices.getFirst() : choices.getLast(), depth - 1);
+    }
+    return expand(choices.get(depth <= 0 ? 0 : random.nextInt(choices.size())), depth - 1);
   }
 }

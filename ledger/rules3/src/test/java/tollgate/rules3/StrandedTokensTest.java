@@ -2,6 +2,7 @@ package tollgate.rules3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.crypto.Domain;
+import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
@@ -28,6 +30,8 @@ import tollgate.state.Rules4;
 class StrandedTokensTest {
   private static final Domain DOMAIN = new Domain(Hash.ofText("stranded"), 0);
   private static final Hash WALLET = DevelopmentPurses.purse(0, 1).address();
+  private static final Hash OTHER = DevelopmentPurses.purse(1, 0).address();
+  private static final int ROOM_BYTES = 16 << 20;
 
   private final Ledger ledger =
       Ledger.create(
@@ -49,6 +53,38 @@ class StrandedTokensTest {
     assertThat(ledger.balance(WALLET)).isEqualTo(DevelopmentPurses.BALANCE - 30);
   }
 
+  @Test
+  void aShareIsFoundInALongPoolThatRules3Left() {
+    ledger.apply(
+        next(
+            """
+            param roomBytes: Nat
+            purse wallet
+            new mix, pot in {
+              mix!(2500, draw(wallet, 2500), rehome(draw(payer, 2500), "%s".hexToBytes()), (), draw(payer, 900)) |
+              contract mix(@n, @a, @b, @pool, @own) = {
+                if (n > 0) split a at 1 into x, as_ { split b at 1 into y, bs {
+                  if (n == 1000) mix!(n - 1, as_, bs, join(join(pool, own), join(x, y)), ())
+                  else mix!(n - 1, as_, bs, join(pool, join(x, y)), own)
+                } else { Nil } } else { Nil } else pot!(pool)
+              } |
+              for (@who <- @"take" & @pool <- pot) { split pool at 900 into share, rest { deposit(share, who) } else { Nil } }
+            }
+            """
+                .formatted(OTHER)));
+    for (int i = 0; i < 20; i++) {
+      ledger.apply(next());
+    }
+    assertThat(ledger.held(WALLET)).isEqualTo(2_500);
+
+    ledger.switchRulesAndApply(next("@\"take\"!(payer)"), Workers.NONE);
+    for (int i = 0; i < 20; i++) {
+      ledger.apply(next());
+    }
+    assertThat(ledger.balance(WALLET)).isEqualTo(DevelopmentPurses.BALANCE);
+    assertThat(ledger.balance(OTHER)).isEqualTo(DevelopmentPurses.BALANCE + 2_500);
+  }
+
   private Cut next(String... sources) {
     long height = ledger.checkpoint().height() + 1;
     List<Cut.Entry> entries = Stream.of(sources).map(StrandedTokensTest::entry).toList();
@@ -56,12 +92,15 @@ class StrandedTokensTest {
   }
 
   private static Cut.Entry entry(String source) {
-    VerifiedProgram program = Prover.prove(source, Options.DEFAULT).orThrow().program();
+    VerifiedProgram program =
+        Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
     Intent.Builder intent = Intent.builder(DOMAIN, program.hash(), Window.starting(0, 60_000), 0);
     intent.signer(DevelopmentPurses.key(0).publicKey());
     for (int i = 0; i < program.program().header().purses().size(); i++) {
       intent.purse(DevelopmentPurses.purse(0, i));
     }
+    int parameters = program.program().header().parameters().size();
+    intent.arguments(Collections.<Data>nCopies(parameters, new Data.Int(ROOM_BYTES)));
     Deployment deployment =
         Deployment.unsigned(intent.build())
             .signedBy(DevelopmentPurses.key(0))

@@ -2,6 +2,7 @@ package tollgate.machine.flow;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -56,13 +57,15 @@ final class Mentions {
    * @param index counts only the mentions that were written from {@code firstOrigin} on
    */
   int origin(int statementAt, int index, int firstOrigin) {
-    return origins.tailMap(statementAt).values().stream()
-        .limit(MENTIONS_IN_A_STATEMENT_MAX)
-        .takeWhile(origin -> origin != Position.NONE)
-        .filter(origin -> origin >= firstOrigin)
-        .skip(index)
-        .findFirst()
-        .orElse(Position.NONE);
+    Iterator<Integer> following = origins.tailMap(statementAt).values().iterator();
+    int passed = 0;
+    for (int i = 0; i < MENTIONS_IN_A_STATEMENT_MAX && following.hasNext(); i++) {
+      int origin = following.next();
+      if (origin == Position.NONE || (origin >= firstOrigin && passed++ == index)) {
+        return origin;
+      }
+    }
+    return Position.NONE;
   }
 
   private static String text(List<Word> words, int index) {

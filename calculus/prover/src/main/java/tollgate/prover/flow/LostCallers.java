@@ -70,7 +70,8 @@ public final class LostCallers {
     if (proc instanceof Proc.Receive wait
         && wait.binds().stream()
             .map(routes::of)
-            .anyMatch(it -> !routes.isClosed(it) || it.sends.stream().anyMatch(forOthers::contains))) {
+            .anyMatch(
+                it -> !routes.isClosed(it) || it.sends.stream().anyMatch(forOthers::contains))) {
       Terms.forEachUse(
           wait.body().proc(),
           used -> {

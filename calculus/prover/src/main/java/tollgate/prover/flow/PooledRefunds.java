@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -15,6 +16,7 @@ import tollgate.prover.draft.Terms;
  * Objects where a piece of a pool can go home. Only the program's books know whose share a split
  * gave away, so the machine might pay one party in another's tokens, and then refund it too.
  */
+@SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class PooledRefunds {
   private final Flow flow;
   private final Routes routes;
@@ -32,14 +34,26 @@ public final class PooledRefunds {
     if (homes.dropped != null) {
       throw objection(homes.dropped, "is dropped");
     }
-    for (Homes.Holder holder : homes.holders) {
-      if (!moves(holder.scope(), holder.variable())) {
-        String name = flow.draft.variables().name(holder.variable());
-        throw objection(holder.piece(), "is dropped as `" + name + "`");
-      }
-    }
     PooledRefunds refunds = new PooledRefunds(flow, routes);
+    homes.holders.forEach(refunds::check);
     homes.carriers.forEach(refunds::check);
+  }
+
+  private void check(Homes.Holder holder) {
+    String name = flow.draft.variables().name(holder.variable());
+    if (!moves(holder.scope(), holder.variable())) {
+      throw objection(holder.piece(), "is dropped as `" + name + "`");
+    }
+    Terms.forEachInActivation(
+        holder.scope(),
+        proc -> {
+          if (proc instanceof Proc.Receive wait
+              && moves(wait, holder.variable())
+              && wait.binds().stream().map(routes::of).anyMatch(this::mayTakeLong)
+              && new Search(it -> it == wait, _ -> false).retires()) {
+            throw objection(holder.piece(), "waits as `" + name + "` when the program retires");
+          }
+        });
   }
 
   private void check(Route route, Homes.Piece piece) {
@@ -47,12 +61,37 @@ public final class PooledRefunds {
     if (!isOwn || flow.draft.imports().stream().anyMatch(it -> isOn(route, it.variable()))) {
       return;
     }
-    if (route.listeners.isEmpty() && routes.isClosed(route)) {
-      throw objection(piece, "is left on `" + route.name() + "`, where nothing takes it");
+    Predicate<Proc> putsBack = it -> it instanceof Proc.Send send && routes.of(send).equals(route);
+    if (routes.isClosed(route)
+        && route.receives().stream().allMatch(it -> passesOnOnce(it, route))) {
+      throw objection(piece, "is left on `" + route.name() + "` when nothing can take it");
     }
-    if (waitsOn(route) && new Search(route).retires(flow.draft.body(), false)) {
+    if (waitsOn(route) && new Search(it -> takesAny(it, route), putsBack).retires()) {
       throw objection(piece, "is on `" + route.name() + "` when the program retires");
     }
+  }
+
+  private boolean mayTakeLong(Route route) {
+    return !routes.isClosed(route) || route.sends.stream().anyMatch(it -> it.timeMs() != null);
+  }
+
+  private boolean takesAny(Proc.Receive receive, Route route) {
+    return receive.binds().stream()
+        .anyMatch(
+            it ->
+                routes.of(it).equals(route) && it.patterns().stream().allMatch(Terms::matchesAll));
+  }
+
+  /** Whether a receive stands in no contract, and sends on the route again. */
+  private boolean passesOnOnce(Proc.Receive receive, Route route) {
+    return flow.listeners.stream()
+            .map(Flow.Listener::receive)
+            .noneMatch(it -> it.persistent() && contains(it, receive))
+        && route.sends.stream().anyMatch(it -> contains(receive, it));
+  }
+
+  private static boolean contains(Proc outer, Proc inner) {
+    return outer == inner || Terms.children(outer).stream().anyMatch(it -> contains(it, inner));
   }
 
   private static boolean isOn(Route route, int name) {
@@ -82,17 +121,23 @@ public final class PooledRefunds {
         : expr instanceof Expr.Var(int slot) && slot == stack;
   }
 
-  /** Looks for a way to {@code retire()} that has not first taken the message on a route. */
+  /** Looks for a way to {@code retire()} that has not first taken a waiting piece. */
   private final class Search {
-    private final Route pool;
+    private final Predicate<Proc.Receive> takes;
+    private final Predicate<Proc> putsBack;
     private final Set<Route> sent = new HashSet<>();
     private final Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    Search(Route pool) {
-      this.pool = pool;
+    Search(Predicate<Proc.Receive> takes, Predicate<Proc> putsBack) {
+      this.takes = takes;
+      this.putsBack = putsBack;
     }
 
-    boolean retires(Proc proc, boolean holdsIt) {
+    boolean retires() {
+      return retires(flow.draft.body(), false);
+    }
+
+    private boolean retires(Proc proc, boolean holdsIt) {
       if (!holdsIt && !seen.add(proc)) {
         return false;
       }
@@ -122,13 +167,7 @@ public final class PooledRefunds {
       if (isPrivateContract(receive) && !sent.contains(routes.of(receive.binds().getFirst()))) {
         return retires(receive.body().proc(), true);
       }
-      boolean takesIt =
-          receive.binds().stream()
-              .anyMatch(
-                  bind ->
-                      routes.of(bind).equals(pool)
-                          && bind.patterns().stream().allMatch(Terms::matchesAll));
-      return retires(receive.body().proc(), holdsIt || takesIt);
+      return retires(receive.body().proc(), holdsIt || takes.test(receive));
     }
 
     private boolean isPrivateContract(Proc.Receive receive) {
@@ -138,10 +177,9 @@ public final class PooledRefunds {
     }
 
     private boolean putsBack(Proc proc) {
-      return proc instanceof Proc.Send send
-          ? routes.of(send).equals(pool)
-          : (proc instanceof Proc.Par || proc instanceof Proc.New)
-              && Terms.children(proc).stream().anyMatch(this::putsBack);
+      return putsBack.test(proc)
+          || ((proc instanceof Proc.Par || proc instanceof Proc.New)
+              && Terms.children(proc).stream().anyMatch(this::putsBack));
     }
   }
 

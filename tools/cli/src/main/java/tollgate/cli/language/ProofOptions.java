@@ -9,7 +9,7 @@ public final class ProofOptions {
   @Option(
       names = "--allow-faults",
       description =
-          "Accept code that may fault while it holds state or tokens, or may not pay a toll.")
+          "Accept code that may fault while it holds state or tokens, not pay a toll, or take one party for another.")
   public boolean allowsFaults;
 
   @Option(names = "--no-source", description = "Leave the source text out of the program.")
