@@ -17,6 +17,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [The machine on disk: one B+ tree for each deployment](machine-on-disk.md)
 - [Keeping money from going astray](money.md)
 - [Attacking rules 4](attacks.md)
+- [Pools, prices and callers: right, or refused](pools-prices-callers.md)
 - [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
 - [Is execution the limit?](execution-speed.md)
 - [What one deployment must cost, and what it does](roofline.md)

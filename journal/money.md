@@ -83,7 +83,7 @@ shared machine, showed no difference that we could tell from the noise.
 
 - A body that faults on every call keeps what it guards. The machine cannot tell that from a body that has only faulted so far.
 - [Attacking these mends](attacks.md) found more, and says what remains of lost state and of pools.
-- In a program proved by 0.3.0, a join inside a contract whose published name is not its first bind gives that contract's caller. The choice is in its bytes.
+- [A later pass](pools-prices-callers.md) replaced the guess for pools with a refusal, and mended the joins that 0.3.0 proved.
 
 ## The examples
 
