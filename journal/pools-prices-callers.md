@@ -27,7 +27,7 @@ her own refund. The same split and deposit are right or wrong according to books
 | Refuse every split pool that can go home | It refuses the plain bank, for which the machine can be exact |
 | **Refuse those, but for a map of balances that is kept in step** | Chosen |
 
-The first pass had feared that a refusal would take pull payments and order books with it. It does not, because it needs both a split and a way home. No example is refused, and of the 97 programs in 0.3.0's tree, its faulty inputs and our examples, none is refused for this.
+The first pass had feared that a refusal would take pull payments and order books with it. It does not, because it needs both a split and a way home. No example is refused, and of the 98 source files in 0.3.0's tree, its faulty inputs and our examples, none is refused for this.
 
 The machine had two holes left for the bank. A payment's tokens could carry any home and owner, so it now becomes its sender's as it enters. And a scan has a limit, which a stranger can always pass.
 
@@ -60,7 +60,7 @@ A customer that 0.3.0 built offers 0, and cannot be paid for. `deploy` now sees 
 
 A body keeps whom it serves as one more value after its captures, and a send to the program's own private name carries that party as its sender. No record changed its form, and a program that never asks privately keeps nothing.
 
-Three first tries were wrong, and each is now a story.
+There were three traps, and each is now a story. The first two were in our first version.
 
 - A call from no one got through the published contract, which does not ask, took the state, and bounced at the private one with the pot. Now the entry turns it away.
 - State was "a name that the root fills". A join that the root also calls then took every stranger for the deployer. It is now a name that only the root and its takers send on.

@@ -45,7 +45,8 @@ public final class Flow {
     Set<Lock> seen = new HashSet<>();
     for (Deque<Site> due = new ArrayDeque<>(askingPrivately); !due.isEmpty(); ) {
       for (Variable channel : due.remove().channels) {
-        if (channel.lock instanceof Lock lock && seen.add(lock)) {
+        Lock lock = channel.lock;
+        if (lock != null && seen.add(lock)) {
           lock.callers().stream()
               .map(Site::entry)
               .filter(Objects::nonNull)

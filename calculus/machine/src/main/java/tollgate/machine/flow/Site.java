@@ -84,7 +84,8 @@ public final class Site {
 
   /** Whether one of its binds takes the program's state. */
   public boolean takesState(int bind) {
-    return channels.get(bind).lock instanceof Lock lock && lock.holdsState();
+    Lock lock = channels.get(bind).lock;
+    return lock != null && lock.holdsState();
   }
 
   /** The {@link Lock} that one of its binds is on, if it is on one. */

@@ -189,9 +189,8 @@ final class Tracer {
       inner.site.called = inner.site;
       inner.site.isLateJoin = !channels.getFirst().isPublished;
     }
-    if (receive.persistent()
-        && channels.size() == 1
-        && channels.getFirst().lock instanceof Lock lock) {
+    Lock lock = channels.getFirst().lock;
+    if (receive.persistent() && channels.size() == 1 && lock != null) {
       lock.noteContract();
     }
     finish(inner, receive.body().proc());

@@ -30,7 +30,7 @@ final class Balances {
   private final Map<Expr, Proc.Split> rests = new HashMap<>();
 
   /** The look-ups that each split's activation has made by then. */
-  private final Map<Proc.Split, List<Expr.Apply>> lookUps = new IdentityHashMap<>();
+  private final IdentityHashMap<Proc.Split, List<Expr.Apply>> lookUps = new IdentityHashMap<>();
 
   Balances(Flow flow, Routes routes) {
     this.routes = routes;
@@ -78,9 +78,10 @@ final class Balances {
     if (!isFrom(route, resolve(write.operands().getFirst()))) {
       return false;
     }
-    if (rests.get(pool) instanceof Proc.Split split) {
-      return onlyParty(split) instanceof Expr.Apply lookUp
-          && lookUp.operands().get(1).equals(party);
+    Proc.Split split = rests.get(pool);
+    if (split != null) {
+      Expr.Apply lookUp = onlyParty(split);
+      return lookUp != null && lookUp.operands().get(1).equals(party);
     }
     return pool instanceof Expr.Apply join
         && join.op() == Op.STACK_JOIN
@@ -90,7 +91,8 @@ final class Balances {
   }
 
   private boolean isFrom(Route route, Expr variable) {
-    return taken.get(variable) instanceof Taken field && routes.of(field.bind()).equals(route);
+    Taken field = taken.get(variable);
+    return field != null && routes.of(field.bind()).equals(route);
   }
 
   private boolean isWholeOrJoin(Expr pool) {
