@@ -29,7 +29,7 @@ her own refund. The same split and deposit are right or wrong according to books
 
 The first pass had feared that a refusal would take pull payments and order books with it. It does not, because it needs both a split and a way home. No example is refused, and of the 98 source files in 0.3.0's tree, its faulty inputs and our examples, none is refused for this.
 
-The machine had two holes left for the bank. A payment's tokens could carry any home and owner, so it now becomes its sender's as it enters. And a scan has a limit, which a stranger can always pass.
+The machine had two holes left for the bank. A payment's tokens could carry any home and owner, so it now becomes its sender's. And a scan has a limit, which a stranger can always pass.
 
 | For a long pool | Why not |
 |---|---|
@@ -38,7 +38,8 @@ The machine had two holes left for the bank. A payment's tokens could carry any 
 | Always keep pools in order | It changes who pays in `{% P %}[join(a, b)]`, for every small stack |
 | **Order a stack by owner once it has over 4,096 runs** | Chosen. It needs no stored mark, since the length says it, and one sort at the switch of rules |
 
-Stamping payments is what makes the order trustworthy: a stranger's stack has one owner, so it cannot arrive out of order.
+Stamping payments is what makes the order trustworthy: a stranger's stack has one owner, so it cannot arrive out of order. We first stamped in the receiver, where a stack that was too long
+would have let a stranger use up a one-shot receive. It is now the sender's work, and the sender's fault.
 
 ## Prices
 

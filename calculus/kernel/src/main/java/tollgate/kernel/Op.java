@@ -115,8 +115,8 @@ public enum Op {
   /** The list of the addresses of all who signed that deployment. */
   SIGNERS(0),
   /**
-   * The {@link #DEPLOYER} of the code that sent the message which this activation took on its first
-   * channel. In an activation that took none, its own {@link #DEPLOYER}.
+   * The {@link #DEPLOYER} behind the call that this activation took. In an activation that took
+   * none, its own {@link #DEPLOYER}.
    */
   CALLER(0),
   /** Stores a value in the registry, as an effect of this activation, and gives its fresh Uri. */

@@ -19,9 +19,9 @@ public sealed interface Proc extends Node {
 
   /**
    * Sends a message: {@link Steps#SEND}, and the toll of the channel's own shape at the sizes of
-   * the arguments leaves the hand with it. It faults unless the name may be sent on, its shape
-   * {@link Shape#allowsSend} the assumed one, and each argument has the sort that the assumed shape
-   * gives it.
+   * the arguments leaves the hand with it. It faults unless the name may be sent on, and each
+   * argument has the sorts that both shapes give it. It is left out if that toll is more than the
+   * assumed one.
    *
    * @param persistent {@code !!}: the assumed shape has no toll and no stack
    * @param timeMs if present, an Int, evaluated last: the message is held until the first cut at or
@@ -43,7 +43,8 @@ public sealed interface Proc extends Node {
   /**
    * Parks a continuation: {@link Steps#PARK}, and the reserve leaves the hand with it. The channels
    * are evaluated in this frame, then the deadline's time. It faults unless each name may be
-   * received on and its shape {@link Shape#allowsReceive} the assumed one.
+   * received on and has the assumed fields. It is left out if a name brings less than the assumed
+   * toll.
    *
    * <p>When it fires, the body's frame is the captures and then what the patterns bind, and its
    * hand is the reserve and then the tolls of the messages taken. It pays {@link Steps#COMMUNICATE}
@@ -90,8 +91,8 @@ public sealed interface Proc extends Node {
 
   /**
    * {@code *x}: {@link Steps#EVAL}, then a new activation of the quote with the quote's own cost in
-   * hand. It faults on a quote that costs more than {@code cost}, and on a piece of a quote. Any
-   * other value does nothing.
+   * hand. It leaves out a quote that costs more than {@code cost}, and faults on a piece of a
+   * quote. Any other value does nothing.
    */
   record Eval(int at, Expr code, long cost) implements Proc {}
 

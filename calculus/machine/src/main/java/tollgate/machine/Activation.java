@@ -36,6 +36,7 @@ final class Activation implements Patterns.Slots {
 
   private static final int SPARE_SLOTS = 8;
   private static final int LOOK_UPS_MAX = 16;
+  private static final int SCANNED_RUNS_MAX = 4 * Stack.UNORDERED_RUNS_MAX;
 
   /** What a {@code try} goes back to. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -57,6 +58,7 @@ final class Activation implements Patterns.Slots {
   private long promised;
   private long namesMade;
   private long madeBytes;
+  private long scannedRuns;
   private int at = Position.NONE;
 
   private Activation(Cut cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
@@ -163,6 +165,11 @@ final class Activation implements Patterns.Slots {
 
   /** Takes so many tokens out of a stack: from a {@link Pool}, those of the party they are for. */
   Stack.Halves takeShare(Stack stack, long amount) {
+    // Anyone can lengthen a pool, and a body that always ran out of work would lock it.
+    scannedRuns += Math.min(stack.runCount(), Stack.UNORDERED_RUNS_MAX);
+    if (scannedRuns > SCANNED_RUNS_MAX) {
+      return stack.split(amount);
+    }
     Account account = run.account();
     List<Hash> purses = account == null ? List.of() : account.purses();
     Meter meter = cut.meter();

@@ -1,7 +1,6 @@
 package tollgate.machine;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -17,7 +16,6 @@ import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.primitive.Sorts;
-import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
@@ -85,26 +83,14 @@ final class Interpreter {
     activation.step(receive.at(), Steps.COMMUNICATE);
     for (int i = 0; i < firing.messages().size(); i++) {
       List<Pattern> fields = receive.binds().get(i).patterns();
-      Message message = firing.messages().get(i);
       for (int field = 0; field < fields.size(); field++) {
-        bind(fields.get(field), received(message.values().get(field), message.sender()));
+        bind(fields.get(field), firing.messages().get(i).values().get(field));
       }
     }
     Proc.Deadline deadline = receive.deadline();
     return deadline != null && firing.messages().isEmpty()
         ? deadline.otherwise()
         : receive.body().proc();
-  }
-
-  /** A payment that may go into a pool is its sender's, whatever homes its tokens have. */
-  private Value received(Value value, Message.Sender sender) {
-    if (value instanceof Stack payment
-        && sender.author() != author.serial()
-        && author.code().flow().hasPools()) {
-      Hash owner = Objects.requireNonNullElse(sender.company(), sender.deployer());
-      return Lots.ownedBy(owner, payment, cut.meter());
-    }
-    return value;
   }
 
   private void run(Proc proc) {
@@ -161,9 +147,19 @@ final class Interpreter {
       if (real != Sort.Basic.ANY && !real.equals(assumed)) {
         Sorts.check(real, fields[i], i);
       }
+      if (fields[i] instanceof Stack payment && goesToAnothersPool(port)) {
+        fields[i] = Lots.ownedBy(Caller.of(author).address(), payment, cut.meter());
+      }
     }
     long toll = amount(port.shape().toll(), field -> fields[field].size());
     activation.add(new Effect.Send(send, port, Rope.of(fields), toll, timeOf(time)));
+  }
+
+  private boolean goesToAnothersPool(Port port) {
+    Name name = port.anchor();
+    return name != null
+        && name.owner().serial() != author.serial()
+        && name.owner().code().flow().hasPools();
   }
 
   private void park(Proc.Receive receive) {

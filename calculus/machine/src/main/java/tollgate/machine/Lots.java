@@ -26,8 +26,8 @@ final class Lots {
   /** How many of a long stack's owners a split looks at, beside those that it names. */
   private static final int OWNERS_MAX = 512;
 
-  /** Two stacks that both have more owners are only put end to end. No map of books has as many. */
-  private static final int MERGED_OWNERS_MAX = 2048;
+  /** A shorter stack with more owners is only put at the end. It is a pool, and no payment. */
+  private static final int MERGED_OWNERS_MAX = 256;
 
   /** A long stack is read from its records each time. */
   private static final int RUN_TICKS = 24;
@@ -62,9 +62,10 @@ final class Lots {
     if (!lots.isEmpty() && lots.getLast().to() < added.runCount()) {
       return first.join(second);
     }
+    int place = 0;
     for (Lot lot : lots) {
       meter.charge(SPLICE_TICKS);
-      int place = firstPast(merged, 0, lot.owner(), true, meter);
+      place = firstPast(merged, place, lot.owner(), true, meter);
       Rope runs = merged.runs();
       Rope before = runs.slice(0, place).concat(added.runs().slice(lot.from(), lot.to()));
       merged = new Stack(before.concat(runs.slice(place, runs.size())));
