@@ -14,12 +14,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
 import tollgate.codec.Hash;
 import tollgate.consensus.Status;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
+import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
@@ -37,6 +40,7 @@ import tollgate.node.host.DataFolder;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.host.UnpackedLibraries;
 import tollgate.node.link.DelayedNetwork;
+import tollgate.node.link.KeptLinks;
 import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
 import tollgate.node.link.Roster;
@@ -54,15 +58,19 @@ final class Node {
   private static final long STOP_SECONDS_MAX = 5;
   private static final long MARK_MICROS = 1_000_000;
 
+  /** What the epoch before, in this process, leaves to this one. */
+  private record Legacy(boolean isUnbroken, KeptLinks links) {}
+
   private final DataFolder data;
   private final ThreadLoop loop;
+  private final Mesh mesh;
   private final Validator validator;
   private final ApiServer api;
   private final NodeConfig config;
   private final Interposer interposer;
   private final CompletableFuture<EpochWatch.Move> nextEpoch = new CompletableFuture<>();
 
-  private Node(NodeFiles files, boolean isUnbroken, Interposer interposer, Consumer<Throwable> halt)
+  private Node(NodeFiles files, Legacy before, Interposer interposer, Consumer<Throwable> halt)
       throws IOException {
     this.interposer = interposer;
     config = files.config();
@@ -87,7 +95,7 @@ final class Node {
     // So a recovery involves only processes that were started for it, and hold no old votes.
     Hash fingerprint =
         recovery.map(it -> it.next().seal(network.fingerprint())).orElse(network.fingerprint());
-    Mesh mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key());
+    mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), before.links());
     InetSocketAddress peerAddress = config.listen().peers().orElse(peers.get(files.index()));
     mesh.bind(Addresses.resolve(peerAddress));
 
@@ -122,7 +130,7 @@ final class Node {
         () -> {
           validator.expectVoteIn(mark.read());
           recovery.ifPresent(validator.succession()::recover);
-          if (isUnbroken) {
+          if (before.isUnbroken()) {
             validator.succession().carryOn();
           }
           validator.start();
@@ -146,7 +154,7 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      return new Node(files, /* isUnbroken= */ false, interposer, halt);
+      return new Node(files, new Legacy(false, KeptLinks.none()), interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -164,16 +172,22 @@ final class Node {
 
   /** Stops, and starts again in that epoch. */
   Node moveOn(Consumer<Throwable> halt) throws IOException, InterruptedException {
+    EpochWatch.Move move = nextEpoch.join();
     silence();
+    Set<PublicKey> staying =
+        move.network().members().stream().map(Member::identity).collect(Collectors.toSet());
+    Legacy legacy = new Legacy(move.isUnbroken(), mesh.leave(staying::contains));
+    loop.close();
     loop.awaitClosed();
-    EnteredEpoch.write(config.data(), nextEpoch.join().network());
+    EnteredEpoch.write(config.data(), move.network());
     data.close();
-    return new Node(NodeFiles.read(config), nextEpoch.join().isUnbroken(), interposer, halt);
+    return new Node(NodeFiles.read(config), legacy, interposer, halt);
   }
 
   /** Stops serving, lets the validator put its files in order, and releases everything. */
   void stop() throws IOException, InterruptedException {
     silence();
+    loop.close();
     data.close();
   }
 
@@ -184,7 +198,6 @@ final class Node {
     if (!stopped.await(STOP_SECONDS_MAX, TimeUnit.SECONDS)) {
       Logs.lastWords("WARNING", "the validator is still busy. Its next start will take longer");
     }
-    loop.close();
   }
 
   private void keepMarking(VoteMark mark) {

@@ -4,9 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateEncodingException;
-import java.util.concurrent.Future;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,11 @@ final class Link extends ChannelInboundHandlerAdapter {
 
   /** One TLS record: BoringSSL encrypts no more at a time. */
   private static final int WRITE_BYTES_MAX = 16 << 10;
+
+  private static final long RESUME_MICROS_MAX = 10_000_000;
+
+  /** Says that the sender has left the epoch, and that its next frame is a hello in a later one. */
+  private static final byte[] FAREWELL = "~tollgate/farewell".getBytes(StandardCharsets.US_ASCII);
 
   /** What a link reports. */
   interface Owner {
@@ -38,12 +47,19 @@ final class Link extends ChannelInboundHandlerAdapter {
   record Shared(Owner owner, Tls tls, Bytes hello, Inbox.Total inboxes, Outbox.Total outboxes) {}
 
   private final Channel channel;
-  private final Owner owner;
   private final SslHandler tls;
   private final Inbox inbox;
   private final Outbox outbox;
-  private final int dialedPeer;
-  private final long openedMicros;
+  private Owner owner;
+  private int dialedPeer;
+  private long openedMicros;
+
+  /** How many epochs the peer has left that we have not. Below zero, its frames are of the past. */
+  private int farewellsAhead;
+
+  /** The hello of a peer that has moved on before us. */
+  private byte @Nullable [] earlyHello;
+
   private int peer = NOBODY;
   private @Nullable Future<?> deadline;
   private boolean closed;
@@ -65,6 +81,42 @@ final class Link extends ChannelInboundHandlerAdapter {
     channel.closeFuture().addListener(_ -> close("the connection closed"));
     tls.handshakeFuture().addListener(_ -> flush());
     channel.pipeline().addLast(tls, this);
+  }
+
+  /** Says farewell, and lets go of the loop. The connection stays open, and is not read. */
+  Future<?> leave() {
+    peer = NOBODY;
+    if (!outbox.offer(FAREWELL)) {
+      close("it was too slow to keep");
+      return channel.closeFuture();
+    }
+    flush();
+    farewellsAhead--;
+    channel.config().setAutoRead(false);
+    return channel.deregister();
+  }
+
+  /** After {@link #leave}: shakes hands again, in the next epoch and on its loop. */
+  void resume(Shared shared, EventLoop loop, int expectedPeer, long nowMicros) {
+    owner = shared.owner();
+    dialedPeer = expectedPeer;
+    openedMicros = nowMicros;
+    if (closed) {
+      owner.onClosed(this, "it broke between epochs");
+      return;
+    }
+    loop.register(channel)
+        .addListener(
+            registered -> {
+              if (!registered.isSuccess() || !outbox.offer(shared.hello().array())) {
+                close("it broke between epochs");
+                return;
+              }
+              closeAfter(RESUME_MICROS_MAX, "it did not move on to our epoch");
+              flush();
+              channel.config().setAutoRead(true);
+              Optional.ofNullable(earlyHello).ifPresent(this::onHello);
+            });
   }
 
   int peer() {
@@ -129,23 +181,41 @@ final class Link extends ChannelInboundHandlerAdapter {
     ByteBuf in = (ByteBuf) message;
     try {
       while (!closed) {
-        byte[] frame = inbox.next(in, peer == NOBODY ? Hello.BYTES_MAX : Network.FRAME_BYTES_MAX);
+        boolean awaitsHello = farewellsAhead > 0 || (farewellsAhead == 0 && peer == NOBODY);
+        byte[] frame = inbox.next(in, awaitsHello ? Hello.BYTES_MAX : Network.FRAME_BYTES_MAX);
         if (frame == null) {
           return;
-        } else if (peer == NOBODY) {
-          peer = owner.authenticate(this, frame, peerCertificate());
-          liftDeadline();
-          owner.onLinked(this, peerCertificate());
-        } else {
+        } else if (farewellsAhead > 0) {
+          earlyHello = frame;
+        } else if (awaitsHello) {
+          onHello(frame);
+        } else if (Arrays.equals(frame, FAREWELL)) {
+          farewellsAhead++;
+        } else if (farewellsAhead == 0) {
           owner.onFrame(peer, frame);
         }
       }
-    } catch (MalformedException | SSLPeerUnverifiedException | CertificateEncodingException e) {
-      flush();
-      close("refused: " + e.getMessage());
+    } catch (MalformedException e) {
+      refuse(e);
     } finally {
       in.release();
     }
+  }
+
+  private void onHello(byte[] hello) {
+    earlyHello = null;
+    try {
+      peer = owner.authenticate(this, hello, peerCertificate());
+      liftDeadline();
+      owner.onLinked(this, peerCertificate());
+    } catch (MalformedException | SSLPeerUnverifiedException | CertificateEncodingException e) {
+      refuse(e);
+    }
+  }
+
+  private void refuse(Exception why) {
+    flush();
+    close("refused: " + why.getMessage());
   }
 
   @Override

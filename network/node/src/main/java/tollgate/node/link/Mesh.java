@@ -2,14 +2,19 @@ package tollgate.node.link;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -19,6 +24,7 @@ import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.Signer;
 import tollgate.host.Network;
 import tollgate.node.host.SetupException;
@@ -52,14 +58,15 @@ public final class Mesh implements Network {
   private final Set<Link> dialedHandshakes = new HashSet<>();
   private final SequencedSet<Link> acceptedHandshakes = new LinkedHashSet<>();
   private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
+  private final Map<Integer, Link> toResume = new HashMap<>();
   private Receiver receiver = (_, _) -> {};
   private @Nullable Channel listener;
 
-  public Mesh(ThreadLoop loop, Roster roster, Signer signer) {
-    this(loop, roster, signer, new DialPace(loop));
+  public Mesh(ThreadLoop loop, Roster roster, Signer signer, KeptLinks kept) {
+    this(loop, roster, signer, kept, new DialPace(loop));
   }
 
-  Mesh(ThreadLoop loop, Roster roster, Signer signer, DialPace pace) {
+  Mesh(ThreadLoop loop, Roster roster, Signer signer, KeptLinks kept, DialPace pace) {
     Committee committee = roster.committee();
     this.loop = loop;
     this.roster = roster;
@@ -73,9 +80,10 @@ public final class Mesh implements Network {
     report = new LinkReport(loop, this, self, committee.size());
     Events events = new Events();
     dialer = new Dialer(loop, random, pace, events, self, committee.size());
-    Tls tls = new Tls();
-    Bytes hello = Bytes.wrap(Hello.sign(roster, signer, tls.certificate()).toBytes());
-    shared = new Link.Shared(events, tls, hello, new Inbox.Total(), new Outbox.Total());
+    Bytes hello = Bytes.wrap(Hello.sign(roster, signer, kept.tls.certificate()).toBytes());
+    shared = new Link.Shared(events, kept.tls, hello, kept.inboxes, kept.outboxes);
+    kept.links.forEach(
+        (identity, link) -> toResume.put(committee.indexOf(identity).orElseThrow(), link));
   }
 
   /** For each peer a link, a spare one and a dial; and the handshakes of strangers. */
@@ -96,7 +104,37 @@ public final class Mesh implements Network {
   /** Starts to dial and to accept. Call it on the loop. */
   public void start(Receiver frames) {
     startAccepting(frames);
-    startDialing(IntStream.range(0, links.length).filter(peer -> peer != self));
+    startDialing(
+        IntStream.range(0, links.length)
+            .filter(peer -> peer != self && !toResume.containsKey(peer)));
+    toResume.forEach(
+        (peer, link) -> {
+          dialedHandshakes.add(link);
+          link.resume(shared, loop.eventLoop(), peer, loop.nowMicros());
+        });
+    toResume.clear();
+  }
+
+  /** Takes the links to those who stay off the loop, before it closes. Not to be called on it. */
+  public KeptLinks leave(Predicate<PublicKey> stays) {
+    Map<PublicKey, Link> kept = new HashMap<>();
+    List<Future<?>> leaving = new ArrayList<>();
+    Runnable leaveAll =
+        () -> {
+          flush();
+          for (int peer = 0; peer < links.length; peer++) {
+            Link link = links[peer];
+            PublicKey identity = roster.committee().members().get(peer).identity();
+            if (link != null && stays.test(identity)) {
+              links[peer] = null;
+              kept.put(identity, link);
+              leaving.add(link.leave());
+            }
+          }
+        };
+    loop.eventLoop().submit(leaveAll).syncUninterruptibly();
+    leaving.forEach(Future::awaitUninterruptibly);
+    return new KeptLinks(shared, kept);
   }
 
   void startAccepting(Receiver frames) {

@@ -16,6 +16,10 @@
  * heartbeats. Dials keep to a {@link tollgate.node.link.DialPace}, and patience grows with the
  * committee ({@link tollgate.node.link.Deadlines}).
  *
+ * <p><b>Epochs.</b> A link outlives a handover. Each side says farewell as it moves on, and then a
+ * hello for the new epoch. Frames are delivered only between a hello and a farewell of the same
+ * epoch, so none crosses.
+ *
  * <p><b>Twins.</b> A link from another process with the same key closes the old one at once. If
  * both live they take turns, which {@link tollgate.node.link.Processes} notices.
  *

@@ -27,8 +27,12 @@ import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Domain;
 import tollgate.host.Network;
 import tollgate.node.host.SetupException;
 import tollgate.node.link.Station.Arrival;
@@ -239,7 +243,7 @@ class MeshTest {
     Roster roster = Station.roster(2);
     InetSocketAddress taken = roster.addresses().get(0);
     Station first = station(roster, 0);
-    assertThatThrownBy(() -> new Mesh(first.loop, roster, key(0)).bind(taken))
+    assertThatThrownBy(() -> new Mesh(first.loop, roster, key(0), KeptLinks.none()).bind(taken))
         .isInstanceOf(SetupException.class)
         .hasMessageContaining(":" + taken.getPort());
   }
@@ -279,6 +283,59 @@ class MeshTest {
               return thaw.await(2 * PATIENCE_SECONDS, SECONDS);
             });
     frozen.await();
+  }
+
+  /** The two swap seats, and no one could dial the addresses that the new roster gives. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLinkOutlivesAHandoverAndNoFrameCrosses(boolean isSecondLate) throws Exception {
+    Roster old = Station.roster(2);
+    Station first = station(old, 0).start();
+    Station second = station(old, 1).start();
+    first.awaitLinked(1, true);
+    second.awaitLinked(0, true);
+    Committee swapped =
+        Committee.of(new Domain(Station.NETWORK, 1), old.committee().members().reversed());
+    Roster next = new Roster(swapped, Hash.ZERO, Station.roster(2).addresses());
+
+    KeptLinks firsts = leave(first);
+    second.send(0, new byte[100_000]);
+    Station firstAgain = keep(new Station(next, key(0), elsewhere(), firsts));
+    if (isSecondLate) {
+      firstAgain.start().send(0, new byte[] {7});
+      Thread.sleep(200);
+    }
+    Station secondAgain = keep(new Station(next, key(1), elsewhere(), leave(second))).start();
+    if (!isSecondLate) {
+      firstAgain.start();
+    }
+
+    firstAgain.awaitLinked(0, true);
+    secondAgain.awaitLinked(1, true);
+    firstAgain.send(0, new byte[] {1});
+    secondAgain.send(1, new byte[] {2});
+    assertThat(secondAgain.arrivals.take()).isEqualTo(new Arrival(1, Bytes.wrap(new byte[] {1})));
+    assertThat(firstAgain.arrivals.take()).isEqualTo(new Arrival(0, Bytes.wrap(new byte[] {2})));
+    assertThat(second.arrivals).isEmpty();
+  }
+
+  @Test
+  void aKeptLinkWhosePeerHasDiedIsDialedAgain() throws Exception {
+    Roster roster = Station.roster(2);
+    Station first = station(roster, 0).start();
+    Station second = station(roster, 1).start();
+    first.awaitLinked(1, true);
+    KeptLinks kept = leave(first);
+    second.close();
+    Station restarted = station(roster, 1);
+    restarted.loop.after(0, () -> restarted.mesh.startAccepting((_, _) -> {}));
+    keep(new Station(roster, key(0), elsewhere(), kept)).start().awaitLinked(1, true);
+  }
+
+  private static KeptLinks leave(Station station) {
+    KeptLinks kept = station.mesh.leave(_ -> true);
+    station.close();
+    return kept;
   }
 
   private void awaitLog(String words) throws Exception {

@@ -35,7 +35,11 @@ final class Station implements AutoCloseable {
   final Mesh mesh;
 
   Station(Roster roster, ValidatorKey key, InetSocketAddress address) {
-    mesh = new Mesh(loop, roster, key);
+    this(roster, key, address, KeptLinks.none());
+  }
+
+  Station(Roster roster, ValidatorKey key, InetSocketAddress address, KeptLinks kept) {
+    mesh = new Mesh(loop, roster, key, kept);
     mesh.bind(address);
   }
 
