@@ -106,7 +106,7 @@ final class Recovery {
 
   /** See {@link Consensus#carryOn}. */
   void carryOn() {
-    isUnbroken = standing == Standing.INTACT && hasEpochJustBegun();
+    isUnbroken = standing == Standing.INTACT;
   }
 
   /** Whether a term of ours would pass before we may vote. */

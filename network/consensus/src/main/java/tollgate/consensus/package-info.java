@@ -52,7 +52,7 @@
  *       view on, bound by the log. This is how a network restarts after a power cut everywhere. It
  *       is also where old disks can fork history, so it waits 10 s more unless everyone has
  *       answered, or more are ready than a quorum can leave out.
- *   <li>A process that was ready in the epoch before, and ran its last cut within the last 10 s, is
+ *   <li>A process that was ready in the epoch before, and ran its last cut within the last 5 s, is
  *       ready at once. A fence guards against an earlier run's votes, and an earlier run cannot
  *       have reached an epoch that had not begun when this one saw the last epoch's present.
  * </ol>

@@ -131,7 +131,7 @@ final class Node {
           validator.expectVoteIn(mark.read());
           recovery.ifPresent(validator.succession()::recover);
           if (before.isUnbroken()) {
-            validator.succession().carryOn();
+            validator.succession().carryOn(network.handovers().getLast());
           }
           validator.start();
           keepMarking(mark);

@@ -49,6 +49,12 @@ final class Freshness {
     latestMicros = loop.nowMicros();
   }
 
+  /** Takes the last epoch's end, which this process has just seen to be the present. */
+  void carryOnFrom(CertifiedCheckpoint last) {
+    onCertified(last);
+    presentHeight = last.checkpoint().height();
+  }
+
   void forget() {
     latest = null;
     presentHeight = Long.MAX_VALUE;

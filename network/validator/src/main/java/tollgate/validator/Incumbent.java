@@ -4,6 +4,7 @@ import java.util.BitSet;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.Standing;
 import tollgate.crypto.Certificate;
+import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
@@ -17,7 +18,8 @@ record Incumbent(
     Executor executor,
     Certifier certifier,
     Recovery recovery,
-    Snapshots snapshots)
+    Snapshots snapshots,
+    Freshness freshness)
     implements Succession.Incumbent {
   @Override
   public int rules() {
@@ -43,8 +45,9 @@ record Incumbent(
   }
 
   @Override
-  public void carryOn() {
+  public void carryOn(CertifiedCheckpoint last) {
     consensus.carryOn();
+    freshness.carryOnFrom(last);
   }
 
   @Override

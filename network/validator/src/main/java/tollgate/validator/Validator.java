@@ -114,12 +114,13 @@ public final class Validator implements Network.Receiver {
     evidence = new ForkEvidence(host, committee.size(), self);
     recovery =
         new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
-    var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper.snapshots);
+    freshness = new Freshness(loop);
+    var incumbent =
+        new Incumbent(consensus, executor, certifier, recovery, keeper.snapshots, freshness);
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.listedBalances());
     lane = new Lane(host, place, executor, metrics, new Proposing());
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
-    freshness = new Freshness(loop);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
     receipts = new Receipts(loop, keeper.history, this::phase, lane::isPending, certifier);
     shortReceipts =

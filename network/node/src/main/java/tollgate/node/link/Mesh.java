@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -121,6 +122,7 @@ public final class Mesh implements Network {
     List<Future<?>> leaving = new ArrayList<>();
     Runnable leaveAll =
         () -> {
+          Optional.ofNullable(listener).ifPresent(Channel::close);
           flush();
           for (int peer = 0; peer < links.length; peer++) {
             Link link = links[peer];

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
@@ -13,6 +14,7 @@ import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
+import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
@@ -30,6 +32,9 @@ public final class Succession {
   /** How long a validator that has missed the last cut waits for it, with nothing to run. */
   private static final long STRANDED_MICROS = 3_000_000;
 
+  /** After longer than this, the next epoch may have gone far without us. */
+  private static final long UNBROKEN_MICROS = 5_000_000;
+
   /** The validator, as its succession sees it. */
   public interface Incumbent {
     int rules();
@@ -45,7 +50,7 @@ public final class Succession {
     long savedHeight();
 
     /** See {@link Consensus#carryOn}. */
-    void carryOn();
+    void carryOn(CertifiedCheckpoint last);
 
     /** See {@link Consensus#relyOn}. */
     void relyOn(BitSet survivors);
@@ -167,9 +172,11 @@ public final class Succession {
         : host.loop().nowMicros() - busyMicros >= STRANDED_MICROS;
   }
 
-  /** Before the start, if {@link #prepareFor} has said so in this process. */
-  public void carryOn() {
-    incumbent.carryOn();
+  /**
+   * Before the start, if {@link #prepareFor} has said so in this process: takes the last handover.
+   */
+  public void carryOn(Handover from) {
+    incumbent.carryOn(new CertifiedCheckpoint(List.of(from.last()), from.votes()));
   }
 
   /**
@@ -187,6 +194,7 @@ public final class Succession {
     }
     return incumbent.isReadyToVote()
         && last != null
+        && Math.abs(host.loop().wallMicros() - 1000 * last.timeMs()) < UNBROKEN_MICROS
         && last.hash().equals(later.start().checkpoint());
   }
 

@@ -64,8 +64,9 @@ final class ChangingCommitteeTest {
     EpochRig rig = new EpochRig(seed, 7);
     rig.propose(3, rig.change(List.of(0, 1, 2, 3, 4, 5, 7)));
     rig.awaitEpoch(1);
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.longestSilenceMicros).isLessThan(SECOND / 2);
     rig.audit();
-    assertThat(rig.longestSilenceMicros).isLessThan(SECOND * 6 / 10);
     assertThat(rig.at(0).validator().status().consensus())
         .as("views start again in each epoch, though heights go on")
         .matches(status -> status.view() < Rig.SETTINGS.tuning().termViews());

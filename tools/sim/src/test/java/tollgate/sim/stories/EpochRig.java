@@ -319,7 +319,7 @@ final class EpochRig {
         started.succession().recover(recovery);
       }
       if (isUnbroken) {
-        started.succession().carryOn();
+        started.succession().carryOn(handovers.getLast());
       }
       started.start();
       loop.after(0, this::watch);
