@@ -143,6 +143,12 @@ class PromisesTest(unittest.TestCase):
             self.story.lines = [told]
             self.assert_breaks("no-alarm")
 
+    def test_a_liar_may_take_itself_for_a_twin_and_nothing_more(self) -> None:
+        for liar, more, is_alarm in ((1, "twins 1", 0), (2, "twins 1", 1), (1, "forked 1", 1)):
+            lie = Fault("lie", 700, 800, may_halt=True, liars=[liar])
+            self.story.lines = [lie, metrics(900, more="tollgate_" + more)]
+            self.assert_breaks(*["no-alarm"] * is_alarm)
+
     def test_rules_that_go_back(self) -> None:
         self.story.rules = (3, 3, 4)
         self.assert_breaks()

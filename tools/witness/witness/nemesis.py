@@ -202,7 +202,7 @@ class Nemesis:
         for liar in lies:
             self._devnet.stop_lying(liar)
         time.sleep(_IGNORED_S)
-        return fault
+        return replace(fault, liars=sorted(lies))
 
     def _upgrade(self, name: str) -> Fault:
         """As many as may be out, but never the last old one."""

@@ -137,9 +137,14 @@ def no_fork(evidence: Evidence) -> Iterator[Finding]:
 
 
 def no_alarm(evidence: Evidence) -> Iterator[Finding]:
-    """No key runs in two places here, and a fork that only validators saw is still one."""
+    """No key runs in two places here, and a fork that only validators saw is still one.
+
+    A liar does sign what its own code never did, and so rightly takes itself for a twin.
+    """
+    liars = {liar for fault in evidence.faults for liar in fault.liars}
     for asked in evidence.metrics + evidence.statuses:
-        is_quiet = not asked.admits("forked", "forked") and not asked.metric("twins")
+        twins = asked.metric("twins") or 0
+        is_quiet = not asked.admits("forked", "forked") and twins <= (asked.validator in liars)
         yield expect(is_quiet, f"validator {asked.validator} saw a fork or twin by {asked.got_ms}")
 
 

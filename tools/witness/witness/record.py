@@ -103,6 +103,8 @@ class Fault:
     """Whether the network may stay stopped afterwards."""
     load_average: int | None = None
     """Of a machine that runs all the validators, once they had recovered."""
+    liars: list[int] = field(default_factory=list)
+    """Those who lied to their peers."""
 
     def is_silent(self, validator: int) -> bool:
         """Whether it is a victim whose links do not break, as a dead one's do."""
