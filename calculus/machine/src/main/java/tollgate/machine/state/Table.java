@@ -122,7 +122,7 @@ final class Table {
       pager.delete(only);
     }
     commitChildren(root);
-    while (root.isDirty && isTooHeavy(root)) {
+    while (root.isDirty && isHeavierThan(root.isLeaf ? Page.SOLE_WEIGHT_MAX : Page.WEIGHT_MAX, root)) {
       Page child = pager.newPage();
       child.takeTailOf(root, 0);
       root.isLeaf = false;
@@ -235,7 +235,7 @@ final class Table {
 
   /** Stores a child, and splits it first if it must be. */
   private void store(Page child, Page parent, int at) {
-    List<Integer> starts = isTooHeavy(child) ? splitsOf(child) : List.of();
+    List<Integer> starts = isHeavierThan(Page.WEIGHT_MAX, child) ? splitsOf(child) : List.of();
     for (int start : starts.reversed()) {
       Page sibling = pager.newPage();
       sibling.takeTailOf(child, start);
@@ -246,8 +246,8 @@ final class Table {
     pager.store(child, terms.key);
   }
 
-  private static boolean isTooHeavy(Page page) {
-    return page.size() > 1 && page.weigh() > Page.WEIGHT_MAX;
+  private static boolean isHeavierThan(long weight, Page page) {
+    return page.size() > 1 && page.weigh() > weight;
   }
 
   /** Where pages of half the most weight would begin. A heavier term gets one to itself. */
