@@ -37,7 +37,7 @@ enum RecordType {
   SUSPECT,
   PAGE,
   HOLDERS,
-  HELD_JOURNAL;
+  JOURNAL;
 
   static final int VERSION = 2;
 

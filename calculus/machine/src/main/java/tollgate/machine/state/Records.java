@@ -1,12 +1,11 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -30,7 +29,7 @@ final class Records {
     PURSE,
     RETIRED,
     WORK,
-    HELD_JOURNAL;
+    JOURNAL;
 
     /** No digest has so many zero bits, and the store hashes every key again. */
     Hash key(long number) {
@@ -52,8 +51,8 @@ final class Records {
   }
 
   private final RecordSource source;
-  private Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
-  private Set<Hash> created = new HashSet<>();
+  private Map<Hash, Change> changes = new LinkedHashMap<>();
+
   private Map<Hash, Optional<byte[]>> fetched = new HashMap<>();
 
   Records(RecordSource source) {
@@ -61,8 +60,9 @@ final class Records {
   }
 
   byte @Nullable [] get(Hash key) {
-    if (changes.containsKey(key)) {
-      return changes.get(key);
+    Change change = changes.get(key);
+    if (change != null) {
+      return change.value();
     }
     Optional<byte[]> known = fetched.get(key);
     return known != null ? known.orElse(null) : source.get(key);
@@ -92,26 +92,32 @@ final class Records {
   }
 
   void put(Hash key, byte[] bytes, boolean isNew) {
-    if (isNew && !changes.containsKey(key)) {
-      created.add(key);
-    }
-    changes.put(key, bytes);
+    changes.merge(
+        key,
+        new Change(key, bytes, isNew),
+        (first, next) -> new Change(next.key(), next.value(), first.isNew()));
   }
 
   /** One that comes and goes within a cut is no change. */
   void remove(Hash key) {
-    if (created.remove(key)) {
+    Change earlier = changes.put(key, new Change(key, null, false));
+    if (earlier != null && earlier.isNew()) {
       changes.remove(key);
-    } else {
-      changes.put(key, null);
     }
   }
 
-  /** The records to write and, as null, those to remove. */
-  Map<Hash, byte @Nullable []> takeChanges() {
-    Map<Hash, byte @Nullable []> taken = changes;
+  void apply(Change change) {
+    if (change.value() == null) {
+      remove(change.key());
+    } else {
+      put(change.key(), change.value(), change.isNew());
+    }
+  }
+
+  /** Each key is among them once. */
+  List<Change> takeChanges() {
+    List<Change> taken = new ArrayList<>(changes.values());
     changes = new LinkedHashMap<>();
-    created = new HashSet<>();
     return taken;
   }
 }

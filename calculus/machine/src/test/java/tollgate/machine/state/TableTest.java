@@ -46,7 +46,10 @@ class TableTest {
       records
           .takeChanges()
           .forEach(
-              (key, bytes) -> {
+              change -> {
+                Hash key = change.key();
+                byte[] bytes = change.value();
+                assertThat(change.isNew()).isEqualTo(!stored.containsKey(key));
                 assertThat(bytes != null || stored.containsKey(key)).isTrue();
                 stored.compute(key, (_, _) -> bytes);
                 seen.hash(key).bytes(bytes == null ? new byte[0] : bytes);
