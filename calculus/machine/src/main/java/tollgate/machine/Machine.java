@@ -19,7 +19,6 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Agenda;
-import tollgate.machine.state.Change;
 import tollgate.machine.state.Counters;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Pacing;
@@ -263,10 +262,11 @@ public final class Machine {
     List<Progress> progress = books.progress();
     Counters counters = books.close(cut.timeMs(), cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
-    List<Change> changes = state.finish(counters);
+    Map<Hash, byte @Nullable []> records = state.finish(counters);
     heldByRunning = null;
     isInCut = false;
-
+    List<Outcome.Change> changes = new ArrayList<>(records.size());
+    records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings(), ticks);
   }
 }

@@ -1,8 +1,8 @@
 package tollgate.machine;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.machine.state.Change;
 
 /**
  * What one cut did.
@@ -14,6 +14,10 @@ import tollgate.machine.state.Change;
  */
 public record Outcome(
     List<Progress> progress, List<Change> changes, Totals totals, Hash pairings, long ticks) {
+
+  /** A record of the machine's state with its new bytes, or with none if it was removed. */
+  @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
+  public record Change(Hash key, byte @Nullable [] value) {}
 
   /**
    * Running totals since genesis, each counted on its own so that the supply check means something.

@@ -17,7 +17,6 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.state.Change;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
 import tollgate.prover.Imports;
@@ -160,10 +159,9 @@ final class World {
             .hash(outcome.pairings())
             .nat(outcome.ticks())
             .text("" + outcome.progress());
-    for (Change change : outcome.changes()) {
+    for (Outcome.Change change : outcome.changes()) {
       byte[] value = change.value();
       byte[] old = value == null ? records.remove(change.key()) : records.put(change.key(), value);
-      assertThat(change.isNew()).isEqualTo(old == null);
       assertThat(old != null || value != null).as("only a stored record is removed").isTrue();
       seen.hash(change.key()).bytes(value == null ? new byte[0] : value);
     }

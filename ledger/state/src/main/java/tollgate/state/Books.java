@@ -3,6 +3,8 @@ package tollgate.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
@@ -14,6 +16,7 @@ import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
+import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -28,7 +31,6 @@ import tollgate.state.store.Store;
  */
 record Books(
     Store store,
-    MachineRecords records,
     Machine machine,
     JudgedIds judged,
     DelayedQueue delayed,
@@ -36,16 +38,31 @@ record Books(
     ProgramTable programs)
     implements Engine {
 
+  private record MachineRecords(Store store) implements RecordSource {
+    @Override
+    public byte @Nullable [] get(Hash key) {
+      return store.get(RecordKind.MACHINE, key);
+    }
+
+    @Override
+    public void prefetch(List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {
+      store.prefetch(RecordKind.MACHINE, keys, found);
+    }
+
+    @Override
+    public Iterable<byte[]> all() {
+      return store.records(RecordKind.MACHINE);
+    }
+  }
+
   static Books open(Commons commons, Budget budget, Tariff tariff) {
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
     CarriedRuns carried = new CarriedRuns(store);
     store.records(RecordKind.RUNNING).forEach(carried::restore);
-    MachineRecords records = new MachineRecords(store);
-    Machine machine = new Machine(budget, tariff, records, Machine.CACHE_BYTES);
+    Machine machine = new Machine(budget, tariff, new MachineRecords(store), Machine.CACHE_BYTES);
     delayed.restore(store.records(RecordKind.DELAYED), machine);
-    return new Books(
-        store, records, machine, commons.judged(), delayed, carried, commons.programs());
+    return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
   }
 
   @Override

@@ -13,7 +13,6 @@ import tollgate.machine.Accepted;
 import tollgate.machine.KeptId;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
-import tollgate.machine.state.Change;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
@@ -22,6 +21,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
+import tollgate.state.store.RecordKind;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
@@ -182,9 +182,11 @@ final class CutRun {
   }
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
-  private void writeDown(List<Receipt> receipts, List<Change> changes) {
+  private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
     pricing.balances().move(receipts);
-    books.records().write(changes, cut.timeMs(), workers);
+    books
+        .store()
+        .writeAll(RecordKind.MACHINE, changes, Outcome.Change::key, Outcome.Change::value, workers);
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

@@ -2,7 +2,7 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +14,7 @@ import tollgate.machine.state.TableKey.Part;
 
 /**
  * How many of each purse's tokens the terms hold, and where some of them are. It is the sum of the
- * purse's own record and of its recent change, which a {@link Journal} holds back. So a bid and its
- * refund cancel, and neither reads the record.
+ * purse's own record and of its change in the {@link HeldJournal}.
  */
 public final class Held {
   /** An exact list of places would cost a write for each token that moves. */
@@ -23,8 +22,6 @@ public final class Held {
 
   /** Tables that are not a deployment's hold only deposits, and must not push the others out. */
   private static final int NAMED_TABLES_BELOW = 8;
-
-  private static final int JOURNAL_BYTES_MAX = 16 << 20;
 
   /** A purse's held tokens and the tables that they were seen in, or a change in those. */
   static final class Entry {
@@ -47,7 +44,7 @@ public final class Held {
       return entry;
     }
 
-    Encoder write(Encoder out) {
+    void write(Encoder out) {
       out.signed(tokens).nat(size);
       for (int at = 0; at < size; at++) {
         if (Family.TABLE.hasNumbered(tables[at])) {
@@ -57,7 +54,6 @@ public final class Held {
         }
         out.signed(counts[at]);
       }
-      return out;
     }
 
     /** Whether it is no change. Tokens that came to a long stack are not seen leaving it. */
@@ -88,9 +84,9 @@ public final class Held {
     }
 
     /** A record with a change made to it. */
-    private Entry plus(Entry change) {
+    private Entry plus(@Nullable Entry change) {
       Entry sum = new Entry();
-      for (Entry part : List.of(this, change)) {
+      for (Entry part : change == null ? List.of(this) : List.of(this, change)) {
         sum.tokens += part.tokens;
         for (int at = 0; at < part.size; at++) {
           if (part.counts[at] > 0
@@ -124,23 +120,15 @@ public final class Held {
   }
 
   private final Pager pager;
-  private final Records records;
-  private final Tally tally;
-  private final Journal journal = new Journal(JOURNAL_BYTES_MAX);
+  private final HeldJournal journal;
 
   Held(Pager pager, Records records, Tally tally) {
     this.pager = pager;
-    this.records = records;
-    this.tally = tally;
+    this.journal = new HeldJournal(records, tally);
   }
 
   void restore() {
-    List<Hash> keys = new ArrayList<>();
-    for (long entry = 0; entry < tally.heldEntries; entry++) {
-      keys.add(Journal.keyOf(tally.firstHeldEntry + entry));
-    }
-    records.prefetch(keys);
-    keys.forEach(key -> journal.restore(records.require(key)));
+    journal.restore();
   }
 
   public long tokensOf(Hash purse) {
@@ -149,33 +137,20 @@ public final class Held {
 
   /** Adds to each purse's total. Call it once, when the cut's terms are committed. */
   public void change(Map<Hash, Long> changes, long timeMs) {
-    Map<Hash, Entry> recent = LinkedHashMap.newLinkedHashMap(changes.size());
+    Map<Hash, Entry> changed = HashMap.newHashMap(changes.size());
     changes.forEach(
         (purse, tokens) -> {
-          Entry entry = entryIn(journal.find(purse));
-          entry.tokens += tokens;
-          recent.put(purse, entry);
+          Entry change = journal.toChange(purse);
+          change.tokens += tokens;
+          changed.put(purse, change);
         });
     for (Sightings.Sighting seen : pager.sightings().take()) {
-      Entry entry = recent.get(seen.purse());
-      if (entry != null) {
-        entry.see(seen.table(), seen.tokens());
+      Entry change = changed.get(seen.purse());
+      if (change != null) {
+        change.see(seen.table(), seen.tokens());
       }
     }
-    List<Change> encoded = new ArrayList<>(recent.size());
-    Encoder scratch = new Encoder();
-    recent.forEach(
-        (purse, entry) ->
-            encoded.add(
-                new Change(
-                    purse,
-                    entry.isNothing() ? null : entry.write(scratch.reset()).toArray(),
-                    true)));
-    Journal.Step step = journal.commit(encoded, timeMs);
-    step.entries().forEach(records::apply);
-    tally.firstHeldEntry = journal.first();
-    tally.heldEntries = journal.size();
-    settle(step.due());
+    settle(journal.commit(timeMs));
   }
 
   /** The tables to look in for a purse's tokens, the latest first. */
@@ -184,14 +159,14 @@ public final class Held {
     return Arrays.asList(entry.tables).subList(0, entry.size).reversed();
   }
 
-  /** Makes the changes that are due in the purses' own records. */
-  private void settle(List<Change> changes) {
+  /** Makes the changes that the journal has let go in the purses' own records. */
+  private void settle(List<HeldJournal.Change> changes) {
     List<Hash> keys = new ArrayList<>(changes.size());
-    changes.forEach(change -> keys.add(Family.PURSE.key(change.key())));
+    changes.forEach(change -> keys.add(Family.PURSE.key(change.purse)));
     pager.prefetch(keys);
     for (int i = 0; i < keys.size(); i++) {
       Table table = pager.table(keys.get(i));
-      Entry after = entryIn(table).plus(entryIn(changes.get(i)));
+      Entry after = entryIn(table).plus(changes.get(i).entry);
       if (after.tokens == 0) {
         table.remove(Part.HELD.first());
       } else {
@@ -201,15 +176,10 @@ public final class Held {
   }
 
   private Entry entryOf(Hash purse) {
-    return entryIn(pager.table(Family.PURSE.key(purse))).plus(entryIn(journal.find(purse)));
+    return entryIn(pager.table(Family.PURSE.key(purse))).plus(journal.changeOf(purse));
   }
 
   private static Entry entryIn(Table table) {
     return table.get(Part.HELD.first()) instanceof Entry entry ? entry : new Entry();
-  }
-
-  private static Entry entryIn(@Nullable Change change) {
-    byte[] bytes = change == null ? null : change.value();
-    return bytes == null ? new Entry() : Entry.read(new Decoder(bytes));
   }
 }

@@ -51,7 +51,7 @@ public final class Migration {
             was.pacing());
     Map<Hash, byte @Nullable []> changes = new HashMap<>();
     old.keys().forEach(key -> changes.put(key, null));
-    state.finish(counters).forEach(change -> changes.put(change.key(), change.value()));
+    changes.putAll(state.finish(counters));
     return changes;
   }
 

@@ -37,7 +37,7 @@ enum RecordType {
   SUSPECT,
   PAGE,
   HOLDERS,
-  JOURNAL;
+  HELD_JOURNAL;
 
   static final int VERSION = 2;
 

@@ -1,11 +1,12 @@
 package tollgate.machine.state;
 
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -29,7 +30,7 @@ final class Records {
     PURSE,
     RETIRED,
     WORK,
-    JOURNAL;
+    HELD_JOURNAL;
 
     /** No digest has so many zero bits, and the store hashes every key again. */
     Hash key(long number) {
@@ -51,8 +52,8 @@ final class Records {
   }
 
   private final RecordSource source;
-  private Map<Hash, Change> changes = new LinkedHashMap<>();
-
+  private Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
+  private Set<Hash> created = new HashSet<>();
   private Map<Hash, Optional<byte[]>> fetched = new HashMap<>();
 
   Records(RecordSource source) {
@@ -60,9 +61,8 @@ final class Records {
   }
 
   byte @Nullable [] get(Hash key) {
-    Change change = changes.get(key);
-    if (change != null) {
-      return change.value();
+    if (changes.containsKey(key)) {
+      return changes.get(key);
     }
     Optional<byte[]> known = fetched.get(key);
     return known != null ? known.orElse(null) : source.get(key);
@@ -92,32 +92,26 @@ final class Records {
   }
 
   void put(Hash key, byte[] bytes, boolean isNew) {
-    changes.merge(
-        key,
-        new Change(key, bytes, isNew),
-        (first, next) -> new Change(next.key(), next.value(), first.isNew()));
+    if (isNew && !changes.containsKey(key)) {
+      created.add(key);
+    }
+    changes.put(key, bytes);
   }
 
   /** One that comes and goes within a cut is no change. */
   void remove(Hash key) {
-    Change earlier = changes.put(key, new Change(key, null, false));
-    if (earlier != null && earlier.isNew()) {
+    if (created.remove(key)) {
       changes.remove(key);
-    }
-  }
-
-  void apply(Change change) {
-    if (change.value() == null) {
-      remove(change.key());
     } else {
-      put(change.key(), change.value(), change.isNew());
+      changes.put(key, null);
     }
   }
 
-  /** Each key is among them once. */
-  List<Change> takeChanges() {
-    List<Change> taken = new ArrayList<>(changes.values());
+  /** The records to write and, as null, those to remove. */
+  Map<Hash, byte @Nullable []> takeChanges() {
+    Map<Hash, byte @Nullable []> taken = changes;
     changes = new LinkedHashMap<>();
+    created = new HashSet<>();
     return taken;
   }
 }

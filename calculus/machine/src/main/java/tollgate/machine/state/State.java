@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -292,8 +293,8 @@ public final class State {
     startAfresh();
   }
 
-  /** Ends a cut, and returns the records that it changes. */
-  public List<Change> finish(Counters next) {
+  /** Ends a cut, and returns the records that it writes or, as null, removes. */
+  public Map<Hash, byte @Nullable []> finish(Counters next) {
     commit();
     byte[] record = tally.write(next.write(RecordType.COUNTERS.begin())).toArray();
     boolean isAsAtGenesis = countersRecord == null && next.equals(Counters.GENESIS);

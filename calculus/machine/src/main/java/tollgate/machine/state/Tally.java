@@ -14,10 +14,10 @@ final class Tally {
   /** How many tables have work that is stored. While none has, no cut looks for any. */
   long tablesWithWork;
 
-  /** The first entry of {@link Held}'s journal, and how many it has. */
-  long firstHeldEntry;
+  /** The number of the next record of {@link HeldJournal}, and how many before it are kept. */
+  long nextJournal;
 
-  long heldEntries;
+  long journalsKept;
 
   // Not stored.
   long ticks;
@@ -33,8 +33,8 @@ final class Tally {
     tasks = in.nat();
     nextRecord = in.nat();
     tablesWithWork = in.nat();
-    firstHeldEntry = in.nat();
-    heldEntries = in.nat();
+    nextJournal = in.nat();
+    journalsKept = in.nat();
   }
 
   Encoder write(Encoder out) {
@@ -42,7 +42,7 @@ final class Tally {
         .nat(tasks)
         .nat(nextRecord)
         .nat(tablesWithWork)
-        .nat(firstHeldEntry)
-        .nat(heldEntries);
+        .nat(nextJournal)
+        .nat(journalsKept);
   }
 }

@@ -46,10 +46,7 @@ class TableTest {
       records
           .takeChanges()
           .forEach(
-              change -> {
-                Hash key = change.key();
-                byte[] bytes = change.value();
-                assertThat(change.isNew()).isEqualTo(!stored.containsKey(key));
+              (key, bytes) -> {
                 assertThat(bytes != null || stored.containsKey(key)).isTrue();
                 stored.compute(key, (_, _) -> bytes);
                 seen.hash(key).bytes(bytes == null ? new byte[0] : bytes);

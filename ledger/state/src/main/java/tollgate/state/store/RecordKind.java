@@ -7,6 +7,5 @@ public enum RecordKind {
   DELAYED,
   RUNNING,
   PROGRAM,
-  PROGRAM_USE,
-  JOURNAL
+  PROGRAM_USE
 }

@@ -170,16 +170,11 @@ public final class Store {
             });
   }
 
-  /** All records of a kind, in the order of their keys. */
+  /** All records of a kind, in the order of their keys. It reads only the pages that have some. */
   public List<byte[]> records(RecordKind kind) {
-    return keys(kind).stream().sorted().map(key -> Objects.requireNonNull(get(kind, key))).toList();
-  }
-
-  /** The keys of all records of a kind. It reads only the pages that have some. */
-  public List<Hash> keys(RecordKind kind) {
     List<Hash> keys = new ArrayList<>();
     collect(tree.root(), RECORDS.ordinal(), kind, keys);
-    return keys;
+    return keys.stream().sorted().map(key -> Objects.requireNonNull(get(kind, key))).toList();
   }
 
   public void put(RecordKind kind, Hash key, byte[] value) {
