@@ -16,8 +16,8 @@ final class Page {
   /** A heavier page is split, so one call rewrites little. An auction with 30 bids is lighter. */
   static final int WEIGHT_MAX = 6144;
 
-/** A call to a table that has split touches four pages or more, so the first split comes late. */
-static final int SOLE_WEIGHT_MAX = 3 * WEIGHT_MAX;
+  /** A call to a table that has split touches four pages or more, so the first split comes late. */
+  static final int SOLE_WEIGHT_MAX = 3 * WEIGHT_MAX;
 
   private static final int ENTRY_WEIGHT = 48;
   private static final int SPARE_SLOTS = 4;

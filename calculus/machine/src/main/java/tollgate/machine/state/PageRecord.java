@@ -37,9 +37,11 @@ final class PageRecord {
       for (int word = 0; word < words.length; word++) {
         words[word] += (head & 1 << word) == 0 ? 0 : in.signed();
       }
+      int form = head >>> words.length;
+      number = form == NUMBER ? plus(number, in.signed()) : number;
       Object value =
-          switch (head >>> words.length) {
-            case NUMBER -> number = plus(number, in.signed());
+          switch (form) {
+            case NUMBER -> number;
             case HELD -> Held.Entry.read(in);
             default -> new Stored(readTerm(in, record, page.references), shared);
           };

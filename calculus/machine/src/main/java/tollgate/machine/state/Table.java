@@ -122,7 +122,8 @@ final class Table {
       pager.delete(only);
     }
     commitChildren(root);
-    while (root.isDirty && isHeavierThan(root.isLeaf ? Page.SOLE_WEIGHT_MAX : Page.WEIGHT_MAX, root)) {
+    while (root.isDirty
+        && isHeavierThan(root.isLeaf ? Page.SOLE_WEIGHT_MAX : Page.WEIGHT_MAX, root)) {
       Page child = pager.newPage();
       child.takeTailOf(root, 0);
       root.isLeaf = false;
