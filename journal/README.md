@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 
 - [Consensus: pipelined Simplex with long terms](consensus.md)
 - [The wait: what is left above the wire](the-wait.md)
+- [Blocks that travel with their cut](blocks-with-the-cut.md)
 - [Liars, clocks and forks](liars-clocks-forks.md)
 - [Changing the committee, and the way back from disaster](changing-the-committee.md)
 - [Links between validators](links.md)

@@ -106,3 +106,39 @@ By mean round trip only asia declines. That gave 374 / 487 against 383 / 489 wit
 
 By the longest round trip us-east declines too (61b3098). That gains nothing for a quorum's receipt, and by the wire 66 ms of the p99 for a short one, which is off by default. The price is the skip: the longest wait in 215 s
 rose from 557 to 699 ms, and to 929 when two decline in a row. Declining only once the term had begun cost 884 for a single one, so leaders give notice. `--remote` stays, since it saves the skip and is part of existing networks' fingerprints.
+
+Once short receipts became the default, the longest round trip came back.
+
+## On real cores
+
+All of the above was judged on the simulator or on spare cores. A profile of eight of 300 real validators, at 0.59 of a core:
+
+| Share | | Share | |
+|---|---|---|---|
+| 21% | Running cuts | 9% | The collector |
+| 17% | 60 pairings a second, at 1.5 ms each | 6% | Saving state and history |
+| 6% | Deployments' signatures | 4% | The compilers, after four minutes |
+| 5% | Blocks' signatures | 2% | Signing votes |
+
+The rest is frames, wakes and books, none above 2%. Each change below was then run on 60 validators on eight machines of eight cores, with short receipts, for 60 s after 80 or 100 s of load. They are single runs, each on top of the kept ones before it.
+**These machines share their hosts.** One Ed25519 check took from 38 to 76 µs on an idle one, and up to a third of a machine's time was stolen, so under 40 ms of difference proves nothing. The counters are better evidence than the waits.
+
+| Change | p50, p99 | By itself | Kept |
+|---|---|---|---|
+| Before, at 300 validators | 422, 626 | | |
+| [Blocks with the cut](blocks-with-the-cut.md), and us-east declines | 416, 612 | No fetches, and 15 to 25 ms off a block's way | yes |
+| A save of state spread over 6 s | 403, 553 | Ends a spike to 700 or 1,000 ms every 10 s | yes |
+| A checkpoint verified only when awaited | 403, 558 | Two of three such pairings at 300 validators, by count. At 60, half of all cuts hold a validator's own block | yes |
+| Restart points staggered | 472, 784; 432, 653 | Not shown: in both runs one or two machines lost 12 to 34% of their time | yes, for the reason below |
+| A young generation of 160 MB | 399, 551 | Pauses fall from 4.5% of the time to 2.6%, for 170 MiB | no |
+| Generational Shenandoah | | No validator became ready, at 970 MiB | no |
+| Scheduler slices of 0.1 ms for the loop, and batch class for bulk work | | No difference in any 10 s span | no |
+| Both Miller loops in one call | | 1,143 µs against 1,203 | no |
+| Vectors without bounds checks | | Within the noise, though the profile blamed them for 5% | no |
+
+**The p99 was the snapshots.** Every validator saved a restart point at the same height, 30 MB at 25 MB a second. An 8-byte change rewrites a page and its branches, so that is 4 KB for each deployment and four-fifths of all
+writes. Spreading the save ended the spike, but left the median 50 ms worse for as long as it ran: a view that stays open makes every touched page a copy, and the collector's time doubled. Only the minute's offered snapshot needs a common height.
+So the others are staggered, and take 2.5 s.
+
+What is left above the wire for a user beside the leader is about 100 ms: 25 for the next cut, 17 for a block's hops, 15 and 25 in the two rounds of votes, 10 to run, and 14 for the door and the short sum. A round waits for the ninth decile
+of syncs, collections and run queues in three regions.
