@@ -86,13 +86,13 @@ If the first `caller()` stands in the join, its position settles it. Otherwise o
 
 | Program | Was | Is |
 |---|---|---|
-| The root starts a loop, `contract loop() = { for (@x <- @"pay") { if (caller() == deployer()) ... } }` | It proved, and the test passed for anyone | Refused as `caller-lost` |
-| State with a pot goes to a private contract, which adds to a map or wraps a caller's text | It proved. A stranger could pass the limit on size there, and the pot went home | Refused as `caller-can-fault` |
+| The root starts a loop, `contract loop() = { for (@x <- @"pay") { if (caller() == deployer()) ... } }` | It proved, and a stranger took its 5,000 tokens | Refused as `caller-lost`. In 0.3.0's bytes the machine gives the sender |
+| State with a pot goes to a private contract, which adds to a map or wraps a caller's text | It proved. A text of 40,000 bytes passed the limit on size there, and the pot went home | Refused as `caller-can-fault` |
 
-Both came from reading, and neither was run as an attack before it was refused.
+Both came from reading, and were then carried out on a network, with 0.3.0's bytes.
 
 ## What is left
 
-- In a program that 0.3.0 built, a share that changed hands in books other than a map of balances is not followed, and the two `caller-lost` cases behave as they did. Their bytes do not say what was meant.
+- In a program that 0.3.0 built, a share that changed hands in books other than a map of balances is not followed, and a send on its own published name speaks for its deployer. The bytes do not say what was meant. A stranger can also still void one by the limit on size.
 - A pool that one program passes whole to another is one party's payment there.
 - A fault that no caller causes can still send a piece of a pool home.

@@ -24,16 +24,24 @@ public final class Flow {
   final IdentityHashMap<Proc.Send, Site> recursions = new IdentityHashMap<>(0);
   final List<Site> askingPrivately = new ArrayList<>(0);
   final LateJoins lateJoins;
+  final Set<Node> rootLoops;
   boolean quotesRetirement;
   boolean joinsStacks;
   boolean splitsStacks;
 
-  private Flow(String source) {
-    lateJoins = new LateJoins(source);
+  private Flow(Program program, Set<Node> rootLoops) {
+    this.lateJoins = new LateJoins(program.source());
+    this.rootLoops = rootLoops;
   }
 
   public static Flow of(Program program) {
-    Flow flow = new Flow(program.source());
+    Flow flow = trace(program, Collections.emptySet());
+    Set<Node> rootLoops = flow.askingPrivately.isEmpty() ? Set.of() : RootLoops.in(flow);
+    return rootLoops.isEmpty() ? flow : trace(program, rootLoops);
+  }
+
+  private static Flow trace(Program program, Set<Node> rootLoops) {
+    Flow flow = new Flow(program, rootLoops);
     Tracer.trace(program, flow);
     flow.recursions.values().removeIf(site -> !site.asksCaller);
     flow.markEntries();

@@ -21,6 +21,7 @@ public final class Lock {
   private final Set<Integer> arities = new HashSet<>();
   private boolean hasTimer;
   private boolean hasContract;
+  private boolean hasRootLoop;
   private @Nullable Set<Site> refillers;
 
   Lock(Variable name, Site maker) {
@@ -48,13 +49,14 @@ public final class Lock {
   }
 
   /** Notes a contract that listens on it alone. */
-  void noteContract() {
+  void noteContract(boolean isRootLoop) {
     hasContract = true;
+    hasRootLoop = isRootLoop;
   }
 
-  /** Whether only the root and those who took its message send on it, and it is no contract. */
+  /** Whether its messages are no one's calls: only the root and those who took one send on it. */
   boolean holdsState() {
-    return maker.isRoot() && !hasContract && refillers().isEmpty();
+    return hasRootLoop || (maker.isRoot() && !hasContract && refillers().isEmpty());
   }
 
   /** Whether all that is sent on it is known, is of one kind, and arrives at once. */

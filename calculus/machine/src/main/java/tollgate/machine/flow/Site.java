@@ -20,10 +20,13 @@ public final class Site {
   boolean hasFields;
   int at;
 
-  /** The nearest receive on a published name, this one included, with no quote in between. */
+  /**
+   * The nearest receive on a published name or in a {@link RootLoops root loop}, this one included,
+   * with no quote in between.
+   */
   @Nullable Site called;
 
-  /** Whether it is a join whose published name is not its first, and that reads no caller. */
+  /** Whether 0.3.0 would have passed it over for {@code caller()}, and it reads none itself. */
   boolean isLateJoin;
 
   private final @Nullable Site outer;

@@ -184,20 +184,28 @@ final class Tracer {
         inner.bind(bind.patterns().get(i), pieceOf(channel.field(arity, i)));
       }
     }
-    List<Variable> channels = inner.site.channels;
-    if (channels.stream().anyMatch(it -> it.isPublished)) {
-      inner.site.called = inner.site;
-      inner.site.isLateJoin = !channels.getFirst().isPublished;
-    }
-    Lock lock = channels.getFirst().lock;
-    if (receive.persistent() && channels.size() == 1 && lock != null) {
-      lock.noteContract();
-    }
+    noteCalls(receive, inner.site);
     finish(inner, receive.body().proc());
     Proc.Deadline deadline = receive.deadline();
     if (deadline != null) {
       value(deadline.timeMs());
       inner.site.mayRetire |= finish(enter(receive.body()), deadline.otherwise());
+    }
+  }
+
+  /** Notes whether a receive is one whose sender {@code caller()} names. */
+  private void noteCalls(Proc.Receive receive, Site body) {
+    Variable first = body.channels.getFirst();
+    boolean isInRootLoop = flow.rootLoops.contains(receive);
+    if (body.channels.stream().anyMatch(it -> it.isPublished)) {
+      body.called = body;
+      body.isLateJoin = !first.isPublished;
+    } else if (isInRootLoop && !receive.persistent()) {
+      body.called = body;
+      body.isLateJoin = true;
+      flow.askingPrivately.add(body);
+    } else if (receive.persistent() && body.channels.size() == 1 && first.lock != null) {
+      first.lock.noteContract(isInRootLoop);
     }
   }
 

@@ -3,6 +3,6 @@
  * which receives ask who is calling, and which terms lead to {@code retire()}.
  *
  * <p>A proof says none of this, so it holds for every program whenever it was proved. Reading takes
- * one pass, in time linear in the code.
+ * one pass or two, in time linear in the code.
  */
 package tollgate.machine.flow;
