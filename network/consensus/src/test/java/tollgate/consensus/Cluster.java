@@ -238,6 +238,8 @@ final class Cluster {
         loop.setJobMicros(_ -> Costs.syncMicros(world.random()));
       }
       core = new Core(loop, costs);
+      // Or whoever ran last would pay for reading this disk.
+      costs.running = core;
       Host host = new Host(core, this, disk, world.random().split());
       consensus =
           new Consensus(host, committee, costs.metered(FakeSignatures.signer(index)), tuning, this);

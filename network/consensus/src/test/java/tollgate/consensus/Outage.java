@@ -45,6 +45,7 @@ record Outage(Cluster cluster, int perSecond) {
       }
       case "rejoin" -> rejoin(minority(), 18);
       case "rejoin-region" -> rejoin(third(regionOf(cluster.leader().index + 1), List.of()), 18);
+      case "return" -> comeBack(third(regionOf(cluster.leader().index + 1), List.of()));
       case "split" -> rejoin(shuffled().subList(0, cluster.members.size() / 2), 18);
       default -> throw new IllegalArgumentException("no fault is called " + fault[0]);
     }
@@ -104,6 +105,27 @@ record Outage(Cluster cluster, int perSecond) {
     batch.forEach(victim -> victim.loop.kill());
     cluster.world.after(2 * SECOND, () -> batch.forEach(Cluster.Member::start));
     cluster.world.after(4 * SECOND, () -> restart(left.subList(batch.size(), left.size())));
+  }
+
+  /** Kills some for about as long as a fetch leaves to replay, and prints when they are ready. */
+  private void comeBack(List<Cluster.Member> victims) {
+    cluster.isDoor = member -> !victims.contains(member);
+    victims.forEach(victim -> victim.loop.kill());
+    cluster.load(perSecond, 5);
+    victims.forEach(Cluster.Member::start);
+    printReady(victims, 1);
+  }
+
+  private void printReady(List<Cluster.Member> victims, int seconds) {
+    cluster.world.after(
+        SECOND,
+        () -> {
+          long ready = victims.stream().filter(victim -> victim.consensus.isReady()).count();
+          System.out.println(ready + " of " + victims.size() + " ready after " + seconds + " s");
+          if (ready < victims.size()) {
+            printReady(victims, seconds + 1);
+          }
+        });
   }
 
   /**
