@@ -301,6 +301,7 @@ public final class Store {
     Node node =
         isStale || Summary.has(parent.summaryOf(digit), kind) ? cache.child(parent, digit) : null;
     if (node instanceof Branch branch) {
+      branch.expectChildren(storage.log(), next -> Summary.has(branch.summaryOf(next), kind));
       for (int next = 0; next < FAN_OUT; next++) {
         collect(branch, next, kind, keys);
       }

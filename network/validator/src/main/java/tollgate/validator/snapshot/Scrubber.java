@@ -14,6 +14,9 @@ final class Scrubber {
   /** It does not rest at first, so that a small state is read before the validator is ready. */
   private static final long EAGER_MICROS = 3_000_000;
 
+  /** A state of more chunks would not be read in that time, and its replay needs the disk. */
+  private static final int SMALL_CHUNKS_MAX = 1024;
+
   /** After that it takes a tenth of the bulk worker's time, and so of a cold disk's. */
   private static final int REST_PER_WORK = 9;
 
@@ -45,7 +48,8 @@ final class Scrubber {
         Loop.Worker.BULK,
         () -> {
           try {
-            return readNextChunk(snapshot) ? () -> restAndStep(begunMicros) : () -> {};
+            int chunks = readNextChunk(snapshot);
+            return nextChunk < chunks ? () -> restAndStep(begunMicros, chunks) : () -> {};
           } catch (DamagedStateException damage) {
             return () -> report(snapshot, damage);
           }
@@ -57,20 +61,21 @@ final class Scrubber {
     isStopped = true;
   }
 
-  /** Returns whether there are more. */
-  private boolean readNextChunk(Snapshot snapshot) {
+  /** Returns how many there are. */
+  private int readNextChunk(Snapshot snapshot) {
     if (view == null || view.checkpoint().height() != snapshot.height()) {
       view = snapshot.source(saved.storage().log()).view();
     }
     if (nextChunk < view.chunkCount()) {
       view.chunk(nextChunk++);
     }
-    return nextChunk < view.chunkCount();
+    return view.chunkCount();
   }
 
-  private void restAndStep(long begunMicros) {
+  private void restAndStep(long begunMicros, int chunks) {
     long now = loop.nowMicros();
-    loop.after(now < eagerUntilMicros ? 0 : REST_PER_WORK * (now - begunMicros), this::step);
+    boolean isEager = chunks <= SMALL_CHUNKS_MAX && now < eagerUntilMicros;
+    loop.after(isEager ? 0 : REST_PER_WORK * (now - begunMicros), this::step);
   }
 
   private void report(Snapshot snapshot, DamagedStateException damage) {
