@@ -17,7 +17,7 @@ import tollgate.validator.peers.Message;
  * served from there.
  */
 final class LiveSnapshot {
-  private static final long IDLE_MICROS_MAX = 6_000_000;
+  private static final long IDLE_MICROS_MAX = 8_000_000;
   private static final long IN_MEMORY_MICROS_MAX = 10_000_000;
 
   /** The log that it needs cannot be freed, so a peer may not hold one for ever. */

@@ -2,7 +2,6 @@ package tollgate.validator.snapshot;
 
 import static java.lang.System.Logger.Level.INFO;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,20 +19,6 @@ import tollgate.validator.peers.Peers;
 /** Decides where the ledger comes from: our own snapshot, the genesis, or a peer's snapshot. */
 public final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
-
-  private static final long ASK_MICROS = 1_000_000;
-
-  /** How many times to ask for a live snapshot, before one from a peer's disk will do. */
-  private static final int ASKS_FOR_LIVE = 4;
-
-  /** How many times to ask, before a snapshot that only one peer offers is worth a try. */
-  private static final int ASKS_FOR_SHARED = 7;
-
-  /** After this many failed fetches, a ledger is no longer dropped for a live snapshot. */
-  private static final int FAILURES_MAX = 2;
-
-  /** More than the network makes while a live snapshot is on offer. */
-  private static final long PRESENT_HEIGHTS = 200;
 
   /** The validator, as recovery sees it. */
   public interface Patient {
@@ -71,16 +56,10 @@ public final class Recovery {
   private final Metrics metrics;
   private final Supplier<Genesis> genesis;
   private final Patient patient;
+  private final Search search;
   private final BreakEven breakEven = new BreakEven();
   private State state = State.LOADING;
   private @Nullable Transfer transfer;
-  private long nextAskMicros = Long.MIN_VALUE;
-  private int round;
-
-  /** The rounds in which more were linked than can lie. Only their silence says anything. */
-  private int asks;
-
-  private int failures;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
   private boolean isRepairingDrift;
@@ -100,6 +79,7 @@ public final class Recovery {
     this.metrics = metrics;
     this.genesis = genesis;
     this.patient = patient;
+    this.search = new Search(host, peers, snapshots);
     this.wantedHeightMin = epochHeight();
   }
 
@@ -122,7 +102,7 @@ public final class Recovery {
 
   /** What went wrong on the way here says little about the next absence. */
   public void onPresentReached() {
-    failures = 0;
+    search.forgetFailures();
     breakEven.onPresentReached();
   }
 
@@ -158,7 +138,7 @@ public final class Recovery {
     if (transfer != null) {
       // What peers have on disks decides whether a slow transfer may be given up.
       if (!areDisksUseful()) {
-        askIfDue();
+        search.askIfDue();
       }
       transfer.tick(areDisksUseful());
     } else if (state == State.DAMAGED) {
@@ -170,8 +150,7 @@ public final class Recovery {
     } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
       lookForSnapshot();
     } else {
-      round = 0;
-      asks = 0;
+      search.end();
     }
   }
 
@@ -211,62 +190,23 @@ public final class Recovery {
         || patient.networkHeight() > patient.executedHeight() + breakEven.heights();
   }
 
-  private void askIfDue() {
-    long now = host.loop().nowMicros();
-    if (now >= nextAskMicros && peers.linked().size() >= fewServers()) {
-      nextAskMicros = now + ASK_MICROS;
-      snapshots.ask(round++);
-      asks += peers.linked().size() > peers.committee().faultsMax() ? 1 : 0;
-    }
-  }
-
-  /** A snapshot is certified, so the first try need not wait for more peers than can lie. */
-  private int fewServers() {
-    return Math.min(PieceWindow.SERVERS_ENOUGH, peers.committee().faultsMax() + 1);
-  }
-
   private void lookForSnapshot() {
-    askIfDue();
-    boolean hasWaited = asks > ASKS_FOR_LIVE;
-    long offered = bestOffered(hasWaited);
-    if (offered >= leastUsefulHeight() && !patient.isWritingSnapshot()) {
-      fetch(offered);
-    } else if (hasWaited && state == State.UNDECIDED && patient.finalHeight() > 0) {
+    search.askIfDue();
+    if (patient.isWritingSnapshot()) {
+      return;
+    }
+    long heightMin = leastUsefulHeight();
+    long best = search.best(heightMin, patient.networkHeight(), state == State.RUNNING);
+    if (best >= heightMin) {
+      fetch(best);
+    } else if (search.hasWaitedForLive() && state == State.UNDECIDED && patient.finalHeight() > 0) {
       buildGenesis();
-    } else if (asks > ASKS_FOR_SHARED && (state != State.RUNNING || isHistoryGone())) {
-      fetchFromAnyone();
+    } else if (state != State.RUNNING || isHistoryGone()) {
+      long any = search.lastResort(heightMin);
+      if (any >= heightMin) {
+        fetch(any);
+      }
     }
-  }
-
-  /**
-   * A stalled network makes no new snapshot, and its peers may each hold a different one. All are
-   * certified, so a false offer costs only time, and the draw gives a liar only its share of that.
-   */
-  private void fetchFromAnyone() {
-    List<Long> heights = snapshots.newestOfEach(leastUsefulHeight());
-    if (!heights.isEmpty() && !patient.isWritingSnapshot()) {
-      fetch(heights.get(host.random().nextInt(heights.size())));
-    }
-  }
-
-  private long bestOffered(boolean hasWaited) {
-    long onDisks = snapshots.newestOffered();
-    if (hasWaited && areDisksUseful()) {
-      // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
-      return failures == 0 ? Math.max(onDisks, snapshots.mostOfferedLive()) : onDisks;
-    }
-    if (state == State.RUNNING && failures >= FAILURES_MAX) {
-      return 0;
-    }
-    long byFew = snapshots.newestOfferedLive(fewServers());
-    return failures == 0 && isPresent(byFew)
-        ? byFew
-        : snapshots.newestOfferedLive(peers.committee().faultsMax() + 1);
-  }
-
-  /** A few liars could otherwise leave us a true state with as long a replay as they liked. */
-  private boolean isPresent(long height) {
-    return patient.networkHeight() > 0 && height >= patient.networkHeight() - PRESENT_HEIGHTS;
   }
 
   private boolean areDisksUseful() {
@@ -301,11 +241,8 @@ public final class Recovery {
   private void onFetched(boolean isFetched, long begunMicros) {
     transfer = null;
     snapshots.forgetLiveOffers();
-    // After a failure, what is on disks goes first: it stays for as long as it is being read.
-    round = 0;
-    asks = isFetched ? 0 : ASKS_FOR_LIVE + 1;
-    failures += isFetched ? 0 : 1;
     if (isFetched) {
+      search.end();
       Snapshot fetched = snapshots.saved().newest().orElseThrow();
       breakEven.onFetched(
           host.loop().nowMicros() - begunMicros,
@@ -313,6 +250,7 @@ public final class Recovery {
           patient.networkHeight() - fetched.height());
       open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));
     } else {
+      search.onFailure();
       snapshots
           .saved()
           .newest()

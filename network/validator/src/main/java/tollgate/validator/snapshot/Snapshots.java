@@ -29,6 +29,9 @@ public final class Snapshots {
 
   private static final long IN_USE_MICROS = 10_000_000;
 
+  /** A peer may soon after have let an unread view go, and a failed fetch costs us our ledger. */
+  private static final long LIVE_OFFER_MICROS = 3_000_000;
+
   /** Restart points are saved this many times as often as the snapshots that are offered. */
   private static final int RESTARTS_PER_OFFER = 6;
 
@@ -47,6 +50,7 @@ public final class Snapshots {
   private final Map<Long, InUse> inUse = new TreeMap<>();
   private final List<List<Long>> offers;
   private final long[] liveOffers;
+  private final long[] offeredMicros;
   private final LiveSnapshots live;
   private final Announcer announcer;
   private final BitSet askers = new BitSet();
@@ -57,6 +61,7 @@ public final class Snapshots {
     this.peers = peers;
     this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
     this.liveOffers = new long[peers.committee().size()];
+    this.offeredMicros = new long[peers.committee().size()];
     this.live = new LiveSnapshots(host.loop(), saved);
     this.announcer = new Announcer(peers, this::ourOffers);
   }
@@ -96,6 +101,8 @@ public final class Snapshots {
   public void tick() {
     saved.tick();
     live.tick();
+    long staleMicros = host.loop().nowMicros() - LIVE_OFFER_MICROS;
+    Arrays.setAll(liveOffers, peer -> offeredMicros[peer] < staleMicros ? 0 : liveOffers[peer]);
     inUse.values().removeIf(use -> use.untilMicros < host.loop().nowMicros());
     announcer.tick();
   }
@@ -166,6 +173,7 @@ public final class Snapshots {
   public void onOffers(int peer, Message.Offers theirs) {
     offers.set(peer, theirs.heights().stream().distinct().sorted().toList());
     liveOffers[peer] = theirs.liveHeight();
+    offeredMicros[peer] = host.loop().nowMicros();
     if (theirs.asks()) {
       live.want();
       askers.set(peer);

@@ -1,0 +1,105 @@
+package tollgate.validator.snapshot;
+
+import java.util.List;
+import tollgate.host.Host;
+import tollgate.validator.peers.Peers;
+
+/**
+ * Asks peers for snapshots, and picks one. Each is certified, so a false offer costs only time. A
+ * failure makes it choosier, and a long wait less so. A height of 0 means that none will do.
+ */
+final class Search {
+  private static final long ASK_MICROS = 1_000_000;
+
+  /** How many times to ask for a live snapshot, before one from a peer's disk will do. */
+  private static final int ASKS_FOR_LIVE = 4;
+
+  /** How many times to ask, before a snapshot that only one peer offers is worth a try. */
+  private static final int ASKS_FOR_SHARED = 7;
+
+  /** After this many failed fetches, a ledger is no longer dropped for a live snapshot. */
+  private static final int FAILURES_MAX = 2;
+
+  /** More than the network makes while a live snapshot is on offer. */
+  private static final long PRESENT_HEIGHTS = 200;
+
+  private final Host host;
+  private final Peers peers;
+  private final Snapshots snapshots;
+  private long nextAskMicros = Long.MIN_VALUE;
+  private int round;
+
+  /** The rounds in which more were linked than can lie. Only their silence says anything. */
+  private int asks;
+
+  private int failures;
+
+  Search(Host host, Peers peers, Snapshots snapshots) {
+    this.host = host;
+    this.peers = peers;
+    this.snapshots = snapshots;
+  }
+
+  void askIfDue() {
+    long now = host.loop().nowMicros();
+    if (now >= nextAskMicros && peers.linked().size() >= fewPeers()) {
+      nextAskMicros = now + ASK_MICROS;
+      snapshots.ask(round++);
+      asks += peers.linked().size() >= manyPeers() ? 1 : 0;
+    }
+  }
+
+  boolean hasWaitedForLive() {
+    return asks > ASKS_FOR_LIVE;
+  }
+
+  /** The height to fetch. It may lie below {@code heightMin}, and is then of no use. */
+  long best(long heightMin, long networkHeight, boolean hasLedger) {
+    long onDisks = snapshots.newestOffered();
+    if (hasWaitedForLive() && onDisks >= heightMin) {
+      // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
+      return failures == 0 ? Math.max(onDisks, snapshots.mostOfferedLive()) : onDisks;
+    }
+    if (hasLedger && failures >= FAILURES_MAX) {
+      return 0;
+    }
+    // With an older one, a few liars could leave us as long a replay as they liked.
+    long byFew = snapshots.newestOfferedLive(fewPeers());
+    boolean isPresent = networkHeight > 0 && byFew >= networkHeight - PRESENT_HEIGHTS;
+    return failures == 0 && isPresent ? byFew : snapshots.newestOfferedLive(manyPeers());
+  }
+
+  /**
+   * A stalled network makes no new snapshot, and its peers may each hold a different one. The draw
+   * gives a liar only its share of our time.
+   */
+  long lastResort(long heightMin) {
+    List<Long> heights = asks > ASKS_FOR_SHARED ? snapshots.newestOfEach(heightMin) : List.of();
+    return heights.isEmpty() ? 0 : heights.get(host.random().nextInt(heights.size()));
+  }
+
+  /** The next search starts afresh. */
+  void end() {
+    round = 0;
+    asks = 0;
+  }
+
+  /** What is on disks then goes first: it stays for as long as it is being read. */
+  void onFailure() {
+    round = 0;
+    asks = ASKS_FOR_LIVE + 1;
+    failures++;
+  }
+
+  void forgetFailures() {
+    failures = 0;
+  }
+
+  private int fewPeers() {
+    return Math.min(PieceWindow.SERVERS_ENOUGH, manyPeers());
+  }
+
+  private int manyPeers() {
+    return peers.committee().faultsMax() + 1;
+  }
+}
