@@ -22,7 +22,9 @@ public final class Lock {
   private boolean hasTimer;
   private boolean hasContract;
   private boolean hasRootLoop;
-  private @Nullable Set<Site> refillers;
+  
+  /** Worked out when first asked for, on any thread that runs the program. */
+  private volatile @Nullable Set<Site> refillers;
 
   Lock(Variable name, Site maker) {
     this.name = name;

@@ -13,8 +13,8 @@
  * own, kept while some record refers to them. A record is a version, a type, the keys of the
  * records that it refers to, and a body.
  *
- * <p><b>Memory is a cache.</b> Only open runs stay in it. A page's first touch in a cut costs the
- * same ticks whether it was cached or not, and its layout follows from the cuts alone. So no result
- * depends on the cache, and a restart reads only the counters and the open runs.
+ * <p><b>Memory.</b> A page is decoded for one cut, and a term only when it is used. Only open runs,
+ * the {@link tollgate.machine.state.HeldJournal} and checked programs stay. So no result depends on
+ * a cache, and a restart reads only the counters, that journal and the open runs.
  */
 package tollgate.machine.state;

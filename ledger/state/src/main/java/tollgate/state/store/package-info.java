@@ -11,7 +11,8 @@
  * earlier ones all that has not changed. The {@link tollgate.state.store.Cache} bounds what stays
  * in memory, and the {@link tollgate.state.store.Cleaner} what stays needed in the log.
  *
- * <p><b>Threads.</b> One thread writes. It changes a node in place unless a {@link
+ * <p><b>Threads.</b> One thread writes, and may hand out the subtrees of a {@link
+ * tollgate.state.store.Batch}. It changes a node in place unless a {@link
  * tollgate.state.store.StoreView} can still see it, and then changes a copy. So a view costs
  * nothing to take, and any thread can read it.
  */

@@ -33,7 +33,7 @@ public final class Executor {
   private static final int WITH_WORKER_MAX = 2;
 
   /** In a smaller cut, other threads would cost more CPU to wake than they save in time. */
-  private static final int ASSISTED_ENTRIES_MIN = 128;
+  private static final int ASSISTED_ENTRIES_MIN = 256;
 
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
