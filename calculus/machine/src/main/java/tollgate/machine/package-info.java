@@ -16,7 +16,8 @@
  * deadlines go by when they were accepted or due, as {@link tollgate.machine.Precedence} says. The
  * oldest matching message meets the oldest matching continuation.
  *
- * <p><b>Threads.</b> One thread runs a cut. Only {@link tollgate.machine.Isolation} shares work out.
+ * <p><b>Threads.</b> One thread runs a cut. Only {@link tollgate.machine.Isolation} shares work
+ * out.
  *
  * <p><b>No drift.</b> No result depends on a clock, a thread, a locale, the order of a hash map or
  * what is cached. A machine restored from its records behaves as one that never stopped.

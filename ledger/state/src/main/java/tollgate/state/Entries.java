@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -66,11 +67,13 @@ final class Entries {
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
       for (int end = at + lane.entries().size(); at < end; at++) {
         Authorized entry = entries.get(at).authorized();
-        if (calls[at] instanceof Call call && needs[at] instanceof Need need) {
+        Call call = calls[at];
+        if (call != null) {
+          Need need = Objects.requireNonNull(needs[at]);
           Candidate.Origin origin = new Candidate.Origin(lane.index(), entry);
           candidates.add(pricing.candidate(call, need, 0, cut.timeMs(), origin));
-        } else if (reasons[at] instanceof Dropped.Reason reason) {
-          dropped.add(new Dropped(lane.index(), entry, reason));
+        } else {
+          dropped.add(new Dropped(lane.index(), entry, Objects.requireNonNull(reasons[at])));
         }
       }
       if (!candidates.isEmpty()) {
@@ -86,7 +89,8 @@ final class Entries {
   private void findNeeds() {
     List<Hash> purses = new ArrayList<>(3 * calls.length);
     for (int at = 0; at < calls.length; at++) {
-      if (calls[at] instanceof Call call) {
+      Call call = calls[at];
+      if (call != null) {
         Need need = pricing.needOf(call);
         needs[at] = need;
         need.payees().forEach(purses::add);

@@ -22,7 +22,7 @@ public final class Lock {
   private boolean hasTimer;
   private boolean hasContract;
   private boolean hasRootLoop;
-  
+
   /** Worked out when first asked for, on any thread that runs the program. */
   private volatile @Nullable Set<Site> refillers;
 

@@ -60,6 +60,9 @@ final class HeldJournal {
 
   /** Reads the records that are kept. */
   void restore() {
+    if (tally.journalsKept == 0) {
+      return;
+    }
     List<Hash> keys =
         LongStream.range(tally.nextJournal - tally.journalsKept, tally.nextJournal)
             .mapToObj(Family.HELD_JOURNAL::key)
