@@ -10,7 +10,7 @@ import tollgate.machine.primitive.Meter;
  * How much work a cut and a second may do, in units of about one simple step. Every validator must
  * use the same budget, since it decides what is carried to the next cut.
  *
- * @param sliceWorkMin what each deployment may do at once, unless the cut is nearly full
+ * @param sliceWorkMin what each deployment may do at once
  * @param sliceWorkMax a whole slice. A run that needs more is long, and takes turns
  * @param sharedWork the bucket for what deployments do past their least slices, up to whole ones
  * @param carryWork the bucket for timers, and the one for long runs
@@ -27,7 +27,7 @@ public record Budget(
     int carriedMax,
     int refillMs) {
   public static final Budget DEFAULT =
-      new Budget(500, 16_000, 250_000, 115_000, 1_000, 100_000, 100);
+      new Budget(1_000, 16_000, 250_000, 115_000, 1_000, 100_000, 100);
 
   /** How many deployments a cut accepts, less those of earlier cuts that are still prompt. */
   public static final int DEPLOYMENTS_MAX = 2048;
@@ -38,10 +38,17 @@ public record Budget(
   /** A payer with so many runs that still wait for a whole slice gets no more for now. */
   static final int PAYER_PROMPT_RUNS_MAX = 64;
 
-  /** In a cut with more deployments, they share this many least slices. */
-  private static final int LEAST_SLICES_MAX = 1024;
+  /** A full cut, on a state that fits a validator's caches and on one that does not. */
+  private static final long FULL_WARM_TICKS = 8_000_000;
 
-  private static final int BUSY_WORK = 640_000;
+  private static final long FULL_COLD_TICKS = 5_000_000;
+
+  /** Carried work begins no later than this before a cut is full, since it may overrun. */
+  static final long HEADROOM_TICKS = 1_500_000;
+
+  /** What a cut's deployments get whatever came before them. */
+  static final long SURE_TICKS = 1_000_000;
+
   private static final int DRY_RUN_WORK = 400_000;
 
   public Budget {
@@ -70,9 +77,9 @@ public record Budget(
     return Math.max(sharedWork, sliceWorkMax);
   }
 
-  /** Past this, a cut has no time for long runs. */
-  long busyTicks() {
-    return ticks(BUSY_WORK);
+  /** A cut that has done so much starts no more deployments. */
+  static long fullTicks(boolean isCold) {
+    return isCold ? FULL_COLD_TICKS : FULL_WARM_TICKS;
   }
 
   long dryRunTicks() {
@@ -80,8 +87,8 @@ public record Budget(
   }
 
   /** The slice that each of a cut's deployments is sure of. */
-  long leastTicks(int deployments) {
-    return ticks(sliceWorkMin) * LEAST_SLICES_MAX / Math.max(LEAST_SLICES_MAX, deployments);
+  long leastTicks() {
+    return ticks(sliceWorkMin);
   }
 
   /**
@@ -95,7 +102,7 @@ public record Budget(
     long[] slices = new long[accepted.size()];
     for (int i = 0; i < slices.length; i++) {
       long part = share / counts.getOrDefault(accepted.get(i).payer(), 1);
-      slices[i] = Math.min(leastTicks(slices.length) + part, sliceTicks());
+      slices[i] = Math.min(leastTicks() + part, sliceTicks());
     }
     return slices;
   }

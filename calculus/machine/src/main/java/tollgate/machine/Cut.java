@@ -34,7 +34,7 @@ final class Cut {
     this.books = new Books(state, meter, slice, queues, deployments);
     this.precedence = new Precedence(this);
     this.deposits = new Deposits(state, books, tariff);
-    this.placeholders = new Placeholders(state, books, deposits, purses);
+    this.placeholders = new Placeholders(state, meter, books, deposits, purses);
   }
 
   State state() {

@@ -55,7 +55,7 @@ public final class Machine {
     this.state = new State(records, cacheBytes);
   }
 
-  /** Has what is read from now on count as the next cut's work. {@link #run} ends that. */
+  /** Has what is read from now on count as the next cut's work. Closing it ends that. */
   public void beginCut() {
     if (!isInCut) {
       isInCut = true;
@@ -63,36 +63,76 @@ public final class Machine {
     }
   }
 
+  /** Runs a cut and all of its deployments, however long that takes. */
+  public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
+    beginCut();
+    OpenCut cut = new OpenCut(new Cut(state, height, timeMs, accepted.size(), tariff, purses));
+    cut.start(accepted, false, Workers.NONE);
+    return cut.close(List.of());
+  }
+
   /**
-   * Runs a cut: the timers that are due, the deployments in order, and then carried work.
+   * Fires the timers that are due, and starts deployments in order until the cut is full. The rest
+   * leave no trace.
    *
-   * @param refused the ids to keep of those that were refused. Each has an empty progress
+   * @param priorTicks the work that went into choosing them
    * @param workers who may share the deployments that {@linkplain Isolation meet no other}
    */
-  public Outcome run(
+  public OpenCut open(
       long height,
       long timeMs,
       List<Accepted> accepted,
-      List<KeptId> refused,
+      long priorTicks,
       Purses purses,
       Workers workers) {
     beginCut();
-    Cut cut = new Cut(state, height, timeMs, accepted.size(), tariff, purses);
-    for (KeptId kept : refused) {
-      cut.books().turnTo(kept.id());
-      cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
-      cut.placeholders().keep(kept);
-    }
-    Scheduler scheduler = new Scheduler(cut, budget);
-    scheduler.run(accepted, workers);
-    cut.deposits().carry();
-    state.commit();
+    OpenCut open = new OpenCut(new Cut(state, height, timeMs, accepted.size(), tariff, purses));
+    open.cut.meter().count(priorTicks);
+    open.start(accepted, true, workers);
+    return open;
+  }
 
-    cut.placeholders().settlePrograms();
-    scheduler.refund(accepted.size());
-    cut.placeholders().closePurses(this::held);
-    state.commit();
-    return close(cut, scheduler.pacing());
+  /** A cut whose deployments have had their first slices. */
+  public final class OpenCut {
+    private final Cut cut;
+    private final Scheduler scheduler;
+    private List<Accepted> started = List.of();
+
+    private OpenCut(Cut cut) {
+      this.cut = cut;
+      this.scheduler = new Scheduler(cut, budget);
+    }
+
+    /** How many of the deployments it had time for. */
+    public int started() {
+      return started.size();
+    }
+
+    private void start(List<Accepted> accepted, boolean mayStop, Workers workers) {
+      started = accepted.subList(0, scheduler.start(accepted, mayStop, workers));
+    }
+
+    /**
+     * Does carried work, and stores the result.
+     *
+     * @param refused the ids to keep of those that were refused. Each has an empty progress
+     */
+    public Outcome close(List<KeptId> refused) {
+      for (KeptId kept : refused) {
+        cut.books().turnTo(kept.id());
+        cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
+        cut.placeholders().keep(kept);
+      }
+      scheduler.finish(started);
+      cut.deposits().carry();
+      state.commit();
+
+      cut.placeholders().settlePrograms();
+      scheduler.refund(started.size());
+      cut.placeholders().closePurses(Machine.this::held);
+      state.commit();
+      return outcomeOf(cut, scheduler.pacing());
+    }
   }
 
   /**
@@ -256,7 +296,7 @@ public final class Machine {
     return Census.of(state);
   }
 
-  private Outcome close(Cut cut, Pacing pacing) {
+  private Outcome outcomeOf(Cut cut, Pacing pacing) {
     Books books = cut.books();
     long ticks = cut.slice().ticks();
     List<Progress> progress = books.progress();

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import tollgate.codec.Hash;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.state.Cost;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term.Placeholder;
 import tollgate.machine.state.Term.Placeholder.Subject;
@@ -19,7 +21,11 @@ import tollgate.machine.value.Weight;
 final class Placeholders {
   private record Started(Author author, Stack deposit) {}
 
+  /** A new purse and its placeholder each split leaves of the state's tree. */
+  private static final int OPENING_TICKS = 2 * Cost.RECORD_TICKS;
+
   private final State state;
+  private final Meter meter;
   private final Books books;
   private final Deposits deposits;
   private final Purses purses;
@@ -27,8 +33,9 @@ final class Placeholders {
   /** Most keep nothing by the end of the cut, and their programs are never stored. */
   private final List<Started> started = new ArrayList<>();
 
-  Placeholders(State state, Books books, Deposits deposits, Purses purses) {
+  Placeholders(State state, Meter meter, Books books, Deposits deposits, Purses purses) {
     this.state = state;
+    this.meter = meter;
     this.books = books;
     this.deposits = deposits;
     this.purses = purses;
@@ -66,6 +73,7 @@ final class Placeholders {
 
   /** The run that is being served pays its deposit. */
   void open(Hash address) {
+    meter.count(OPENING_TICKS);
     state.add(new Placeholder(state.takeSerial(), Subject.purse(address), 1));
   }
 

@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Workers;
@@ -12,8 +13,10 @@ import tollgate.machine.state.Run;
  * get a whole slice, one for timers, and one for the runs that need more.
  */
 final class Scheduler {
-  /** A cut that its deployments have filled leaves long runs out, but not for ever. */
   private static final int BUSY_CUTS_IN_A_ROW = 16;
+
+  /** About what it takes to start a small deployment and to carry it. */
+  private static final int LAUNCH_TICKS = 4_000;
 
   private static final int COLLECTOR_TICKS = 512;
   private static final int COLLECTOR_SHARES_MIN = 16;
@@ -34,6 +37,7 @@ final class Scheduler {
   private final Bucket promptWork;
   private final Bucket timerWork;
   private final Bucket slowWork;
+  private final long busyTicks;
 
   Scheduler(Cut cut, Budget budget) {
     Pacing pacing = cut.state().counters().pacing();
@@ -48,30 +52,63 @@ final class Scheduler {
     this.promptWork = bucket(budget.promptWork(), pacing.promptFullAt());
     this.timerWork = bucket(budget.carryWork(), pacing.timersFullAt());
     this.slowWork = bucket(budget.carryWork(), pacing.slowFullAt());
+    this.busyTicks = Budget.fullTicks(cut.state().isCold()) - Budget.HEADROOM_TICKS;
   }
 
-  void run(List<Accepted> accepted, Workers workers) {
+  /**
+   * Starts deployments in order, and returns how many.
+   *
+   * @param mayStop whether it stops once the cut is full
+   */
+  int start(List<Accepted> accepted, boolean mayStop, Workers workers) {
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
     timers.fire(timerWork);
-    start(accepted, workers);
-    servePrompt(0);
-    serveLongArrivals(accepted);
-    if (slice.ticks() < budget.busyTicks() || cut.height() % BUSY_CUTS_IN_A_ROW == 0) {
-      timers.fire(timerWork);
-      credit.lend();
-      serveSlow(slowWork);
-      // Each kind of carried work may use what the other has left.
-      timers.fire(slowWork);
-      serveSlow(timerWork);
+    long[] slices = budget.firstSlices(accepted, promptWork.ticks());
+    long endTicks =
+        mayStop ? Math.max(fullTicks(), slice.ticks() + Budget.SURE_TICKS) : Long.MAX_VALUE;
+    int started = 0;
+    while (started < slices.length && slice.ticks() < endTicks) {
+      // Several may run at once, and none is taken back. So a batch is as many as are sure to fit.
+      long ticksLeft = endTicks - slice.ticks();
+      int end = started;
+      for (; end < slices.length && ticksLeft > 0; end++) {
+        ticksLeft -= LAUNCH_TICKS + slices[end];
+      }
+      long spareTicks = Math.min(promptWork.ticks(), endTicks - slice.ticks()) / 2;
+      startAll(
+          accepted.subList(started, end),
+          Arrays.copyOfRange(slices, started, end),
+          spareTicks,
+          workers);
+      started = end;
     }
-    collectGarbage(accepted.size());
+    return started;
+  }
+
+  /** Gives what is left of the cut to the work that goes on. */
+  void finish(List<Accepted> started) {
+    servePrompt(0);
+    serveLongArrivals(started);
+    fireTimers(timerWork);
+    credit.lend();
+    serveSlow(slowWork);
+    // Each kind of carried work may use what the other has left.
+    fireTimers(slowWork);
+    serveSlow(timerWork);
+    collectGarbage(started.size());
+  }
+
+  /** Deployments that fill every cut leave long runs out, but not for ever. */
+  private long fullTicks() {
+    boolean isSlowRunsTurn = agenda.firstSlow() != null && cut.height() % BUSY_CUTS_IN_A_ROW == 0;
+    return isSlowRunsTurn ? busyTicks - Budget.SURE_TICKS / 2 : busyTicks + Budget.HEADROOM_TICKS;
   }
 
   /** Refunds programs and ids that have gone. Thousands can go at once, so it is paced. */
   void refund(int deployments) {
     int sure = REFUNDS_MIN + deployments / DEPLOYMENTS_PER_REFUND;
-    for (int count = 0; count < sure || timerWork.ticks() > 0; count++) {
+    for (int count = 0; count < sure || (timerWork.ticks() > 0 && hasTimeToCarry()); count++) {
       long start = slice.pacedTicks();
       if (!cut.placeholders().refundNext(cut.timeMs())) {
         return;
@@ -100,13 +137,10 @@ final class Scheduler {
     }
   }
 
-  /** Gives each of the cut's deployments its first slice. */
-  private void start(List<Accepted> accepted, Workers workers) {
-    long leastTicks = budget.leastTicks(accepted.size());
-    long[] slices = budget.firstSlices(accepted, promptWork.ticks());
+  /** Gives each deployment its first slice. */
+  private void startAll(List<Accepted> accepted, long[] slices, long spareTicks, Workers workers) {
     Isolation isolation = new Isolation(cut, budget);
-    Isolation.@Nullable Trial[] trials =
-        isolation.run(accepted, slices, promptWork.ticks() / 2, workers);
+    Isolation.@Nullable Trial[] trials = isolation.run(accepted, slices, spareTicks, workers);
     for (int i = 0; i < slices.length; i++) {
       Isolation.Trial trial = trials[i];
       long served = trial == null ? 0 : trial.servedTicks();
@@ -116,13 +150,13 @@ final class Scheduler {
         worker.serve(run, slices[i] - served, false);
         served += slice.ticks() - start;
       }
-      promptWork.spend(Math.max(0, served - leastTicks));
+      promptWork.spend(Math.max(0, served - budget.leastTicks()));
     }
   }
 
   /** Gives the oldest prompt runs the rest of their slices, until the bucket is down to so much. */
   private void servePrompt(long ticksKept) {
-    while (promptWork.ticks() > Math.max(0, ticksKept)) {
+    while (promptWork.ticks() > Math.max(0, ticksKept) && slice.ticks() < fullTicks()) {
       Run overdue = cut.precedence().overdue();
       Run run = agenda.firstPrompt();
       if (overdue != null && (run == null || overdue.rank() <= run.rank())) {
@@ -150,7 +184,7 @@ final class Scheduler {
         continue;
       }
       boolean moved = true;
-      while (moved && promptWork.ticks() > ticksKept && slice.ticks() < budget.busyTicks()) {
+      while (moved && promptWork.ticks() > ticksKept && slice.ticks() < fullTicks()) {
         long start = slice.pacedTicks();
         moved = worker.serve(run, budget.sliceTicks(), false);
         promptWork.spend(Math.max(1, slice.pacedTicks() - start));
@@ -158,10 +192,20 @@ final class Scheduler {
     }
   }
 
+  private boolean hasTimeToCarry() {
+    return slice.ticks() < busyTicks;
+  }
+
+  private void fireTimers(Bucket bucket) {
+    if (hasTimeToCarry()) {
+      timers.fire(bucket);
+    }
+  }
+
   private void serveSlow(Bucket bucket) {
     int stuck = 0;
     for (Run run = agenda.firstSlow();
-        run != null && bucket.ticks() > 0 && stuck < agenda.slowRuns();
+        run != null && bucket.ticks() > 0 && hasTimeToCarry() && stuck < agenda.slowRuns();
         run = agenda.firstSlow()) {
       long start = slice.pacedTicks();
       boolean moved = worker.serve(run, Math.min(bucket.ticks(), budget.sliceTicks()), true);
@@ -175,7 +219,7 @@ final class Scheduler {
   private void collectGarbage(int deployments) {
     long ownTicks = (long) COLLECTOR_TICKS * (deployments + COLLECTOR_SHARES_MIN);
     long start = slice.ticks();
-    worker.collector().collect(ownTicks + Math.max(0, timerWork.ticks()));
+    worker.collector().collect(ownTicks + (hasTimeToCarry() ? Math.max(0, timerWork.ticks()) : 0));
     timerWork.spend(Math.max(0, slice.ticks() - start - ownTicks));
   }
 

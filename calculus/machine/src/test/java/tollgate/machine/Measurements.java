@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 
@@ -65,8 +64,7 @@ final class Measurements {
       }
       allocated -= THREADS.getCurrentThreadAllocatedBytes();
       nanos -= cpuNanos();
-      Outcome outcome =
-          world.machine.run(cut + 2, cut + 100, bids, List.of(), World.PURSES, Workers.NONE);
+      Outcome outcome = world.machine.run(cut + 2, cut + 100, bids, World.PURSES);
       nanos += cpuNanos();
       allocated += THREADS.getCurrentThreadAllocatedBytes();
       changes += outcome.changes().size();

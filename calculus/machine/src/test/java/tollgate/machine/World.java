@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
@@ -150,8 +149,7 @@ final class World {
 
   Outcome cutAt(long newTimeMs) {
     timeMs = newTimeMs;
-    Outcome outcome =
-        machine.run(++height, timeMs, List.copyOf(pending), List.of(), PURSES, Workers.NONE);
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(pending), PURSES);
     pending.clear();
     Encoder seen =
         new Encoder()

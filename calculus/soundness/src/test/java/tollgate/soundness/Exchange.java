@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import tollgate.codec.Hash;
-import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Program;
@@ -103,14 +102,7 @@ final class Exchange {
 
   void cut(long elapsedMs) {
     timeMs += elapsedMs;
-    Outcome outcome =
-        machine.run(
-            ++height,
-            timeMs,
-            List.copyOf(accepted),
-            List.of(),
-            _ -> Long.MAX_VALUE / 2,
-            Workers.NONE);
+    Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted), _ -> Long.MAX_VALUE / 2);
     accepted.clear();
     pairings = outcome.pairings();
     outcome.changes().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));

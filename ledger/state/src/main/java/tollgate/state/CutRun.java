@@ -11,6 +11,7 @@ import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.machine.Accepted;
 import tollgate.machine.KeptId;
+import tollgate.machine.Machine;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.merge.Merge;
@@ -34,7 +35,6 @@ final class CutRun {
   private final Receipts writer;
 
   private final List<Dropped> dropped = new ArrayList<>();
-  private final List<Accepted> accepted = new ArrayList<>();
   private final Map<Hash, Candidate> started;
   private final List<Receipt> refusals = new ArrayList<>();
   private final Map<Hash, KeptId> refusedIds = new LinkedHashMap<>();
@@ -53,22 +53,17 @@ final class CutRun {
   Applied apply() {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
+    List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     List<Candidate> order =
-        MergeOrder.of(
-            books.delayed().candidatesAt(cut.height(), pricing),
-            new Entries(books, cut, pricing).candidates(workers, dropped),
-            cut.height());
+        Intake.lightPayersFirst(
+            MergeOrder.of(
+                delayed,
+                new Entries(books, cut, pricing).candidates(workers, dropped),
+                cut.height()),
+            delayed.size());
     List<Ruling> rulings =
         Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
-    Remainders remainders = new Remainders(order, rulings, pricing.balances());
-    for (int position = 0; position < order.size(); position++) {
-      enact(rulings.get(position), order.get(position), position, remainders);
-    }
-    List<KeptId> refused = List.copyOf(refusedIds.values());
-    Outcome outcome =
-        books
-            .machine()
-            .run(cut.height(), cut.timeMs(), accepted, refused, pricing.balances(), workers);
+    Outcome outcome = run(order, rulings);
 
     List<Receipt> receipts = receipts(outcome.progress());
     ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);
@@ -87,6 +82,41 @@ final class CutRun {
     return new Applied(checkpoint, receipts, tree, dropped, hasCarriedWork(), outcome.ticks());
   }
 
+  /**
+   * A ruling rests only on those before it, so the cut can end anywhere in the order. It ends where
+   * the machine has no time for the next deployment. The rest are not judged, and never ran.
+   */
+  private Outcome run(List<Candidate> order, List<Ruling> rulings) {
+    List<Accepted> accepted = new ArrayList<>(order.size());
+    int[] positions = new int[order.size() + 1];
+    int refused = 0;
+    int end = 0;
+    for (; end < order.size() && refused < Intake.WEIGHT_MAX; end++) {
+      Candidate candidate = order.get(end);
+      refused += rulings.get(end) instanceof Ruling.Refuse ? 1 : 0;
+      if (rulings.get(end) == Ruling.Plain.ACCEPT) {
+        positions[accepted.size()] = end;
+        accepted.add(candidate.accepted(candidate.id(), pricing.imports()));
+      }
+    }
+    positions[accepted.size()] = end;
+    long priorTicks = Intake.ticksOf(order, accepted.size());
+    Machine.OpenCut open =
+        books
+            .machine()
+            .open(cut.height(), cut.timeMs(), accepted, priorTicks, pricing.balances(), workers);
+    int judged = positions[open.started()];
+    Remainders remainders = new Remainders(order, rulings.subList(0, judged), pricing.balances());
+    for (int position = 0; position < order.size(); position++) {
+      Candidate candidate = order.get(position);
+      if (position < judged || candidate.origin() != null) {
+        Ruling ruling = position < judged ? rulings.get(position) : Ruling.Plain.CROWDED_OUT;
+        enact(ruling, candidate, position, remainders);
+      }
+    }
+    return open.close(List.copyOf(refusedIds.values()));
+  }
+
   private boolean hasCarriedWork() {
     return books.machine().carried() > 0
         || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs();
@@ -100,8 +130,6 @@ final class CutRun {
     switch (ruling) {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
-
-        accepted.add(candidate.accepted(candidate.id(), pricing.imports()));
         started.put(candidate.id(), candidate);
       }
       case Ruling.Refuse refuse -> refuse(candidate, refuse.refusal(), remainders);
@@ -151,7 +179,7 @@ final class CutRun {
     Receipt[] drafts = new Receipt[reported.size()];
     workers.forEachSmall(drafts.length, i -> drafts[i] = receipt(reported.get(i)));
     List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
-    int unreported = accepted.size();
+    int unreported = started.size();
     for (Receipt receipt : drafts) {
       if (refusedIds.containsKey(receipt.id())) {
         continue;

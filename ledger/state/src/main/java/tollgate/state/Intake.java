@@ -25,7 +25,7 @@ import tollgate.protocol.Name;
  * share, or all that it asked for if that is less.
  */
 final class Intake {
-  /** What one cut takes in. A small deployment weighs 1. */
+  /** What one cut takes in. A small deployment weighs 1, or 2 for each import. */
   static final int WEIGHT_MAX = Budget.DEPLOYMENTS_MAX;
 
   /**
@@ -38,6 +38,18 @@ final class Intake {
 
   /** Only a lying leader makes a cut with more entries. The imports of the rest are not weighed. */
   private static final int WEIGHED_MAX = 4 * WEIGHT_MAX;
+
+  /** The work of reading, pricing and merging a byte of arguments or of a program. */
+  private static final int BYTE_TICKS = 4;
+
+  /** That of examining one that does not run, and of its refusal or its place in the queue. */
+  private static final int UNRUN_TICKS = 400;
+
+  /** A cut of up to so many keeps the lanes' order, since it has time for nearly all. */
+  private static final int FEW = 256;
+
+  /** In a larger one, a payer's deployments go in rounds of so many. */
+  private static final int ROUND = 8;
 
   private final Function<Hash, @Nullable VerifiedProgram> programs;
   private final Imports imports;
@@ -72,6 +84,43 @@ final class Intake {
     return out;
   }
 
+  /**
+   * The meter may end a cut before the end of its order. So, past the delayed, each payer's first
+   * few go before any payer's next few.
+   */
+  static List<Candidate> lightPayersFirst(List<Candidate> order, int delayed) {
+    if (order.size() - delayed <= FEW) {
+      return order;
+    }
+    Map<Hash, Integer> counts = HashMap.newHashMap(order.size());
+    List<List<Candidate>> rounds = new ArrayList<>();
+    for (Candidate next : order.subList(delayed, order.size())) {
+      int round = (counts.merge(next.call().parties().payer(), 1, Integer::sum) - 1) / ROUND;
+      if (round == rounds.size()) {
+        rounds.add(new ArrayList<>());
+      }
+      rounds.get(round).add(next);
+    }
+    List<Candidate> fair = new ArrayList<>(order.size());
+    fair.addAll(order.subList(0, delayed));
+    rounds.forEach(fair::addAll);
+    return fair;
+  }
+
+  /** The work on a cut's candidates that the machine does not count, if so many are to run. */
+  static long ticksOf(List<Candidate> order, int accepted) {
+    Set<Hash> seen = new HashSet<>();
+    long bytes = 0;
+    for (Candidate candidate : order) {
+      if (candidate.origin() != null) {
+        VerifiedProgram program = candidate.call().program();
+        bytes += candidate.call().intent().arguments().length();
+        bytes += seen.add(program.hash()) ? program.bytes().length : 0;
+      }
+    }
+    return BYTE_TICKS * bytes + (long) UNRUN_TICKS * (order.size() - accepted);
+  }
+
   private void prefetch(List<Cut.Entry> entries) {
     List<Name> names = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX; i++) {
@@ -94,12 +143,14 @@ final class Intake {
   }
 
   private static int weigh(Intent intent, @Nullable VerifiedProgram own) {
-    int lookups = intent.purses().size() + intent.imports().size();
+    int lookups = intent.purses().size();
     if (own != null) {
       Header header = own.program().header();
       lookups += header.publications().size() + header.opens().size();
     }
-    return 1 + intent.arguments().length() / BYTES_PER_WEIGHT + lookups / LOOKUPS_PER_WEIGHT;
+    return Math.max(1, 2 * intent.imports().size())
+        + intent.arguments().length() / BYTES_PER_WEIGHT
+        + lookups / LOOKUPS_PER_WEIGHT;
   }
 
   private static long weigh(ProgramSize program) {

@@ -35,7 +35,7 @@ final class Remainders {
 
   private Map<Hash, Long> acceptedDemands() {
     Map<Hash, Long> demands = new HashMap<>();
-    for (int position = 0; position < order.size(); position++) {
+    for (int position = 0; position < rulings.size(); position++) {
       if (rulings.get(position) == Ruling.Plain.ACCEPT) {
         for (Amount part : order.get(position).demand().amounts()) {
           demands.merge(part.purse(), part.tokens(), Long::sum);

@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.machine.Machine;
 import tollgate.machine.state.RecordSource;
+import tollgate.protocol.Receipt;
 import tollgate.prover.Prover;
 
 class IntakeTest {
@@ -35,6 +37,40 @@ class IntakeTest {
     assertThat(applied.dropped())
         .hasSize(entries.size() - taken)
         .allMatch(it -> it.reason() == Dropped.Reason.CROWDED_OUT);
+  }
+
+  @Test
+  void aCutOfDearDeploymentsEndsEarlyAndTheRestRunWhenTheyComeAgain() {
+    String dear = "new go in { go!(99) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
+    List<Cut.Entry> entries = new ArrayList<>();
+    IntStream.range(0, 1_500).forEach(i -> entries.add(exchange.deploy(i % 2, dear)));
+    Cut.Entry light = exchange.transfer(2, 3, 1);
+    Cut.Entry doomed = exchange.transfer(1, 3, 2 * Exchange.MONEY);
+    entries.addAll(List.of(light, doomed));
+
+    Applied applied = exchange.cutOf(List.of(entries));
+    List<Hash> left = applied.dropped().stream().map(it -> it.entry().id()).toList();
+    assertThat(applied.workTicks()).isLessThan(9_000_000);
+    assertThat(exchange.fate(light)).isEqualTo("EXECUTED");
+    assertThat(left).hasSizeBetween(500, 1_200).contains(doomed.authorized().id());
+    assertThat(applied.dropped()).allMatch(it -> it.reason() == Dropped.Reason.CROWDED_OUT);
+    assertThat(applied.receipts()).extracting(Receipt::id).doesNotContainAnyElementsOf(left);
+
+    while (!entries.stream().allMatch(exchange::isAnswered)) {
+      exchange.settle();
+      exchange.cutOf(List.of(entries));
+    }
+    assertThat(exchange.fate(doomed)).isEqualTo("short-of-funds");
+    assertThat(entries).filteredOn(it -> exchange.fate(it).equals("EXECUTED")).hasSize(1_501);
+  }
+
+  @Test
+  void aBlockOfTwoThousandPaymentsFitsOneCut() {
+    List<Cut.Entry> entries =
+        IntStream.range(0, 2_000).mapToObj(i -> exchange.transfer(i % 8, 7 - i % 8, 1)).toList();
+    exchange.cutOf(List.of(entries));
+
+    assertThat(entries).extracting(exchange::fate).containsOnly("EXECUTED");
   }
 
   @Test

@@ -133,9 +133,13 @@ public final class State {
    * state is not in memory.
    */
   public long diskTicks() {
-    boolean isCold = counters.usage().keptUnits() > Tariff.units(Cost.WARM_BYTES_MAX);
     return tally.bulkBytes * Cost.BULK_BYTE_TICKS
-        + (isCold ? tally.pagesUsed * Cost.COLD_PAGE_TICKS : 0);
+        + (isCold() ? tally.pagesUsed * Cost.COLD_PAGE_TICKS : 0);
+  }
+
+  /** Whether it keeps so much that most of it is not in a validator's memory. */
+  public boolean isCold() {
+    return counters.usage().keptUnits() > Tariff.units(Cost.WARM_BYTES_MAX);
   }
 
   /** Runs something that changes nothing, and has it fault if its loads take more than so much. */

@@ -36,7 +36,7 @@ public final class Testbed implements AutoCloseable {
   static final int PAYERS = Specimen.DEPLOYMENTS_MAX;
 
   private static final int COLD_PURSES = 2_000_000;
-  private static final int COLD_CONTRACTS = 24 * PAYERS;
+  private static final int COLD_CONTRACTS = 32 * PAYERS;
   private static final int CONTRACTS_IN_A_CUT = 256;
   private static final long CACHE_BYTES = 160 << 20;
   private static final long BALANCE = 1L << 49;

@@ -31,7 +31,7 @@ final class DearestCommand implements Action {
   @Option(
       names = "--cold",
       description =
-          "Start every cut with empty caches, on a file of 2 million purses and 98,304 contracts.")
+          "Start every cut with empty caches, on a file of 2 million purses and 131,072 contracts.")
   private boolean isCold;
 
   @Override
