@@ -117,7 +117,8 @@ final class Agreement {
     }
     Cut known = order.chain().proposal(cut.view());
     boolean shouldForward = proposal.shouldForward() && !proposer.hasForwarded(cut.view());
-    if (known != null && !shouldForward) {
+    boolean isRival = known != null && !known.link().equals(cut.link());
+    if (known != null && !shouldForward && !isRival) {
       // The first relay may have left blocks out.
       if (!lanes.takeUnshared(sender, proposal.blocks()).isEmpty()) {
         act();
@@ -130,6 +131,9 @@ final class Agreement {
         context.peers().blame(sender, "a forged proposal");
       }
       return;
+    }
+    if (isRival) {
+      pacemaker.onRivalCuts(cut.view());
     }
     lanes.takeUnshared(sender, proposal.blocks());
     if (shouldForward) {
@@ -253,6 +257,7 @@ final class Agreement {
     if (leader() == context.self() || !pacemaker.isNeglected(lanes.neglectedMicros())) {
       voter.voteOnProposals();
     }
+    pacemaker.onAwaited(voter.isOpenToCuts() ? voter.nextView() : 0);
   }
 
   /** The leader, and near the end of its term the next. None while terms are being skipped. */

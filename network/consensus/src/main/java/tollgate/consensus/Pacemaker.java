@@ -10,7 +10,8 @@ import tollgate.consensus.Message.Decline;
 /**
  * Says when to give up on the leader. A leader owes cuts at a pace, and finalizations. It runs up a
  * debt while its next cut is overdue, and works it off slowly, so one that stutters goes like one
- * that stops. The verdicts cost or save time, and never bear on safety.
+ * that stops. It runs up another while its cuts are of no use to us. The verdicts cost or save
+ * time, and never bear on safety.
  */
 final class Pacemaker {
   private static final System.Logger LOG = System.getLogger(Pacemaker.class.getName());
@@ -25,7 +26,12 @@ final class Pacemaker {
   private static final long FIRST_GAP_MICROS = 300_000;
 
   private static final long DEBT_MICROS_MAX = 150_000;
-  private static final int REPAYMENT_SLOWNESS = 4;
+
+  /** A cut may come this long before we can vote for it, as its blocks follow or are fetched. */
+  private static final long USELESS_GRACE_MICROS = 150_000;
+
+  /** With the grace, it outlasts an honest leader's going round silent relays. */
+  private static final long USELESS_DEBT_MICROS_MAX = 500_000;
 
   /** A longer time between two looks is our own stall, and no fault of the leader's. */
   private static final long STEP_MICROS_MAX = 50_000;
@@ -34,7 +40,11 @@ final class Pacemaker {
   private static final long STALL_MICROS = 1_000_000;
 
   private static final long SETTLE_MICROS = 3_000_000;
-  private static final long NEGLECT_MICROS = 3_000_000;
+  private static final long NEGLECT_MICROS = 1_500_000;
+
+  /** A longer gap between finalizations is a stall, in which blocks wait by no one's choice. */
+  private static final long STEADY_MICROS = 700_000;
+
   private static final long LATE_TIME_MS = 5_000;
   private static final long REPEAT_MICROS = 250_000;
   private static final int NOTICE_VIEWS = 16;
@@ -43,6 +53,11 @@ final class Pacemaker {
   private final Order order;
   private final RollCall rollCall;
   private final Backoff backoff;
+
+  /** For cuts that were overdue, and for cuts that came but could not be voted for. */
+  private final Debt lateness = new Debt();
+
+  private final Debt uselessness = new Debt();
 
   /** While we lead: who has voted to skip, and in which view. */
   private final Map<Integer, Long> skippedViews = new HashMap<>();
@@ -55,7 +70,9 @@ final class Pacemaker {
   private long finalizedMicros;
   private long lookedMicros;
   private long untilDueMicros;
-  private long debtMicros;
+  private long steadyMicros;
+  private long usefulMicros;
+  private long awaitedView;
   private long newestCutView;
   private long cutMicros;
   private long notarizedTerm = -1;
@@ -75,7 +92,8 @@ final class Pacemaker {
     finalizedMicros = termStartMicros;
     lookedMicros = termStartMicros;
     untilDueMicros = stretchForCuts(FIRST_GAP_MICROS);
-    debtMicros = 0;
+    lateness.forgiveDownTo(0);
+    uselessness.forgiveDownTo(0);
   }
 
   void onView(long view) {
@@ -110,6 +128,9 @@ final class Pacemaker {
   }
 
   void onFinalization(long view) {
+    if (context.microsSince(finalizedMicros) > STEADY_MICROS) {
+      steadyMicros = context.nowMicros();
+    }
     onNotarization(view);
     finalizedMicros = context.nowMicros();
     skippedViews.values().removeIf(skipped -> skipped <= view);
@@ -126,8 +147,23 @@ final class Pacemaker {
     }
   }
 
+  /** The leader has signed two cuts for a view, which may leave neither with a quorum. */
+  void onRivalCuts(long view) {
+    if (context.terms().termOf(view) == term) {
+      abandon(term);
+    }
+  }
+
   void abandonTerm() {
     abandon(term);
+  }
+
+  /** Says in which view we would vote now if we had a cut that we could, or 0 for none. */
+  void onAwaited(long view) {
+    if (view != awaitedView) {
+      awaitedView = view;
+      usefulMicros = context.nowMicros();
+    }
   }
 
   /** Takes a member's word that it has voted to skip a view. */
@@ -148,8 +184,12 @@ final class Pacemaker {
       resign();
     }
     settleDebt();
-    debtMicros = isFit ? debtMicros : 0;
-    boolean isInDebt = debtMicros > stretchForCuts(DEBT_MICROS_MAX);
+    if (!isFit) {
+      lateness.forgiveDownTo(0);
+      uselessness.forgiveDownTo(0);
+    }
+    boolean isInDebt = lateness.micros() > stretchForCuts(DEBT_MICROS_MAX);
+    boolean isUseless = uselessness.micros() > backoff.stretch(USELESS_DEBT_MICROS_MAX);
     if (isInDebt
         || context.microsSince(cutMicros) > backoff.stretch(IDLE_GAP_MICROS + DEBT_MICROS_MAX)) {
       rollCall.callFrom(term);
@@ -157,6 +197,7 @@ final class Pacemaker {
     boolean hasRunOut =
         abandonedTerms.containsKey(term)
             || isInDebt
+            || isUseless
             || (!hasCut() && isLeaderAway())
             || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
     // Cuts that were under way may still be notarized, and a skip must follow each at once.
@@ -165,8 +206,8 @@ final class Pacemaker {
       return false;
     }
     if (skippedMicros == Peers.LONG_AGO && !abandonedTerms.containsKey(term)) {
-      String why =
-          isLeaderAway() ? "is away" : isInDebt ? "is late with cuts" : "finalizes nothing";
+      String fault = isUseless ? "sends cuts that we cannot vote for" : "finalizes nothing";
+      String why = isLeaderAway() ? "is away" : isInDebt ? "is late with cuts" : fault;
       LOG.log(Level.INFO, "voting to skip term " + term + ": validator " + leader() + " " + why);
     }
     skippedMicros = context.nowMicros();
@@ -212,7 +253,8 @@ final class Pacemaker {
   boolean isNeglected(long ownBlockWaitedMicros) {
     return finalizedMicros > termStartMicros
         && context.microsSince(termStartMicros) > SETTLE_MICROS
-        && (ownBlockWaitedMicros > NEGLECT_MICROS
+        && (Math.min(ownBlockWaitedMicros, finalizedMicros - steadyMicros)
+                > backoff.stretch(NEGLECT_MICROS)
             || order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
   }
 
@@ -229,7 +271,7 @@ final class Pacemaker {
       cutMicros = context.nowMicros();
       untilDueMicros = stretchForCuts(gapMicros);
       // Its cuts can come through relays while our own link to it is down.
-      debtMicros = isLeaderAway() ? 0 : Math.min(debtMicros, stretchForCuts(DEBT_MICROS_MAX));
+      lateness.forgiveDownTo(isLeaderAway() ? 0 : stretchForCuts(DEBT_MICROS_MAX));
       rollCall.end();
     }
   }
@@ -241,8 +283,11 @@ final class Pacemaker {
     boolean mayCut = newestCutView < context.terms().reachOf(order.certificates().currentView());
     untilDueMicros -= mayCut ? stepMicros : 0;
     boolean isOverdue = (mayCut && untilDueMicros < 0) || isLeaderAway();
-    debtMicros =
-        Math.max(0, debtMicros + (isOverdue ? stepMicros : -stepMicros / REPAYMENT_SLOWNESS));
+    lateness.pass(stepMicros, isOverdue);
+    boolean isHeldUp = awaitedView > 0 && newestCutView >= awaitedView;
+    usefulMicros = isHeldUp ? usefulMicros : context.nowMicros();
+    uselessness.pass(
+        stepMicros, context.microsSince(usefulMicros) > backoff.stretch(USELESS_GRACE_MICROS));
   }
 
   /** Those who vote to skip cast no other vote. Too few are left: for certain, or it seems so. */
@@ -256,7 +301,8 @@ final class Pacemaker {
     boolean hasFailed =
         finalizedMicros == termStartMicros
             || context.microsSince(finalizedMicros) > STALL_MICROS
-            || (debtMicros > DEBT_MICROS_MAX
+            || ((lateness.micros() > DEBT_MICROS_MAX
+                    || uselessness.micros() > USELESS_DEBT_MICROS_MAX)
                 && context.microsSince(termStartMicros) < SETTLE_MICROS);
     return hasFailed && (hasCut() ? context.peers().isLinked(leader()) : !isLeaderAway());
   }

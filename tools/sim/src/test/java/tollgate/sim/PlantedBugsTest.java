@@ -89,6 +89,12 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aLeaderThatOwesNothingForUselessCuts() throws Exception {
+    plant(CONSENSUS + "Pacemaker.java", "|| isUseless", "");
+    assertFails("LyingLeaderTest", "soIsOneThatLeavesOutSomeCuts");
+  }
+
+  @Test
   void anyValidatorThatCarriesOnAtAHandover() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",

@@ -33,7 +33,7 @@ public final class Fleet {
             .filter(validator -> !validator.tenure().hasLeft() || validator.isRunning())
             .sorted(
                 Comparator.comparing((ValidatorProcess it) -> it.tenure().hasLeft())
-                    .thenComparing(ValidatorProcess::index))
+                    .thenComparingInt(ValidatorProcess::index))
             .toList();
   }
 

@@ -70,7 +70,7 @@ public final class HostFolder {
   public List<String> members() {
     return tenures.entrySet().stream()
         .filter(named -> !named.getValue().hasLeft())
-        .sorted(Comparator.comparing(named -> named.getValue().index()))
+        .sorted(Comparator.comparingInt(named -> named.getValue().index()))
         .map(Map.Entry::getKey)
         .toList();
   }

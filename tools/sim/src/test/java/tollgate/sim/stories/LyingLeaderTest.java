@@ -40,6 +40,47 @@ class LyingLeaderTest {
     assertThat(waitsMsIn((leader + 1) % 4)).hasSize(PAYMENTS).allMatch(ms -> ms < 1_200);
   }
 
+  /** It cuts on time, and would otherwise be waited for as if the votes were late. */
+  @Test
+  void aLeaderThatKeepsBlocksFromItsVotersIsSoonReplaced() {
+    assertSoonReplaced(Lie.WITHHOLD_BLOCKS, 1_600);
+  }
+
+  /** Its later cuts come on time, and none can be voted for. */
+  @Test
+  void soIsOneThatLeavesOutSomeCuts() {
+    rig.member(leader)
+        .corrupt(
+            (_, frame) ->
+                switch (read(frame)) {
+                  case Message.Proposal it when it.cut().view() % 10 == 0 -> List.of();
+                  case Message.Cuts _ -> List.of();
+                  default -> List.of(frame);
+                });
+    assertReplacedWithWaitsUnder(1_600);
+  }
+
+  @Test
+  void soIsOneWhoseCutsAreInvalid() {
+    assertSoonReplaced(Lie.FUTURE_TIME, 1_200);
+  }
+
+  @Test
+  void soIsOneThatSignsRivalCuts() {
+    assertSoonReplaced(Lie.EQUIVOCATE, 1_200);
+  }
+
+  @Test
+  void soIsOneThatTakesNoBlocks() {
+    rig.payFor(3);
+    rig.cluster
+        .weather()
+        .add(
+            (_, to, frame) ->
+                to == leader && read(frame) instanceof Message.Blocks ? FakeLinks.Weather.LOST : 0);
+    assertReplacedWithWaitsUnder(3_500);
+  }
+
   /** It learns of newer finalizations faster than it can fetch any one cut. */
   @Test
   void aRegionThatIsShownNoCutsAtAllFetchesThem() {
@@ -56,6 +97,18 @@ class LyingLeaderTest {
     long reached = rig.at(leader).executedHeight();
     assertThat(reached).isGreaterThan(height + 80);
     assertThat(membersOf(region)).allMatch(it -> rig.at(it).executedHeight() > reached - 50);
+  }
+
+  private void assertSoonReplaced(Lie lie, long waitMsMax) {
+    Liar.turn(rig.cluster, rig.member(leader), lie);
+    assertReplacedWithWaitsUnder(waitMsMax);
+  }
+
+  private void assertReplacedWithWaitsUnder(long waitMsMax) {
+    assertThat(waitsMsAt(rig.members().filter(member -> member != leader)))
+        .hasSize(PAYMENTS)
+        .allMatch(ms -> ms < waitMsMax);
+    assertThat(rig.leader()).isNotEqualTo(leader);
   }
 
   private byte[] withAFalseVote(byte[] frame) {
@@ -75,7 +128,11 @@ class LyingLeaderTest {
   }
 
   private List<Long> waitsMsIn(int region) {
-    int[] doors = membersOf(region).toArray();
+    return waitsMsAt(membersOf(region));
+  }
+
+  private List<Long> waitsMsAt(IntStream members) {
+    int[] doors = members.toArray();
     List<Long> waitsMs = new ArrayList<>();
     for (int i = 0; i < PAYMENTS; i++) {
       Deployment payment = rig.payment();
