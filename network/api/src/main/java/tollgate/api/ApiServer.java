@@ -95,7 +95,8 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     listener.close();
     validator.close();
-    listener.eventLoop().execute(http::close);
+    // Its waits are cancelled on the validator's loop, which must not have closed by then.
+    listener.eventLoop().submit(http::close).awaitUninterruptibly();
     listener.eventLoop().parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 

@@ -28,7 +28,7 @@ final class Recovery {
   private static final long DOUBT_MICROS = 10_000_000;
 
   /** At an epoch's start, how long a quorum waits for a leader that has yet to move on. */
-  private static final long FIRST_LEADER_MICROS = 300_000;
+  private static final long FIRST_LEADER_MICROS = 150_000;
 
   /** How far history has come here. */
   interface Progress {

@@ -24,6 +24,7 @@ final class Freshness {
   private long presentHeight = Long.MAX_VALUE;
 
   private long networkHeight;
+  private boolean isAtHandover;
 
   Freshness(Loop loop) {
     this.loop = loop;
@@ -47,12 +48,18 @@ final class Freshness {
   void onCertified(CertifiedCheckpoint checkpoint) {
     latest = checkpoint;
     latestMicros = loop.nowMicros();
+    isAtHandover = false;
   }
 
   /** Takes the last epoch's end, which this process has just seen to be the present. */
   void carryOnFrom(CertifiedCheckpoint last) {
     onCertified(last);
     presentHeight = last.checkpoint().height();
+    isAtHandover = true;
+  }
+
+  boolean isAtHandover() {
+    return isAtHandover;
   }
 
   void forget() {

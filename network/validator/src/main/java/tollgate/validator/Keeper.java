@@ -63,9 +63,9 @@ final class Keeper {
             () -> !isServing.getAsBoolean());
   }
 
-  /** What is left of a phase once history is considered, for a ledger that began at a height. */
-  Phase qualify(Phase phase, long startHeight) {
-    if (history.span().high() <= startHeight) {
+  /** What is left of a phase once history is considered, which must reach a height. */
+  Phase qualify(Phase phase, long neededHeight) {
+    if (history.span().high() < neededHeight) {
       return Phase.CATCHING_UP;
     }
     if (backfill.isDone()) {

@@ -71,8 +71,10 @@ final class Readiness {
 
   private Phase phaseInEpoch() {
     if (executor.ledger().isPresent()) {
+      // A cut past the ledger's start, unless the present is that very start, as after a handover.
+      long neededHeight = executor.startHeight() + (freshness.isAtHandover() ? 0 : 1);
       return consensus.isReady()
-          ? keeper.qualify(freshness.phase(), executor.startHeight())
+          ? keeper.qualify(freshness.phase(), neededHeight)
           : Phase.CATCHING_UP;
     }
     if (recovery.isRepairingDrift()) {

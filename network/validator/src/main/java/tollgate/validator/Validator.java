@@ -307,6 +307,9 @@ public final class Validator implements Network.Receiver {
     }
     lane.onExecuted(cut);
     succession.onExecuted(cut);
+    if (cut.ending() != null) {
+      keeper.writer.stopPacing();
+    }
     if (height % Backfill.HEIGHTS_PER_CERTIFICATE == 0
         && (keeper.history.span().holds(height)
             || certifier.distanceToCertificate(height) > Backfill.HEIGHTS_PER_CERTIFICATE)) {

@@ -28,6 +28,9 @@
  *   <li><b>No vote is forgotten.</b> An epoch's vote log is formatted only on the way from a disk
  *       that is not lost, and is used only once the move is durable. A wiped disk is lost in the
  *       epoch that it starts in, and so arrives lost in every later one.
+ *   <li><b>No fence is needed</b> by a process that was ready, and ran the last cut just now. To
+ *       become ready it saw a quorum still at work in the old epoch, which an old disk that replays
+ *       the handover later cannot. So no earlier run of its key has voted in the new one.
  *   <li><b>The state arrives.</b> Too few may leave for all honest signers of the last checkpoint
  *       to be among them. One who stays has the state, or replays to it before it moves on. A
  *       snapshot is certified, so a single server is enough.

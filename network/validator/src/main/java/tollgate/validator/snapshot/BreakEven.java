@@ -53,7 +53,8 @@ final class BreakEven {
    * bring. If not, another is of use only once the gap has grown, or they would never end.
    */
   void onFetched(long tookMicros, long gapBefore, long gapAfter) {
-    if (2 * gapAfter < gapBefore) {
+    // One that starts empty fetches before it knows the network's height, and ends up beyond that.
+    if (gapBefore > 0 && 2 * gapAfter < gapBefore) {
       fetchMicros = Math.max(REFETCH_MICROS_MIN, tookMicros * gapAfter / gapBefore);
       heightsMin = 2 * HEIGHTS_MIN;
     } else {

@@ -27,6 +27,7 @@ public final class SnapshotWriter {
   private final BooleanSupplier isUrgent;
   private long lastBytes;
   private boolean isWriting;
+  private boolean isPaced = true;
   private @Nullable Job next;
 
   /**
@@ -44,6 +45,11 @@ public final class SnapshotWriter {
     this.syncHistory = syncHistory;
     this.onWritten = onWritten;
     this.isUrgent = isUrgent;
+  }
+
+  /** Says that no more cuts will run in this epoch, and that the next waits for the last save. */
+  public void stopPacing() {
+    isPaced = false;
   }
 
   public boolean isWriting() {
@@ -80,6 +86,9 @@ public final class SnapshotWriter {
   }
 
   private double bytesPerMicro(Job job, long beganMicros) {
+    if (!isPaced) {
+      return Double.POSITIVE_INFINITY;
+    }
     long spreadMicros = job.isOffered ? OFFERED_MICROS : RESTART_MICROS;
     boolean isOverdue =
         (next != null && job.isOffered) || loop.nowMicros() - beganMicros > spreadMicros * 5 / 4;

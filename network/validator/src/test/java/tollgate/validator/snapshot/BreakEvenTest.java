@@ -10,6 +10,13 @@ class BreakEvenTest {
   private final BreakEven breakEven = new BreakEven();
 
   @Test
+  void aFetchFromBeforeAnyGapWasKnownCountsAsUsual() {
+    BreakEven fresh = new BreakEven();
+    fresh.onFetched(1_000, 0, -40);
+    assertThat(fresh.heights()).isEqualTo(BreakEven.UNTRIED_HEIGHTS);
+  }
+
+  @Test
   void aReplayHasTwoSecondsToShowItsPace() {
     breakEven.onProgress(0, 0, 300);
     breakEven.onProgress(2 * SECOND - 1, 24, 340);

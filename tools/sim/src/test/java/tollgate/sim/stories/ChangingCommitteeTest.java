@@ -63,6 +63,11 @@ final class ChangingCommitteeTest {
   void receiptsHardlyPauseThoughTheNewcomerHasYetToStart(long seed) {
     EpochRig rig = new EpochRig(seed, 7);
     rig.propose(3, rig.change(List.of(0, 1, 2, 3, 4, 5, 7)));
+    rig.await(
+        "a door opens",
+        () -> rig.at(0).epoch() == 1 && rig.at(0).validator().phase().whyClosed().isEmpty());
+    assertThat(rig.at(0).validator().executedHeight())
+        .isEqualTo(rig.handovers.getFirst().last().height());
     rig.awaitEpoch(1);
     rig.world.runFor(2 * SECOND);
     assertThat(rig.longestSilenceMicros).isLessThan(SECOND / 2);
