@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,41 @@ class DriftTest {
   void soDoesARestartAfterEveryCut() throws IOException {
     assertThat(race(new World(TIGHT).restartingAfterEachCut(), new TreeSet<>()))
         .isEqualTo(vectors());
+  }
+
+  /**
+   * The search for who could refill {@code state} stays within its limit only if it comes to {@code
+   * wide} before {@code deep}. Each machine analyses the program anew, with other identity hashes.
+   */
+  @Test
+  void anAnalysisAtItsLimitEndsAlikeOnEveryMachine() {
+    List<String> helpers = IntStream.range(0, 15).mapToObj(i -> "h" + i).toList();
+    String source =
+        """
+        new go, state, refill, wide, deep, %s in {
+          publish go | contract refill() = { state!() } |
+          contract wide() = { refill!() } | contract deep() = { refill!() } | %s
+          contract go() = { %s %s Nil }
+        }"""
+            .formatted(
+                String.join(", ", helpers),
+                forEach(helpers, "contract %s() = { deep!() } | "),
+                "for (<- state) { wide!() } | ".repeat(20),
+                forEach(helpers, "for (<- state) { %s!() } | "));
+    Set<Hash> traces = new TreeSet<>();
+    for (int machine = 0; machine < 24; machine++) {
+      World world = new World();
+      world.deploy("ada", source);
+      world.settle();
+      world.deploy("bob", "import go\ngo!()");
+      world.settle();
+      traces.add(world.trace);
+    }
+    assertThat(traces).hasSize(1);
+  }
+
+  private static String forEach(List<String> names, String form) {
+    return names.stream().map(form::formatted).collect(Collectors.joining());
   }
 
   /** The last option gives every object the same identity hash. */

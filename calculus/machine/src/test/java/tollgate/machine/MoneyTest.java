@@ -97,7 +97,9 @@ class MoneyTest {
   @Test
   void aHeapOfGarbageGoesHomeOverSeveralCuts() {
     // With no more shared work than one slice, as in a cut whose deployments have used it.
-    World world = new World(new Budget(500, 16_000, 16_000, 115_000, 1_000, 100_000, 100));
+    World world =
+        new World(new Budget(500, 16_000, 16_000, 115_000, 1_000, 100_000, 100))
+            .restartingAfterEachCut();
     world.deploy(
         "ada",
         """

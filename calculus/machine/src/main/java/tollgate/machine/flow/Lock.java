@@ -2,6 +2,7 @@ package tollgate.machine.flow;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,10 @@ public final class Lock {
 
   private final Variable name;
   private final Site maker;
-  private final Set<Site> senders = new HashSet<>();
+
+  /** In the order of the code, since that decides where a search meets its limit. */
+  private final Set<Site> senders = new LinkedHashSet<>();
+
   private final Set<Integer> arities = new HashSet<>();
   private boolean hasTimer;
   private boolean hasContract;
