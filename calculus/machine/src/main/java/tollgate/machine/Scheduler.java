@@ -18,6 +18,7 @@ final class Scheduler {
   /** About what it takes to start a small deployment and to carry it. */
   private static final int LAUNCH_TICKS = 4_000;
 
+  private static final int MENTION_TICKS = 250;
   private static final int COLLECTOR_TICKS = 512;
   private static final int COLLECTOR_SHARES_MIN = 16;
 
@@ -66,16 +67,17 @@ final class Scheduler {
     timers.fire(timerWork);
     long[] slices = budget.firstSlices(accepted, promptWork.ticks());
     long endTicks =
-        mayStop ? Math.max(fullTicks(), slice.ticks() + Budget.SURE_TICKS) : Long.MAX_VALUE;
+        mayStop ? Math.max(fullTicks(), committedTicks() + Budget.SURE_TICKS) : Long.MAX_VALUE;
     int started = 0;
-    while (started < slices.length && slice.ticks() < endTicks) {
-      // Several may run at once, and none is taken back. So a batch is as many as are sure to fit.
-      long ticksLeft = endTicks - slice.ticks();
+    while (started < slices.length && committedTicks() < endTicks) {
+      // Several may run at once, and none is taken back. So a batch is about half of what would
+      // fit.
+      long ticksLeft = Math.ceilDiv(endTicks - committedTicks(), mayStop ? 2 : 1);
       int end = started;
       for (; end < slices.length && ticksLeft > 0; end++) {
         ticksLeft -= LAUNCH_TICKS + slices[end];
       }
-      long spareTicks = Math.min(promptWork.ticks(), endTicks - slice.ticks()) / 2;
+      long spareTicks = Math.min(promptWork.ticks(), endTicks - committedTicks()) / 2;
       startAll(
           accepted.subList(started, end),
           Arrays.copyOfRange(slices, started, end),
@@ -156,7 +158,7 @@ final class Scheduler {
 
   /** Gives the oldest prompt runs the rest of their slices, until the bucket is down to so much. */
   private void servePrompt(long ticksKept) {
-    while (promptWork.ticks() > Math.max(0, ticksKept) && slice.ticks() < fullTicks()) {
+    while (promptWork.ticks() > Math.max(0, ticksKept) && committedTicks() < fullTicks()) {
       Run overdue = cut.precedence().overdue();
       Run run = agenda.firstPrompt();
       if (overdue != null && (run == null || overdue.rank() <= run.rank())) {
@@ -184,7 +186,7 @@ final class Scheduler {
         continue;
       }
       boolean moved = true;
-      while (moved && promptWork.ticks() > ticksKept && slice.ticks() < fullTicks()) {
+      while (moved && promptWork.ticks() > ticksKept && committedTicks() < fullTicks()) {
         long start = slice.pacedTicks();
         moved = worker.serve(run, budget.sliceTicks(), false);
         promptWork.spend(Math.max(1, slice.pacedTicks() - start));
@@ -192,8 +194,13 @@ final class Scheduler {
     }
   }
 
+  /** The cut's work so far, and that of storing its new names for the collector at its end. */
+  private long committedTicks() {
+    return slice.ticks() + (long) MENTION_TICKS * cut.state().references().freshMentions();
+  }
+
   private boolean hasTimeToCarry() {
-    return slice.ticks() < busyTicks;
+    return committedTicks() < busyTicks;
   }
 
   private void fireTimers(Bucket bucket) {

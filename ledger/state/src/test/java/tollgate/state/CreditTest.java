@@ -112,8 +112,9 @@ class CreditTest {
           contract note(@text: String) = {
             for (@all <- log) { try { log!(all ++ [text]) | stdout!(all.length()) } else { log!(all) } }
           }
-        }""";
-    Cut.Entry log = exchange.deploy(0, source.formatted(copying));
+        }"""
+            .formatted(copying);
+    Cut.Entry log = exchange.deploy(0, source);
     finish(log);
     finish(call(1, log, "note", "note!(\"" + "x".repeat(50_000) + "\")"));
     useUpTheUnpaidEighth();

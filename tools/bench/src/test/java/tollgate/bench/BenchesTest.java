@@ -72,6 +72,6 @@ class BenchesTest {
   void noKnownDearProgramTakesACutPastItsBounds(Specimen specimen) {
     List<Trial.Bill> cuts = Trial.run(testbed, specimen, 5);
     assertThat(cuts.stream().mapToLong(Trial.Bill::tokens).sum()).isPositive();
-    assertThat(cuts).allMatch(cut -> cut.ticks() < 12_000_000 && cut.receiptBytes() < 2 << 20);
+    assertThat(cuts).allMatch(cut -> cut.ticks() < 10_000_000 && cut.receiptBytes() < 2 << 20);
   }
 }

@@ -54,6 +54,7 @@ public final class References {
   private final Terms terms;
   private final Tally tally;
   private List<Key> changed = new ArrayList<>();
+  private int freshMentions;
 
   References(Pager pager, Terms terms, Tally tally) {
     this.pager = pager;
@@ -110,6 +111,11 @@ public final class References {
     return names;
   }
 
+  /** How often, since then, a new term has held a name that its own run made. */
+  public int freshMentions() {
+    return freshMentions;
+  }
+
   public Term.@Nullable Suspect oldestSuspect() {
     Table.Entry oldest = pager.table(Pager.SUSPECTS).first(Part.KEPT.first(), 0);
     return oldest == null ? null : (Term.Suspect) ((Stored) oldest.value()).term();
@@ -121,6 +127,7 @@ public final class References {
 
   void forgetChanges() {
     changed = new ArrayList<>();
+    freshMentions = 0;
   }
 
   void fileSuspect(Term.Suspect suspect, boolean isAdded) {
@@ -140,6 +147,7 @@ public final class References {
               .table(name.owner())
               .file(keyOf(name, term.serial()), home | rights.ordinal(), isAdded);
           changed.add(name);
+          freshMentions += isAdded && name.run() == term.run() ? 1 : 0;
         });
   }
 
