@@ -16,7 +16,7 @@ final class Cache extends Sweep {
   private static final int ADMISSION_ODDS = 16;
 
   private final Storage storage;
-  private final Sweep dismissal = new Dismissal();
+
   // Threads may load at once, each in its own subtree. A race on this only moves the odds.
   private int pagesLoaded;
   private boolean hasVisitors;
@@ -83,7 +83,7 @@ final class Cache extends Sweep {
   /** Evicts down to the limit. No hash may be stale. */
   void trim(Branch root) {
     if (hasVisitors) {
-      dismissal.resume(root);
+      dismissVisitors(root);
       hasVisitors = false;
     }
     while (!shouldStop()) {
@@ -124,24 +124,18 @@ final class Cache extends Sweep {
     grow(-child.heapBytes());
   }
 
-  /** Evicts the visitors, which lie on the paths that were used. */
-  private final class Dismissal extends Sweep {
-    @Override
-    boolean shouldStop() {
-      return false;
-    }
-
-    @Override
-    @Nullable Node enter(Node parent, int index) {
-      return (parent.usedChildren & 1 << index) == 0 ? null : parent.loaded(index);
-    }
-
-    @Override
-    void leave(Node parent, int index, Node child) {
-      child.usedChildren = 0;
-      if (child.isVisitor) {
-        evict(parent, index, child);
+  /** They lie on the paths that were used. */
+  private void dismissVisitors(Node parent) {
+    for (int used = Short.toUnsignedInt(parent.usedChildren); used != 0; used &= used - 1) {
+      int index = Integer.numberOfTrailingZeros(used);
+      Node child = index < parent.childCount() ? parent.loaded(index) : null;
+      if (child != null) {
+        dismissVisitors(child);
+        if (child.isVisitor) {
+          evict(parent, index, child);
+        }
       }
     }
+    parent.usedChildren = 0;
   }
 }
