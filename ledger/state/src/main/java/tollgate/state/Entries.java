@@ -16,6 +16,7 @@ import tollgate.machine.Need;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
+import tollgate.protocol.Name;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
 
@@ -61,6 +62,7 @@ final class Entries {
         entries.size(),
         at -> reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at));
     findNeeds();
+    prefetchLabels();
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
     int at = 0;
     for (Cut.Lane lane : cut.lanes()) {
@@ -100,6 +102,19 @@ final class Entries {
       }
     }
     pricing.balances().prefetch(purses);
+  }
+
+  /** A run reads each label that it publishes, to see that it is free. Those reads overlap too. */
+  private void prefetchLabels() {
+    List<Name> names = new ArrayList<>();
+    for (Call call : calls) {
+      if (call != null) {
+        call.instance()
+            .labels()
+            .forEach(label -> names.add(new Name(call.parties().caller(), label)));
+      }
+    }
+    pricing.imports().prefetch(names);
   }
 
   /** Makes the call of an entry, or says why not. Any thread may. */

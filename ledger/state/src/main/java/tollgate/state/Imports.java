@@ -12,7 +12,10 @@ import tollgate.machine.Publication;
 import tollgate.machine.state.Directory;
 import tollgate.protocol.Name;
 
-/** The names that one cut's deployments import, as they were before it. Each is looked up once. */
+/**
+ * The names that one cut's deployments import or publish, as they were before it. Each is looked up
+ * once.
+ */
 final class Imports {
   private static final class Label {
     final Hash key;
