@@ -27,7 +27,7 @@ final class Backlog {
   private final long[] inOurLane = new long[Shares.RANKS];
   private final DecayingSum lastWait = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
-  private final RankedSum ourLastJourney = new RankedSum(Gate.JOURNEY_MICROS);
+  private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
   private final DecayingSum slow = new DecayingSum(10 * WAIT_MICROS);
 
   Backlog(Loop loop, int lanes) {

@@ -1,7 +1,6 @@
 package tollgate.validator.door;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -15,28 +14,12 @@ import tollgate.validator.door.Connections.Turn;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
-import tollgate.validator.pace.DecayingSum;
 
 /**
  * The admission rule. It follows every lane's deployments from their blocks to their certificates,
  * and says whether there is room for one more of a given rank.
  */
 final class Gate {
-  /** About how long a block takes to reach the other doors. */
-  static final long JOURNEY_MICROS = 150_000;
-
-  /** And to reach the farthest. Pauses go by this where an overshoot would be large. */
-  private static final long LONG_JOURNEY_MICROS = 300_000;
-
-  /** That is, for a payer past its share at a door where this much has just asked to enter. */
-  private static final long CROWD_COST = 20_000;
-
-  /** Past a long payout, one counts as several, so that the first to go are the small ones. */
-  private static final double LUMP_COST = 3_500;
-
-  /** Of a rank or better. Each may hold a program of 64 KiB that the mempool does not count. */
-  private static final int DEAR_PAUSING_MAX = 128;
-
   private static final int EXECUTED_IDS_MAX = 32_768;
 
   /** A block that is not final after this long was a liar's, or went to a leader that failed. */
@@ -55,8 +38,7 @@ final class Gate {
   private final Metrics metrics;
   private final Backlog backlog;
   private final SpareRoom spare;
-  private final DecayingSum dearHere = new DecayingSum(JOURNEY_MICROS);
-  private final int[] dearPausing = new int[Shares.RANKS];
+  private final Pauses pauses;
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
   private final Recent<Hash, Boolean> executed = new Recent<>(EXECUTED_IDS_MAX);
   private final Queue<Landed> uncertified = new ArrayDeque<>();
@@ -72,6 +54,7 @@ final class Gate {
     this.connections = new Connections(host.loop(), lanes);
     this.backlog = new Backlog(host.loop(), lanes);
     this.spare = new SpareRoom(host.loop());
+    this.pauses = new Pauses(host, lanes);
   }
 
   /**
@@ -88,10 +71,7 @@ final class Gate {
       return Optional.of(Denial.FAILING);
     }
     int rank = shares.rankOf(claim);
-    boolean isCrowded =
-        claim.isDear()
-            && pausedMicros == 0
-            && Arrays.stream(dearPausing, 0, rank + 1).sum() >= DEAR_PAUSING_MAX;
+    boolean isCrowded = pausedMicros == 0 && pauses.isFullFor(claim, rank);
     if (isCrowded || (needsSpareRoom(claim, rank) && !spare.of(rank).hasHadRoomSince(since))) {
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
@@ -102,46 +82,16 @@ final class Gate {
 
   /** Runs one of the two, the second after listening to the other doors. */
   void pause(Claim claim, long source, Runnable atOnce, Runnable afterPause) {
-    long pauseMicros = drawPauseMicros(claim, source);
-    metrics.time(Stage.PAUSE, pauseMicros);
-    if (pauseMicros == 0) {
-      atOnce.run();
-      return;
-    }
     int rank = shares.rankOf(claim);
-    int dear = claim.isDear() ? 1 : 0;
-    dearPausing[rank] += dear;
-    host.loop()
-        .after(
-            pauseMicros,
-            () -> {
-              dearPausing[rank] -= dear;
-              afterPause.run();
-            });
-  }
-
-  /**
-   * How long to listen to the other doors before entering. The odds of a wait grow exponentially
-   * with its length, so that a few doors go first and the rest hear of them in time, however many
-   * they are. That keeps them from all taking the same spare room, or all sending the same copy.
-   */
-  private long drawPauseMicros(Claim claim, long source) {
-    double contenders = shares.sendsCopies(claim.payer()) ? lanes : 0;
-    long growthMicros = JOURNEY_MICROS;
-    if (claim.isDear()) {
-      double asked = dearHere.get(now());
-      if (asked > CROWD_COST && shares.rankOf(claim) >= Shares.FIRST_RANK_PAST_SHARE) {
-        growthMicros = LONG_JOURNEY_MICROS;
-      }
-      dearHere.add(claim.cost(), now());
-      boolean isLast = connections.turnOf(source, claim.cost(), now()) != Turn.USUAL;
-      double room = isLast ? SpareRoom.LAST_COST_PER_SECOND : SpareRoom.BURST;
-      double lump = Math.max(1, claim.cost() / LUMP_COST);
-      contenders = Math.max(contenders, lump * lanes * (asked + claim.cost()) / room);
+    boolean isLast = connections.turnOf(source, claim.cost(), now()) != Turn.USUAL;
+    long room = isLast ? SpareRoom.LAST_COST_PER_SECOND : SpareRoom.BURST;
+    long micros = pauses.drawMicros(claim, rank, room, shares.sendsCopies(claim.payer()));
+    metrics.time(Stage.PAUSE, micros);
+    if (micros == 0) {
+      atOnce.run();
+    } else {
+      pauses.begin(claim, rank, micros, afterPause);
     }
-    return contenders <= 1
-        ? 0
-        : (long) (growthMicros * StrictMath.log(Math.max(1, contenders * draw())));
   }
 
   boolean isUnderWay(Hash id) {
@@ -240,10 +190,6 @@ final class Gate {
 
   private void release(Flight flight) {
     backlog.add(flight.rank(), -flight.claim().cost(), flight.isOurs());
-  }
-
-  private double draw() {
-    return host.random().nextDouble();
   }
 
   private long now() {
