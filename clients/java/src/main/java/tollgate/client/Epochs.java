@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
@@ -27,6 +28,7 @@ final class Epochs {
 
   private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long FOLLOW_MS = 5_000;
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int CONNECTIONS_MAX = 4;
 
   private enum Heard {
@@ -66,7 +68,15 @@ final class Epochs {
 
   /** The network with every handover that any of its validators shows. */
   synchronized NetworkFile follow() {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FOLLOW_MS);
     Heard heard = askAll(FOLLOW_MS);
+    // At a handover, every validator's API is down for the same moment.
+    while (heard == Heard.NO_ONE
+        && !Thread.currentThread().isInterrupted()
+        && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(RETRY_NANOS);
+      heard = askAll(FOLLOW_MS);
+    }
     if (heard == Heard.NO_ONE) {
       throw new ApiException(new Problem(ErrorCode.UNREACHABLE, "no validator shows handovers"));
     }
