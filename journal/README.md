@@ -21,6 +21,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
 - [Is execution the limit?](execution-speed.md)
 - [What one deployment must cost, and what it does](roofline.md)
+- [More cores: what runs at once, and what does not](more-cores.md)
 
 ## The ledger
 
@@ -39,6 +40,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Changing the committee, and the way back from disaster](changing-the-committee.md)
 - [Links between validators](links.md)
 - [A third that goes silent](pauses.md)
+- [Those who rejoin, and leaders who lie to one region](coming-back-unfit.md)
 - [Strain: keeping trouble from making more work](strain.md)
 - [Three hundred validators](scale.md)
 - [Short receipts](short-receipts.md)

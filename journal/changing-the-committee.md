@@ -71,4 +71,28 @@ to start. That wait is now skipped in an epoch's first 10 s.
 **The first recovery stalled in 2 of 4 seeds.** Only one survivor had come far enough to have pruned the cuts that the others lacked, and consensus wanted more witnesses before it fetched a
 snapshot. In a recovery one is enough.
 
-Not tested: liars during a change, beyond a block with too few approvals; timers and auctions across a handover in the simulator, though the real load has them; a damaged last snapshot.
+## Shortening the pause
+
+The witness saw receipts stop for 3 to 6 s, against a bound of 2. On quiet cores it was 2.7 s: 0.3 to save and build again, 0.55 to ask peers, 1.3 to pass the fence, and the rest for a client to try again and be served.
+
+**The first term of every epoch was skipped,** which had passed for part of the start. Views start again in each epoch while heights go on, and a validator dropped any cut whose height was above its view. So a handover cost one failed term for each 1,024
+heights of history, with growing timeouts: nothing in a test, and by arithmetic hours for a network a day old. A test of the pause's length found it.
+
+| Change | The longest silence, on real validators at 150 to 400 a second |
+|---|---|
+| Before (7 validators) | 2,818; 2,683 |
+| First cuts are held, and a process that was ready and ran the last cut needs no fence (13) | 2,171; 1,814 |
+| Links are kept (13) | 2,662; 1,598; 1,806; and 2,554 with four dead. The first broke both bounds |
+| **The last save is not paced, and the door opens without waiting for a new cut** (7, on cores shared with other work) | 1,131; 1,046; and 959 with two dead |
+
+The third row's door was meant to open early too, and still waited for history to hold a new cut. The save had kept the pace that leaves room for cuts, when there were none to run. What is left of it grows with the changes since the last snapshot.
+Validators now move so nearly together that `committee submit` once found every API down, so following a committee tries again for 5 s.
+
+A fence guards against an earlier run's votes. A restored disk may replay the last cut too, and then has forgotten its votes in the next epoch. But it cannot become ready in an epoch that a quorum has left, so it keeps its fence. The planted bug that drops this
+condition is caught only if the peers have restarted as well, since otherwise they show it its votes in time.
+
+Links are kept for large committees' sake: 300 validators took 3.5 s to bring back a third of theirs. Tagging each frame with its epoch would have cost every network a byte and a second kind of link. A farewell and a new hello on the same connection cost nothing between handovers.
+
+Two of seven, with the leader among them, now tell each of the simulator's lies across two handovers. None found a fault.
+
+Not tested: timers and auctions across a handover in the simulator, though the real load has them; a damaged last snapshot.
