@@ -22,6 +22,18 @@ p50 / p99 in ms. The simulator has the regions' round trips and no cost of CPU, 
 
 The bar for the default was 50 ms at the p99 and [an independent review](#the-review). The 55 ms are from the calm seconds of noisy runs, so they meet it narrowly.
 
+### In TypeScript
+
+A pairing takes about 40 ms there, so the form costs 88 ms of CPU for each cut where the full one costs 53. One process sent transfers to one of four validators with the regions' delays, on a shared machine. p50 / p99 in ms:
+
+| A second | Full | Short |
+|---|---|---|
+| 5 | 355 / 406 | 322 / 337 |
+| 833, two runs each | 742 / 1,396 and 1,152 / 2,310 | 6,908 / 9,040 and 8,671 / 12,233 |
+
+So as a plain default it broke the client at the peak. It now asks for the form only while at most four submissions are open, which is about ten a second. Checking both sums in one
+pairing would save at most a third, and was not built.
+
 ## Decisions
 
 | Question | Chosen | Why not the other |

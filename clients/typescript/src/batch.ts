@@ -37,7 +37,7 @@ export class Batcher {
   constructor(
     private readonly peer: Peer,
     committee: Committee,
-    private readonly form: ReceiptForm,
+    private readonly formNow: () => ReceiptForm,
   ) {
     this.#assembler = new ProofAssembler(committee);
   }
@@ -75,7 +75,7 @@ export class Batcher {
     }
     const out = new Encoder().u8(BATCH_VERSION);
     const body = out.list(parcels, ({ bytes }) => out.bytes(bytes)).toBytes();
-    const path = `/v1/batches?waitMs=${WAIT_MS}&form=${this.form}`;
+    const path = `/v1/batches?waitMs=${WAIT_MS}&form=${this.formNow()}`;
     let framesLeft = 2 * parcels.length + 1;
     for await (const frame of framesOf(await this.peer.open({ path, body }, request.signal))) {
       demand(framesLeft-- > 0, "there are more answers than deployments");

@@ -27,6 +27,11 @@ const BALANCE_AGE_MS_MAX = 30_000;
 /** "Not here" proves nothing however many say it, so a few are as good as all. */
 const DENIALS_MAX = 3;
 const PAGE_ITEMS_MAX = 200;
+/**
+ * A short receipt's two pairings take longer than a cut. With more submissions open than this they
+ * would queue, so the full form is then the quicker.
+ */
+const OPEN_FOR_SHORT_MAX = 4;
 
 export interface Options extends Timing {
   /** A stream that is silent for this long moves on. A validator speaks every 15 s. */
@@ -34,9 +39,9 @@ export interface Options extends Timing {
   /** The indexes of the validators to try first, such as those in this region. */
   readonly prefer: readonly number[];
   /**
-   * The proof that ends a submission. `short` does not wait for the farthest votes. `full` guards
-   * more against a bug that splits validators, takes one pairing for two, and can be verified by
-   * release 0.3.0: see journal/short-receipts.md. Every read takes only the full form.
+   * The proof that ends a submission. `short` does not wait for the farthest votes, and is asked
+   * for while few submissions are open. `full` guards more against a bug that splits validators,
+   * and can be verified by release 0.3.0: see journal/short-receipts.md. Reads take only `full`.
    */
   readonly form: ReceiptForm;
 }
@@ -74,6 +79,7 @@ export class Client {
   readonly #waits = new Waits();
   /** So many validators include an honest one. */
   readonly #witnessesMin: number;
+  #openSubmissions = 0;
 
   constructor(
     readonly network: Network,
@@ -119,7 +125,8 @@ export class Client {
       },
       onTimeout: (problem) => ({ kind: "unknown", problem: sweep.pruned ?? problem }),
     };
-    return this.#carry(job);
+    this.#openSubmissions++;
+    return this.#carry(job).finally(() => this.#openSubmissions--);
   }
 
   /** What would happen now, by one validator's word. It changes nothing, and needs no signatures. */
@@ -246,8 +253,9 @@ export class Client {
   }
 
   #batcherOf(peer: Peer): Batcher {
-    const batcher =
-      this.#batchers.get(peer) ?? new Batcher(peer, this.#committee, this.#options.form);
+    const formNow = () =>
+      this.#openSubmissions > OPEN_FOR_SHORT_MAX ? "full" : this.#options.form;
+    const batcher = this.#batchers.get(peer) ?? new Batcher(peer, this.#committee, formNow);
     this.#batchers.set(peer, batcher);
     return batcher;
   }

@@ -152,6 +152,12 @@ test("a short receipt is borne out by the full one, and the command line verifie
   }
   assert.ok(forms.has("short"));
 
+  const crowd = Array.from({ length: 20 }, () => transfer.call(net.network, paying(newPayee())));
+  const patient = new Client(net.network, { hedgeMs: 60_000, patienceMs: 60_000 });
+  const fates = await Promise.all(crowd.map((each) => patient.submit(each)));
+  const full = fates.filter((fate) => fate.kind === "final" && formOf(fate.receipt) === "full");
+  assert.ok(full.length >= crowd.length - 4, "a busy client asks for the full form");
+
   let saved = "";
   for (let tries = 0; tries < 20 && !saved.includes('"form":"short"'); tries++) {
     const deployment = base64.encode(transfer.call(net.network, paying(newPayee())).toBytes());
