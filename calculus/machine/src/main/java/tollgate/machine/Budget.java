@@ -77,6 +77,11 @@ public record Budget(
     return Math.max(sharedWork, sliceWorkMax);
   }
 
+  /** A run may wait for room for days and at no cost, so those that do get few of the places. */
+  int shortOfRoomMax() {
+    return Math.ceilDiv(Math.min(carriedMax, SLOW_RUNS_MAX), 4);
+  }
+
   /** A cut that has done so much starts no more deployments. */
   static long fullTicks(boolean isCold) {
     return isCold ? FULL_COLD_TICKS : FULL_WARM_TICKS;

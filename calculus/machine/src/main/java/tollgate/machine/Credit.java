@@ -1,9 +1,11 @@
 package tollgate.machine;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
+import tollgate.machine.value.Fault;
 
 /**
  * Lends room to the runs that have outgrown their deposits, once the ledger keeps all the unpaid
@@ -22,17 +24,29 @@ final class Credit {
   private final Deposits deposits;
   private final FairQueue slowRuns;
   private final Bucket units;
+  private final int waitingMax;
 
-  Credit(Cut cut, FairQueue slowRuns, long fullAt) {
+  Credit(Cut cut, Budget budget, FairQueue slowRuns, long fullAt) {
     this.state = cut.state();
     this.agenda = state.agenda();
     this.deposits = cut.deposits();
     this.slowRuns = slowRuns;
     this.units = new Bucket(UNITS_PER_SECOND, 1000, fullAt, cut);
+    this.waitingMax = budget.shortOfRoomMax();
   }
 
   long fullAt() {
     return units.fullAt();
+  }
+
+  /** Why a run may not wait, if too many do. They would leave no place for any deployment. */
+  @Nullable Fault refusalOf(Run run) {
+    if (run.isShortOfRoom() || agenda.runsShortOfRoom() < waitingMax) {
+      return null;
+    }
+    return new Fault(
+        Fault.Reason.NO_ROOM,
+        "this run has outgrown its deposit, and " + waitingMax + " others wait for room already");
   }
 
   /** Stops a run until it has been lent so many more {@linkplain Tariff#UNIT_BYTES units}. */

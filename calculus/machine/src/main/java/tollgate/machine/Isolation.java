@@ -159,7 +159,7 @@ final class Isolation {
     state.begin();
     Cut own = new Cut(state, cut.height(), cut.timeMs(), group.size(), cut.tariff(), _ -> 1);
     FairQueue slowRuns = new FairQueue(state, budget, 0);
-    Worker worker = new Worker(own, budget, slowRuns, new Credit(own, slowRuns, 0));
+    Worker worker = new Worker(own, budget, slowRuns, new Credit(own, budget, slowRuns, 0));
     for (Trial trial : group) {
       long start = own.slice().ticks();
       Run run = Launcher.launch(trial.deployment, trial.code, own);

@@ -47,7 +47,7 @@ final class Scheduler {
     this.agenda = cut.state().agenda();
     this.slice = cut.slice();
     this.slowRuns = new FairQueue(cut.state(), budget, pacing.virtualTicks());
-    this.credit = new Credit(cut, slowRuns, pacing.creditFullAt());
+    this.credit = new Credit(cut, budget, slowRuns, pacing.creditFullAt());
     this.worker = new Worker(cut, budget, slowRuns, credit);
     this.timers = new TimerSweep(cut, budget, worker, pacing.sweep());
     this.promptWork = bucket(budget.promptWork(), pacing.promptFullAt());

@@ -226,7 +226,8 @@ final class Worker {
     Set<Hash> opened = fault == null ? cut.placeholders().pursesOpenedBy(activation) : Set.of();
     if (fault == null && cut.deposits().isRationed()) {
       long lackingUnits = cut.deposits().claim(activation, task.work(), opened.size());
-      if (lackingUnits > 0) {
+      fault = lackingUnits > 0 ? credit.refusalOf(run) : null;
+      if (lackingUnits > 0 && fault == null) {
         putOff(task, run);
         credit.await(run, lackingUnits);
         return;

@@ -17,7 +17,7 @@ import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.protocol.Receipt;
 
-/** Runs that outgrow their deposits never fault, hold up no one, and fill the disk only slowly. */
+/** Runs that outgrow their deposits wait, hold up no one, and fill the disk only slowly. */
 class CreditTest {
   private static final long PRICE = 1000;
   private static final long RICH = 1L << 50;
@@ -127,6 +127,27 @@ class CreditTest {
     assertThat(exchange.isAnswered(copy)).isFalse();
     assertThat(finish(copy).effects().output()).containsExactly("9");
     assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
+  }
+
+  /** With no limit, 131,072 of them took every place for open runs, and nothing was accepted. */
+  @Test
+  void runsThatWaitForRoomTakeAQuarterOfThePlacesAtMost() {
+    Budget fortyPlaces = new Budget(1_000, 16_000, 250_000, 115_000, 1_000, 40, 100);
+    exchange = new Exchange(fortyPlaces, RICH, new Tariff(PRICE, CAPACITY_BYTES));
+    useUpTheUnpaidEighth();
+    List<Cut.Entry> crowd =
+        Stream.generate(() -> exchange.sendTo(3, SMUGGLER, new Data.Text("x".repeat(2_000))))
+            .limit(50)
+            .toList();
+    exchange.cutOf(List.of(crowd));
+    pass(150);
+
+    assertThat(exchange.ledger.sizes().running()).isEqualTo(10);
+    List<Receipt> ended =
+        crowd.stream().filter(exchange::isAnswered).map(exchange::answer).toList();
+    assertThat(ended).hasSize(41).flatMap(Exchange::faults).containsOnly("no-room");
+    assertThat(ended).extracting(receipt -> receipt.charge().held()).containsOnly(0L);
+    assertThat(finish(exchange.auction("lot", 1000)).status()).isEqualTo(Receipt.Status.EXECUTED);
   }
 
   @Test

@@ -117,6 +117,10 @@ public final class Agenda {
     return slow.size() + shortOfRoom.size();
   }
 
+  public int runsShortOfRoom() {
+    return shortOfRoom.size();
+  }
+
   public long tasks() {
     return tally.tasks;
   }

@@ -19,7 +19,7 @@ public final class Fault extends RuntimeException {
     CROWDED,
     /** A hand ran out, which a checked proof rules out. {@code try} does not catch it. */
     RAN_DRY,
-    /** Only under rules 3: the state has no room for what it would keep. */
+    /** The state has no room for what it would keep, and it cannot wait for any. */
     NO_ROOM
   }
 
