@@ -85,6 +85,8 @@ There, promoting after one collection gave 22,490 to 33,274, and with compact he
 
 ## One thread against two
 
+This is rules 3. [More cores](more-cores.md) tells what replaced it.
+
 Running deployments in parallel was not built. Serial numbers, the shared budget of work and the hash of pairings all pass from
 each deployment to the next, and released cuts must give the same hashes. What is pure can move: the hashes of the changed records,
 and the receipts' tree. `9b87a65` offers those to a second thread in cuts of 512 or more. If that thread has not begun a job when it is

@@ -68,6 +68,8 @@ The profile is flat, and mostly first touches of cold memory. Of a cut's time, r
 changes the held totals of up to three purses, each a record beside the purse's own. Two things should win part of it back, and neither is built. Keep the held total in the purse's leaf. Or keep its changes in a short journal,
 where a bid and its refund cancel before either reaches a record.
 
+The second was built later, and the cache of decoded pages went: see [the roofline](roofline.md#merge-run-and-hash-the-count).
+
 ## Mistakes found
 
 - An emptied page was removed from the records at once, which a dry run then could not undo. A test against a `TreeMap` that undoes every fifth round found it.

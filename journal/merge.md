@@ -45,7 +45,7 @@ Figures are the least CPU time of 15 merges of one cut, with the versions side b
 | Number a batch of keys at once, so that each is hashed once where it was two or three times, and its key is fetched only if its cell matches (7b35116) | Numbering 167 to 144 ms |
 | Read a level of the tree into a flat table, as wide as there are purses to find, and start every path there (24406e2). Walking down had been half of the reading | Balances 133 to 101 ms |
 | No fetching ahead for judged ids, which would have removed `Prefetch` | 10 to 18 ms slower, so not kept |
-| Transparent huge pages | Nothing in one pair of runs, a fifth in another. Validators do not use them, so the benchmark does not either |
+| Transparent huge pages | Nothing in one pair of runs, a fifth in another. Validators did not use them then. Now they and the benchmark do |
 
 On an idle machine, in turn, `bench merge` gave **336, 303 and 279 ms** against 346, 392 and 371 for 0.1.0, with the same rulings. The goal of 150 is still missed by a factor of two.
 

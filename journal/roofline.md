@@ -16,9 +16,68 @@ freight workload, at 2 million purses.
 The floors are estimates. The rest is from three runs of 12 validators at `883b66e`, each pinned to one core of a quiet 32-core AMD EPYC, with the reference delays, by each
 thread's time over 13 s. Vectors were not in use in those runs ([signatures](signatures.md)), and the cores were full at 3,000. They were not audited.
 
-**A validator runs a deployment three times slower than the benchmark does,** and the profile is flat: the machine's scheduler 30%, its commit 22%, hashing the
+**A validator ran a deployment three times slower than the benchmark,** and the profile was flat: the machine's scheduler 30%, its commit 22%, hashing the
 tree 15%, intake and pricing 12%, writing the tree 8%. No method is above 5%. Between two cuts the core verifies, votes and compiles, so each cut probably starts with cold caches.
 0.3.0 shows the same, at about half the cost: 126 against 261 µs at the peak, in two networks at once on a crowded machine. **At the peak the loop is the largest cost,** and that is paid for each cut.
+
+## Merge, run and hash: the count
+
+The first build of rules 4 ran `bench ledger` at under half of 0.3.0's rate, with a flat profile. So we counted what one freight deployment needs, and what was done for it, in cuts of 416. In brackets are cuts of 42.
+
+| | Needed | Was | Is | |
+|---|---|---|---|---|
+| Purses written | 2.7 | 2.7 | 2.7 | |
+| Times that a purse is found in the tree | 2 | 3 or 4 | 2 | Pricing, the merge, each payment and the end of the cut each looked for themselves |
+| Times that an import's label is hashed | 1 | 5 | 1 | |
+| Records written or removed | 0.6: one for each contract called | 1.85 (2.2) | 1.0 (1.1) | Half were held totals. What is left over is labels, timers and retirements |
+| Terms encoded | 0.5 | All in a changed page | 0.8 | |
+| Bytes of records | 100 that change | 590 (680) | 570 (700) | A page is still hashed whole |
+| Blocks of SHA-256 | 70 | 162 (197) | 87 (113) | At 35 ns each. The purses' tree alone needs 50, and clients fix its shape |
+| Entries put in tables | 2 | 13 | 6 | Three tasks were filed twice each, and then performed at once |
+| Allocated | | 33 KB (34) | 26 KB (28) | |
+
+"Needed" is an estimate. With some 150 cache lines of the two trees, fetched in company, it comes to about 15 µs. **That is not reached, and nor is the target of 20.**
+
+### What each change gained
+
+The host was shared, and the same build ran at 45 µs in one minute and 90 in the next. Two builds on neighbouring cores differed by a third for that reason alone. So each pair shared one core, at the same time, and is
+compared by its thread's CPU. Only the ratios mean anything. They are single runs, with a validator's options.
+
+| Change | CPU for a deployment, µs | Collector |
+|---|---|---|
+| Purses and labels are looked up once a cut. A page keeps its four quarters' hashes. A subtree is fetched, changed and hashed in one go | 88 to 70, on neighbouring cores. `bench merge`: 338 to 276 ms | The same |
+| No cache of decoded pages: flat keys, terms decoded when used and copied when not. Work in a tree of its own. Held totals in a journal | 88 to 74 (87 to 79) | 0.4 times (0.3) |
+| Tasks stay out of the tables until a slice ends. A run with no names lists nothing for its collector | 71 to 68 | The same |
+| A table's one page splits at three times the weight | (74.4 to 72.8) | |
+| Huge pages in `tollgate bench`, as validators have | 57 to 51, with compact headers, which alone gain nothing | |
+| **All of the first four, with isolation and the other changes to rules 4 since** | **121 to 82 (117 to 80, on disk and with cold caches)** | 0.5 times (0.4) |
+
+Beside 0.3.0, each pinned to a core and with the cores then swapped, `bench merge` took 434 and 448 ms against 453 and 558. `bench ledger` gave 12,614 and 14,406 a second against 16,148 and 21,382.
+**So the merge is mended, and the ledger is still a quarter slower than 0.3.0's,** where it was under half as fast.
+
+**The decoded cache was the wrong representation.** An auction was over a hundred objects, and a bid followed dozens of pointers into cold memory, which the collector had copied twice and each commit walked again. Its record is
+900 bytes in a row, and a bid decodes two terms of it. To make that possible each term is encoded by itself, and takes its deployment's id, signer and program as known.
+
+**Held totals** were a record for each purse, written at a bid and removed at its refund. Now each cut writes one record of changes, and a purse's own is touched only if its change outlasts the journal: 0.007 a deployment, where it was 0.52.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| The same journal for all of the machine's records ("Hold all of the machine's records back in a journal") | Expected: short auctions and busy lanes never reach the tree. On a cold ledger, 5.9 reads and 14.5 KB written for a deployment against 5.6 and 13.5, since what is held back reads its page twice. On a small one, the same CPU and 1.8 times the collector. Reverted |
+| Another prefetch instruction or distance for allocation; a young generation that fits the cache; full inlining | Within 4% of the CPU, and the small young generation cost nine times the collector |
+| A cache of short records, so that a call's label and deployment cost no page | 5% fewer reads on a cold ledger, which the same memory buys in the store's own cache, and no less CPU |
+| The store's cache admits one page in 64, or keeps branches a quarter as long | No less sweeping, and 5 to 11% more reads |
+
+We took the rest for cache misses on data too. But a call costs as much in a cut of 42, whose objects all fit the second-level cache, as in one of 416, and a task of a payout costs a fifth of a call's. So it is probably the length of
+the path through cold code: a call still makes some 45 searches of tables, for precedence, retirement, pairing and the collector.
+
+What is left, in cuts of 416: calls and openings 27%, writing the trees 18%, intake and pricing 15%, payments 10%, encoding pages 8%, timers and the collector 8%, receipts 6%, held totals and accounts 6%.
+
+**A cold ledger gained less.** In a model at a fifth of full size, with a fifth of the store's cache, the CPU did not fall (151 against 156 µs) and reads rose from 4.1 to 5.6 for a deployment. That flatters the old
+build, which kept its 64 MiB of decoded pages too: a third more cache for the store gave back half of those reads. The "cold ledger" above is that model.
+
+At full size, with half of the bids on old auctions and the files in the page cache, a deployment read 5.2 pages, wrote 15 KB and took 160 µs of CPU, about twice a small ledger's. In the model, reading and saving pages is a quarter of the time, and sweeping the cache and the log an eighth.
 
 ## Huge pages
 

@@ -46,7 +46,7 @@ more read and write for each key, and it cannot run in the simulator. Its p99 is
 | `posix_fadvise` for a level's cold nodes before reading any, under the cap | p50 23.3, p99 224 ms | 10.8, 89 ms |
 | A full cache keeps only one page in 16 past the next commit | young pauses of 24.7 ms, 51 markings | 11.6 ms, 21 markings; the same CPU, and 6% more written |
 
-**The small ledger pays about 1.5 µs a purse**, since a whole page is hashed where one leaf was. That is 0.2 ms in a cut at the peak. Keeping a page's four top hashes would win back about a third, for 12% more memory; it was not built.
+**The small ledger pays about 1.5 µs a purse**, since a whole page is hashed where one leaf was. That is 0.2 ms in a cut at the peak. Keeping a page's four top hashes would win back about a third, for 12% more memory; it was [built later](roofline.md#what-each-change-gained).
 
 I expected the last step to save CPU too, and at first took it for a failure. It showed only in the collector's log.
 
