@@ -14,8 +14,8 @@ final class PieceWindow {
   static final int PIECES_MIN = 16;
   static final int PIECES_MAX = SERVERS_ENOUGH * Peers.UPLOADS_PER_PEER_MAX;
 
-  /** The longest round trip, and some. */
-  static final long PROMPT_MICROS = 350_000;
+  /** The longest round trip, and the turns of two busy loops. It is far from a timeout. */
+  static final long PROMPT_MICROS = 750_000;
 
   private int pieces = PIECES_MIN;
 

@@ -17,7 +17,7 @@ class PieceWindowTest {
   @Test
   void aQueueOnTheWayShrinksIt() {
     receive(240_000, 0);
-    receive(400_000, 0);
+    receive(800_000, 0);
     assertThat(window.pieces()).isEqualTo(16);
   }
 
