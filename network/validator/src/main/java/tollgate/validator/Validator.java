@@ -118,7 +118,7 @@ public final class Validator implements Network.Receiver {
     var incumbent =
         new Incumbent(consensus, executor, certifier, recovery, keeper.snapshots, freshness);
     succession = new Succession(host, committee, incumbent);
-    var place = new Lane.Place(self, committee.size(), genesis.listedBalances());
+    var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
     door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);

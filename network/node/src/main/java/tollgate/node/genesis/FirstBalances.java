@@ -56,8 +56,10 @@ public final class FirstBalances {
             throw new UncheckedIOException(e);
           }
         };
+    int count = funding.developmentPurses();
+    int development = count == 0 ? 0 : new DevelopmentPurses(count).size();
     return funding.balancesHash().isPresent() && Files.isReadable(file)
-        ? new GenesisSource(new StoredBalances(file).size(), reader)
+        ? new GenesisSource(new StoredBalances(file).size() + development, reader)
         : GenesisSource.of(read(networkFile, funding));
   }
 

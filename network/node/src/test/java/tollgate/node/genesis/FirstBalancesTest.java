@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.validator.GenesisSource;
 
@@ -36,6 +37,18 @@ class FirstBalancesTest {
     assertThat(List.copyOf(read.balances())).isEqualTo(balances);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void developmentPursesAreCountedWithTheListedOnes(int listed, @TempDir Path folder)
+      throws IOException {
+    DevelopmentPurses development = new DevelopmentPurses(1_000);
+    var balances = List.of(new Amount(Hash.ZERO, 5)).subList(0, listed);
+    var funding = FirstBalances.write(folder, new Genesis(balances, development));
+
+    assertThat(FirstBalances.readLater(folder.resolve("network.json"), funding).purses())
+        .isEqualTo(listed + 1_320);
+  }
+
   @Test
   void aListThatIsReadLaterIsCheckedThen(@TempDir Path folder) throws IOException {
     Genesis genesis = Genesis.of(List.of(new Amount(Hash.ZERO, 5), new Amount(Hash.ZERO, 6)));
@@ -43,7 +56,7 @@ class FirstBalancesTest {
 
     GenesisSource source = FirstBalances.readLater(folder.resolve("network.json"), funding);
 
-    assertThat(source.listedBalances()).isEqualTo(2);
+    assertThat(source.purses()).isEqualTo(2);
     assertThat(source.reader().get().hash()).isEqualTo(genesis.hash());
     Files.write(folder.resolve(FirstBalances.NAME), new byte[1], StandardOpenOption.APPEND);
     assertThatThrownBy(source.reader()::get).hasMessageContaining("is damaged");

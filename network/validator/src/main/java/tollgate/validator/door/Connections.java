@@ -83,7 +83,8 @@ final class Connections {
     if (record >= PROVEN_RECORD) {
       return Turn.USUAL;
     }
-    return record >= 0 && floodedFromMicros <= sinceMicros ? Turn.LAST : Turn.NEVER;
+    boolean mayComeLast = record >= 0 && cost <= SpareRoom.LAST_COST_PER_SECOND;
+    return mayComeLast && floodedFromMicros <= sinceMicros ? Turn.LAST : Turn.NEVER;
   }
 
   /** During a flood only small ones count, or a few lucky draws would prove a part of it. */

@@ -38,6 +38,7 @@ class ConnectionsTest {
   void duringAFloodANewcomerProvesItselfWithSmallDeploymentsAlone() {
     fail(FAILURES_BORNE + 1);
     assertThat(turnOf(NEWCOMER, SMALL_COST_MAX)).isEqualTo(Turn.USUAL);
+    assertThat(turnOf(NEWCOMER, SpareRoom.LAST_COST_PER_SECOND + 1)).isEqualTo(Turn.NEVER);
     for (int i = 0; i < Connections.PROVEN_RECORD; i++) {
       connections.onPassed(NEWCOMER, LARGE);
       assertThat(turnOf(NEWCOMER, LARGE)).isEqualTo(Turn.LAST);
