@@ -55,6 +55,8 @@ Forecast, 100 validators at the peak and 60% of a core. The worst second's p99 a
 Thirteen real validators ran on a core each, 75 to 90% full, at the peak, while four were cut off for 18 s, twice. The worst second's p99 after the healing was 1,507 and 614, against about 600 before it. The 1,507 was not explained.
 There links come back at once, so it tests only the catching up. In the first seconds of each cut-off it was 4,092 and 5,299, since a third of the doors went on admitting.
 
+On 300 real validators, with all of this entry but the clients' last change, the majority's worst second as 97 rejoined had a p99 of 1,250, with no silence. A tenth paused gave 670, and 97 killed 1,010. Each is one run.
+
 ## Going round silent relays
 
 Votes waited 500 ms before they went to the stewards, and cuts 400 before they went to everyone, once for each round. Both now wait a quarter longer than the usual round. Votes on cuts that were under way then go to the stewards at once,
@@ -96,3 +98,6 @@ Under honest leaders, one seed of 36 changed: a third that went silent cost 2,43
 With two of 13 real validators telling ten lies in turn, the audit was clean, and the p99 was 1.7 s for as long as their lanes were held back. A liar admits, and passes every probe, so each of its clients paid for a copy.
 Its late answers also taught the client to wait longer. The Java client now passes over a validator for 30 s once copies have twice done its work, the second time for a deployment sent after the first was found out. So one stall of the
 network costs no validator its place. A liar that serves every other deployment is not caught.
+
+**A region that is cut off with its clients** admits for 5 s, and on 300 validators those deployments waited up to 6.6 s. Early copies went to neighbours and used up the budget in a second, and no prompt receipt refilled it. The first copy now leaves a region that has
+served nothing sent since, and is refunded if the other region answers first. In an overload the original answers first at least as often, so the budget still runs out. TypeScript's second copy needs no budget, and always left the region.

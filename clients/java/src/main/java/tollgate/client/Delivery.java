@@ -126,6 +126,10 @@ final class Delivery implements Dispatch.Job {
       dispatch.onPromptReceipt();
       peer.onPromptReceipt();
     }
+    dispatch.onServed(attempt);
+    if (!result.isDone() && late != null && !late.peer().region().equals(peer.region())) {
+      dispatch.refundHedge();
+    }
     if (!result.isDone()) {
       dispatch.retries().onReceipt();
     }
@@ -330,6 +334,9 @@ final class Delivery implements Dispatch.Job {
           () -> {
             isLate = true;
             late = attempt;
+            if (!dispatch.hasServedSince(attempt)) {
+              itinerary.doubtRegionOf(attempt.peer());
+            }
             if (!tryEarlyCopy(attempt.peer())) {
               awaitHedge(attempt);
             }

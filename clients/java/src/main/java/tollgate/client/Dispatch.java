@@ -38,6 +38,7 @@ final class Dispatch {
   private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
   private final Set<Job> open = new HashSet<>();
   private final Map<String, Waits> waitsByRegion = new HashMap<>();
+  private final Map<String, Attempt> newestServedByRegion = new HashMap<>();
   private final RetryBudget retries;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
@@ -96,6 +97,23 @@ final class Dispatch {
 
   void onPromptReceipt() {
     hedgeCredit = Math.min(hedgeCredit + 1, SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE);
+  }
+
+  void onServed(Attempt attempt) {
+    if (!hasServedSince(attempt)) {
+      newestServedByRegion.put(attempt.peer().region(), attempt);
+    }
+  }
+
+  /** Whether an attempt's region has answered a later one, and so is not cut off. */
+  boolean hasServedSince(Attempt attempt) {
+    Attempt newest = newestServedByRegion.get(attempt.peer().region());
+    return newest != null && newest.sentNanos() - attempt.sentNanos() > 0;
+  }
+
+  /** A copy that another region answered first shows a fault of one region, and no overload. */
+  void refundHedge() {
+    hedgeCredit = Math.min(hedgeCredit + RECEIPTS_PER_HEDGE, SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE);
   }
 
   /** A network that turns deployments away has no room for copies of those that it took. */

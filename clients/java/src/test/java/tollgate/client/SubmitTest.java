@@ -117,6 +117,26 @@ class SubmitTest {
     assertThat(result.validator()).isEqualTo(2);
   }
 
+  /** Its validators admit for some seconds yet. There are more deployments than saved copies. */
+  @Test
+  void theFirstCopyLeavesARegionThatServesNothingAndCostsNoBudget() {
+    reopen(PATIENT.withPatienceMs(30_000));
+    network.get(0).admitsFirst = true;
+    for (int i = 0; i < 2 * UsualWait.SAMPLES_MIN; i++) {
+      submit();
+    }
+    Stream.of(0, 2)
+        .forEach(index -> network.get(index).onSubmit = _ -> Optional.of(Answer.Pending::new));
+    List<Integer> neighbourNext = List.of(0, 2, 1, 3);
+    for (int round = 0; round < 3; round++) {
+      Stream.generate(this::deployment)
+          .limit(100)
+          .map(each -> client.submit(each, neighbourNext))
+          .toList()
+          .forEach(result -> receiptOf(result.join()));
+    }
+  }
+
   /** It is heard from all the time, and would pass any probe. */
   @Test
   void aValidatorThatLeavesItsWorkToCopiesIsPassedOver() {
