@@ -27,6 +27,8 @@ One entry for each key decision: the problem, the options with their numbers, wh
 
 - [The merge rule](merge.md)
 - [One deposit for all that is kept](deposit.md)
+- [Lending room: a run that outgrows its deposit waits](lending-room.md)
+- [Days for co-signers](long-windows.md)
 - [The store on disk](state-on-disk.md)
 - [Rules that switch on by themselves](switching-rules.md)
 - [A checksummed form for addresses](addresses.md)

@@ -32,3 +32,14 @@ Arguments have no variables, so there it is bare.
 
 **Checked.** Every single wrong, missing or extra character of one address is refused. Of 59 generated variants of a balance sheet and
 11 of a rows file, none was misread: 39 gave the same result, and the rest were refused with the line or the cause.
+
+**The libraries** at first took hexadecimal wherever they gave it, so `address(text)` in TypeScript and `Hash.fromHex` in Java still burnt a slip. A string does not say where it came from.
+
+| Option | Why not |
+|---|---|
+| Remember which strings the package made | Hidden state that leaks, or forgets |
+| Look each one up at submission, as the command does | A round trip for every payment, and a deployment that is saved or co-signed goes round it |
+| Give addresses as `tg1…` everywhere | Code that compares one with the API's JSON would be wrong in silence |
+| Take a `Purse`, a key or the checked text, and refuse hexadecimal | Chosen. Old code fails at once, with the remedy in the message |
+
+The API needs no change. It takes an address only to read, and a payee reaches it as signed bytes. What was left was laundering: `balance` and the explorer showed a checksummed form for any hexadecimal. They now do only for a purse in use.

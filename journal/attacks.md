@@ -40,7 +40,7 @@ know. So a split now finds them, as the map in which the body looked up a balanc
 
 ## Room
 
-Three wishes conflict: others cannot make a run fault, the disk is bounded, and programs that outgrow their estimate go on working. These were reasoned about, not built.
+Three wishes conflict: others cannot make a run fault, the disk is bounded, and programs that outgrow their estimate go on working. These were reasoned about, not built. [The third was built later](lending-room.md), with a rate that falls.
 
 | Option | Why not |
 |---|---|
@@ -58,6 +58,6 @@ We only let burnt tokens count as put up, which is never cheaper than a deposit.
 | `FarBehindTest`, `StoreTest`, the damaged snapshot, `DriftTest`, the lane, the sponsor, the mistyped addresses, the prover's `FuzzTest` | As strict, or stricter |
 | `CarryTest`'s junk, from 200 loops to 40 longer ones | The same work. With the old shape the honest bid is served first, and as soon |
 | `RandomHistoriesTest`, `SealedAuctionTest` | Had lost their ceiling and their check for leftovers. Both are back |
-| The bytes that one cut stores | Had gone. It is back at 2 MiB, **but wide messages of lists now store 5.4 MB**, since values are no longer shared |
+| The bytes that one cut stores | Had gone. It is back at 2 MiB, **but wide messages of lists now store 5.4 MB**, since values are no longer shared. [That was mended](lending-room.md#refunds-and-bulk) |
 | `LargeContractsTest`, from 1.5 to 2 times | At 1.5 it fails: 1.70 and 1.74 at 5,000 entries. It is 1.81 at 40,000 and 1.76 at 100,000, so the cost is a step and not growth |
 | The simulator's `FloodTest` | Looser by design: a flood may take the spare room. It now also bounds the honest wait. Its copies came from one payer, and again come from many |

@@ -64,7 +64,7 @@ Times are one thread's CPU, the least of three runs, with the store in memory, o
 | One cut of up to 1,024 deployments | 104 ms | 64 arguments of 60 KB. The next took 91 and 71 |
 | **One cut** | **275 ms**, 15.6 million ticks | A full cut of loops that park, behind another |
 
-`BenchesTest` holds each known program to 12 million ticks and 2 MiB of receipts in a cut, and `BoundsTest` holds each kind of burst to counts of ticks and records.
+`BenchesTest` holds each known program to 10 million ticks and 2 MiB of receipts in a cut, and `BoundsTest` holds each kind of burst to counts of ticks and records.
 
 It found one hole. A program's bytes were weighed with its first user, who could be the one left out of a full cut, so 256 large programs came in for nothing: 442 ms. Programs now have their own part of the
 intake. A test of the quarter found another: passing over a timer loaded pages that no bucket paid for.
@@ -75,12 +75,45 @@ intake. A test of the quarter found another: passing over a timer loaded pages t
 | One message wakes 13,000 readers: the longest wait for a height, where an idle network cuts every 400 ms | 5 to 10 s, and 20 s for a dry run | 0.6 to 0.8 s for either |
 | A confirmation behind 1,800 junk calls and 200 busy programs | Four minutes, and refunded | 2 s, and paid |
 
+## Ending a cut by the meter
+
+Counting entries cannot bound a cut. 2,048 payments take 4.8 million ticks, and 2,048 loops that park took 18.7 million.
+
+| Option | Why not |
+|---|---|
+| 1,024 deployments | A block of 2,000 payments would not fit, and 1,024 openings still took about 125 ms on cold state |
+| Weigh by the proved bound | A call with a bound of 5 sets off reserves that others parked |
+| Accept all, and carry what there is no time for | Carrying a run costs as much as running a payment |
+| **Judge a prefix of the merge's order, as long as the meter allows** | Chosen. Each ruling rests only on earlier ones, so nothing is run and taken back |
+
+Deployments that may run on several threads start in batches, each about half of what would fit. In a large cut each payer's first eight go first, or one payer could fill the prefix.
+
+The search now starts from a ledger in a file. With `--cold` that has 2 million purses and 131,072 contracts, and is opened anew before each cut with only the top of its tree read. Times are one thread's CPU in ms, the least of three runs, on a
+host under a load of 40 to 90. The file was in the page cache, so waits for a disk are not in them. The cold figures from before had 98,304 contracts.
+
+| 2,048 or more offered | Small ledger, before | Now | Taken | Cold, before | Now | Taken |
+|---|---|---|---|---|---|---|
+| Payments | 28 | 42 | 2,048 | 53 | 52 to 60 | 2,048 |
+| Calls, each to another contract | 85 | 67 | 1,024 | 138 | 73 to 96 | 847 |
+| Openings | 154 | 122 | 1,275 | 253 | 59 to 83 | 748 |
+| Loops that pay new purses | 223 | 116 | 636 | 217 | 78 to 88 | 382 |
+| Loops that park new names | 228 | 104 | 437 | 238 | 66 to 77 | 263 |
+| Plain loops | 196 | 73 | 618 | | 47 to 66 | 372 |
+
+`--mutants 100 --seed 2` found nothing over 123 ms on the small ledger. On the same host an honest cut of 1,000 freight deployments takes 75 to 85 ms. It is 7.2 million ticks, which is why a small ledger's limit is 8 million:
+at 5 million, a quarter of 20,000 a second was left out. A large ledger's limit is 5 million.
+
+What we had wrong:
+
+- **The honest rate was already capped.** At 20,000 a second the freight workload collapsed, with 72% left out. Many of its calls need over 4,000 ticks, the pool could not finish them, and prompt runs took every vacancy. At 8,000 it is 0.1%. The cut's limit is what made that safe.
+- **Imports are read before anything runs.** 512 calls of eight imports used up the cut in the merge, and 63 ran. At 2 for each import such a cut still took 110 to 149 ms cold. With 3 for each further one it takes 77.
+- **The end of a cut was not counted ahead.** Storing new names for the collector took one from 8 to 12 million ticks.
+
 ## What misses
 
-- **A full cut takes over 100 ms.** It takes 170 to 275 ms. Taking in a deployment that does nothing costs 30 µs, and carrying one more again. `Budget.DEPLOYMENTS_MAX` of 1,024 would come near the target, but honest leaders
-  fill cuts to 512 KiB, which holds more, and what is dropped must have its signature checked again. The two should come down together.
-- **On disk a record costs about five times what the meter counts.** Slices must not grow with the ledger, or honest calls would stop fitting them. So only timers and long runs pay the difference, once the ledger keeps 256 MiB.
-  A cut of 250 openings takes 80 ms at a million auctions, and one of 2,048 would take eight times that.
-- Loading one page loads every program that its names belong to, and filing a term's names writes to each owner's table. Neither can stop half way. Nor can the refunds for the programs that one dropped term releases.
-- The delayed queue is examined whole in each cut, and all of it can expire in one.
+- **A small ledger's dearest cut takes about 120 ms on a busy host.** It has not been timed on a quiet one.
+- **A large ledger takes about 750 freight deployments in a cut**, by their ticks. A leader's 512 KiB holds more, and what is dropped must have its signature checked again.
+- Waits for a disk are not measured. Timers and long runs pay 3,000 ticks more for each page of a large ledger, but slices must not grow with it, or honest calls would stop fitting them.
+- Loading one page loads every program that its names belong to, and filing a term's names writes to each owner's table. Neither can stop half way.
+- The delayed queue is examined whole in each cut, which leaves less for the rest.
 - A newly long run can wait for one turn of every other payer that has used less.

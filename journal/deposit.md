@@ -58,7 +58,7 @@ never saw. Two files are enough to use either. So something must happen to a run
 | Slow the run down, by a rate for the whole network | An attacker uses up the rate. One slow call then blocks a contract's queue and all its escrow, which is worse than a fault |
 | A grace for each deployment | Deployments are nearly free, so it is the same as forgiving |
 | Raise what is put up once much is unpaid | It does not stop a long run that is already accepted, and the attacker raises everyone's price |
-| **Forgive until an eighth of the capacity is unpaid, and then fault** | Chosen. The disk is safe, and runs within their deposits never notice. It is an exception to "never faults for room", and anyone can arm it |
+| **Forgive until an eighth of the capacity is unpaid, and then fault** | Chosen at first. The disk is safe, and runs within their deposits never notice. But anyone can arm it, so [such a run now waits](lending-room.md) |
 
 Two simpler forms of that rule broke on paper. Comparing an activation's terms with its run's tokens would fault the timer of an auction from rules 3,
 which has no deposit and only shrinks. Crediting what the activation took would let a message grow from turn to turn without ever being stored. So a

@@ -25,7 +25,7 @@ import tollgate.protocol.Name;
  * share, or all that it asked for if that is less.
  */
 final class Intake {
-  /** What one cut takes in. A small deployment weighs 1, or 2 for each import. */
+  /** What one cut takes in. A small deployment weighs 1, a call 2, and each further import 3. */
   static final int WEIGHT_MAX = Budget.DEPLOYMENTS_MAX;
 
   /**
@@ -148,7 +148,7 @@ final class Intake {
       Header header = own.program().header();
       lookups += header.publications().size() + header.opens().size();
     }
-    return Math.max(1, 2 * intent.imports().size())
+    return Math.max(1, 3 * intent.imports().size() - 1)
         + intent.arguments().length() / BYTES_PER_WEIGHT
         + lookups / LOOKUPS_PER_WEIGHT;
   }

@@ -103,7 +103,7 @@ public final class Trial {
       tokens += receipt.movements().burnt();
       receiptBytes += receipt.toBytes().length;
     }
-    long taken = cut.entryCount() - applied.dropped().size();
+    int taken = cut.entryCount() - applied.dropped().size();
     return new Bill(tokens, applied.workTicks(), nanos, allocatedBytes, receiptBytes, taken);
   }
 
