@@ -81,7 +81,7 @@ Counting entries cannot bound a cut. 2,048 payments take 4.8 million ticks, and 
 
 | Option | Why not |
 |---|---|
-| 1,024 deployments | A block of 2,000 payments would not fit, and 1,024 openings still took about 125 ms on cold state |
+| 1,024 deployments | A block of 2,000 payments would not fit, and half of the 253 ms that 2,048 openings took on cold state is still too much |
 | Weigh by the proved bound | A call with a bound of 5 sets off reserves that others parked |
 | Accept all, and carry what there is no time for | Carrying a run costs as much as running a payment |
 | **Judge a prefix of the merge's order, as long as the meter allows** | Chosen. Each ruling rests only on earlier ones, so nothing is run and taken back |
