@@ -25,6 +25,7 @@ public final class Flow {
   final List<Site> askingPrivately = new ArrayList<>(0);
   final LateJoins lateJoins;
   final Set<Node> rootLoops;
+  int callerReads;
   boolean quotesRetirement;
   boolean joinsStacks;
   boolean splitsStacks;

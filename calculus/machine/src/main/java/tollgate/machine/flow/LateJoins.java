@@ -35,7 +35,8 @@ final class LateJoins {
     if (mentions == null) {
       mentions = new Mentions(source);
     }
-    int origin = mentions.origin(positionOf(statement), index, used.callerOf.at);
+    int at = positionOf(statement);
+    int origin = at == Position.NONE ? at : mentions.origin(at, index, used.callerOf.at);
     // With no source: its position is the first `caller()`'s, so no earlier `let` has named it.
     return origin == Position.NONE ? isTwin || firstAt > join.at : origin > join.at;
   }

@@ -1,6 +1,8 @@
 package tollgate.machine.flow;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +21,32 @@ import tollgate.kernel.Position;
 final class Mentions {
   private record Word(String text, int at) {}
 
+  /** What each name stands for. One that is given inside braces ends with them. */
+  private static final class Names {
+    private record Hidden(int level, String name, int origin) {}
+
+    private final Map<String, Integer> origins = new HashMap<>();
+    private final Deque<Hidden> hidden = new ArrayDeque<>();
+    private int level;
+
+    int originOf(String name) {
+      return origins.getOrDefault(name, Position.NONE);
+    }
+
+    void bind(String name, int origin) {
+      hidden.push(new Hidden(level, name, originOf(name)));
+      origins.put(name, origin);
+    }
+
+    void pass(String word) {
+      level += word.equals("{") ? 1 : word.equals("}") ? -1 : 0;
+      while (!hidden.isEmpty() && hidden.getFirst().level() > level) {
+        Hidden outer = hidden.pop();
+        origins.put(outer.name(), outer.origin());
+      }
+    }
+  }
+
   private static final Set<String> AFTER_A_VALUE = Set.of("in", ";", "&");
   private static final Set<String> AFTER_A_STATEMENT = Set.of("|", "{", "}");
   private static final int MENTIONS_IN_A_STATEMENT_MAX = 32;
@@ -28,13 +56,14 @@ final class Mentions {
 
   Mentions(String source) {
     List<Word> words = words(source);
-    Map<String, Integer> names = new HashMap<>();
+    Names names = new Names();
     int depth = 0;
     for (int i = 0; i < words.size(); i++) {
       Word word = words.get(i);
       depth += word.text().equals("(") ? 1 : word.text().equals(")") ? -1 : 0;
+      names.pass(word.text());
       boolean isCall = word.text().equals("caller") && text(words, i + 1).equals("(");
-      int origin = isCall ? word.at() : names.getOrDefault(word.text(), Position.NONE);
+      int origin = isCall ? word.at() : names.originOf(word.text());
       boolean isArrow = text(words, i - 2).equals("<") && text(words, i - 1).equals("-");
       if (origin == Position.NONE) {
         if (depth == 0 && AFTER_A_STATEMENT.contains(word.text())) {
@@ -43,7 +72,7 @@ final class Mentions {
       } else if ((isArrow || text(words, i - 1).equals("="))
           && depth == 0
           && AFTER_A_VALUE.contains(text(words, i + (isCall ? 3 : 1)))) {
-        names.put(text(words, i - (isArrow ? 3 : 2)), origin);
+        names.bind(text(words, i - (isArrow ? 3 : 2)), origin);
       } else {
         origins.put(word.at(), origin);
       }
@@ -82,7 +111,8 @@ final class Mentions {
       if (text.charAt(0) > ' ' && !text.startsWith("//") && !text.startsWith("/*")) {
         words.add(new Word(text, Position.of(line, column)));
       }
-      for (int point : text.codePoints().toArray()) {
+      for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+        char point = text.charAt(at);
         line += point == '\n' ? 1 : 0;
         column = point == '\n' ? 1 : column + 1;
       }

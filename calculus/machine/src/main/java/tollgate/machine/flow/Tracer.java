@@ -272,7 +272,11 @@ final class Tracer {
           captured.passOn();
           captured.flowsInto(result);
         }
+        int callerReads = flow.callerReads;
         flow.quotesRetirement |= finish(inner, quote.body().proc());
+        if (flow.callerReads > callerReads) {
+          statement = Proc.NIL; // Its mentions can no longer be told from the quote's.
+        }
       }
       default -> {}
     }
@@ -320,6 +324,7 @@ final class Tracer {
       case CALLER -> {
         Site asking = site.called == null ? site : site.called;
         asking.asksCaller = true;
+        flow.callerReads++;
         site.isLateJoin = false;
         if (site.called == null && !site.channels.isEmpty()) {
           flow.askingPrivately.add(site);
