@@ -100,4 +100,4 @@ Its late answers also taught the client to wait longer. The Java client now pass
 network costs no validator its place. A liar that serves every other deployment is not caught.
 
 **A region that is cut off with its clients** admits for 5 s, and on 300 validators those deployments waited up to 6.6 s. Early copies went to neighbours and used up the budget in a second, and no prompt receipt refilled it. The first copy now leaves a region that has
-served nothing sent since, and is refunded if the other region answers first. In an overload the original answers first at least as often, so the budget still runs out. TypeScript's second copy needs no budget, and always left the region.
+served nothing sent since, and is refunded if the other region answers first. In an overload the original answers first at least as often, so the budget still runs out. With two of 8 real validators cut off, the worst seconds' p99 fell from 4,500 and 3,338 to 2,135 and 1,459, one run each. TypeScript's second copy needs no budget, and always left the region.
