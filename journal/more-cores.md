@@ -36,9 +36,10 @@ Whole runs differed threefold on the shared 32-core AMD EPYC, so one run changed
 
 | Deployments a second, one run each | 1 thread | 2 | 4 | 8 |
 |---|---|---|---|---|
-| Freight, cuts of 416, under a profiler | 10,446 | 11,002 | 11,809 | 10,988 |
-| Freight, cuts of 42, in a quieter minute | 16,880 | 15,699 | 16,372 | 16,288 |
-| Its transfers, settlements and payouts alone, cuts of 300, on two cores | 36,174 | 49,161 | | |
+| Freight, cuts of 416 | 20,317 | 22,974 | 24,025 | 23,275 |
+| The same on an earlier build, under a profiler and on a busier host | 10,446 | 11,002 | 11,809 | 10,988 |
+| Freight, cuts of 42, on that build | 16,880 | 15,699 | 16,372 | 16,288 |
+| Its transfers, settlements and payouts alone, cuts of 300 | 25,639 | 34,248 | 42,270 | 46,660 |
 
 **On the freight workload this hardly scales.** Three quarters of the first thread's time is serial: calls and openings 30%, encoding pages 10%, reading and pricing imports 11%, timers and the collector 8%,
 held totals and accounts 7%, the merge 4%. That allows 1.3 times. The shared jobs also took twice the CPU that they take on one thread, probably since their data moves between caches. Waking the helpers and waiting for them is 2%.

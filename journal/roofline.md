@@ -52,8 +52,9 @@ compared by its thread's CPU. Only the ratios mean anything. They are single run
 | Huge pages in `tollgate bench`, as validators have | 57 to 51, with compact headers, which alone gain nothing | |
 | **All of the first four, with isolation and the other changes to rules 4 since** | **121 to 82 (117 to 80, on disk and with cold caches)** | 0.5 times (0.4) |
 
-Beside 0.3.0, each pinned to a core and with the cores then swapped, `bench merge` took 434 and 448 ms against 453 and 558. `bench ledger` gave 12,614 and 14,406 a second against 16,148 and 21,382.
-**So the merge is mended, and the ledger is still a quarter slower than 0.3.0's,** where it was under half as fast.
+Beside 0.3.0, each pinned to a core and with the cores then swapped, `bench merge` took 434 and 448 ms against 453 and 558. `bench ledger` gave 12,614 and 14,406 a second against 16,148 and 21,382, and
+on two cores each 12,949 against 15,772. In that last run, on cores of their own, the first build of rules 4 and this one took 104 and 57 µs of CPU (122 and 73).
+**So the merge is mended, and the ledger is still a fifth to a third slower than 0.3.0's,** where it was under half as fast.
 
 **The decoded cache was the wrong representation.** An auction was over a hundred objects, and a bid followed dozens of pointers into cold memory, which the collector had copied twice and each commit walked again. Its record is
 900 bytes in a row, and a bid decodes two terms of it. To make that possible each term is encoded by itself, and takes its deployment's id, signer and program as known.
