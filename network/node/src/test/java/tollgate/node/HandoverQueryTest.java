@@ -21,7 +21,7 @@ class HandoverQueryTest {
   @ParameterizedTest
   @ValueSource(strings = {"Header-With-No-End: ", "Content-Length: 4000000\r\n\r\n"})
   void anAnswerThatDripsIsGivenUpAndItsConnectionClosed(String start) throws Exception {
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       FutureTask<Boolean> wasHungUpOn = new FutureTask<>(() -> drip(server, start));
       Thread.ofPlatform().daemon().start(wasHungUpOn);
       URI api = URI.create("http://127.0.0.1:" + server.getLocalPort());
