@@ -105,7 +105,8 @@ final class Books {
     Invariant.check(
         reports.put(report.deployment(), report) == null, "a deployment runs only once");
     reductions += progress.reductions();
-    spent += progress.charge().spent();
+    // Its charge leaves out the tokens that it rehomed, and then burnt in a funding slot.
+    spent += progress.reductions();
     for (Instance.Claim claim : demand) {
       entryOf(claim.purse())[BALANCE] -= claim.amount();
     }

@@ -13,11 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.machine.value.Code;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
 
 /** Deployments that meet no other run on any thread, and nothing shows it. */
 class IsolationTest {
@@ -72,6 +75,37 @@ class IsolationTest {
           .ignoringFields("timeMs")
           .isEqualTo(foreseen);
       assertThat(foreseen.status()).isEqualTo(Receipt.Status.EXECUTED);
+    }
+  }
+
+  /** Rehomed tokens count as paid, so the run's own account does not follow them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{% out!(1) %}[moved] else { Nil }",
+        "{% out!(1 / 0) %}[moved] else { Nil }",
+        "{% new c in { c!(1) | for (@n <- c) { out!(n) } | c!(2) } %}[moved] else { Nil }",
+        "{% new c in { for (<- c) { out!(1) } } %}[moved] else { Nil }",
+        "new c in { c!(moved) }",
+        "new c, d in { c!(moved, *d) | d!(*c) | contract d() = { out!(1) } }",
+        "deposit(moved, home)",
+        "Nil"
+      })
+  void whateverBecomesOfRehomedTokensIsAsInTheRealState(String use) {
+    String source =
+        """
+        param home: Address
+        new out(`rho:io:stdout`) in { let @moved <- rehome(draw(payer, 100), home) in %s }"""
+            .formatted(use);
+    VerifiedProgram program =
+        Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
+    assertThat(new Code(program).profile().isIsolated()).isTrue();
+    for (Purse home : List.of(Exchange.main(1), wallet(2), DevelopmentPurses.purse(1, 7))) {
+      Cut.Entry entry = exchange.deploy(1, program, it -> it.arguments(List.of(address(home))));
+      Receipt foreseen = exchange.dryRun(entry);
+      exchange.cut(entry);
+      assertThat(exchange.answer(entry).movements()).isEqualTo(foreseen.movements());
+      assertThat(exchange.answer(entry).reductions()).isEqualTo(foreseen.reductions());
     }
   }
 
