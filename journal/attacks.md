@@ -51,6 +51,37 @@ Three wishes conflict: others cannot make a run fault, the disk is bounded, and 
 
 We only let burnt tokens count as put up, which is never cheaper than a deposit. That frees small recursions from what others do at a price of 1, and does little at a high price.
 
+## The second attack
+
+It was aimed at parallel runs, the scan of sources, prices, credit and long windows. Again all came from reading, and each was then carried out.
+
+| Program | Before | Now |
+|---|---|---|
+| One line funds a slot with rehomed tokens | **The ledger halts** on "tokens spent equal reductions". An isolated run's tokens were counted from its charge, which leaves rehomed ones out | It runs as in the real state |
+| 3 KB of private contracts that call each other, and one call | **Four real validators split, and stopped.** A search with a limit went through senders in the order of their identity hashes, so some collected 1,150 tokens' worth of receives and others did not | In the order of the code |
+| With the unpaid eighth used up, 131,072 runs outgrow their deposits | **Nothing more was accepted**, for 268,344 tokens. They held every place for open runs, and are lent four turns a second | 25,000 wait, and a payment runs in its own cut |
+| Today's prover, and a join that uses its opener's name after an inner `let` of that name, or after a quote that asks `caller()` | The name stood for whoever called the join | The opener |
+
+`DriftTest` runs with other identity hashes, but its programs are too small to meet that search's limit. We read every other unordered collection in the machine, and no result rests on the order of one.
+
+| For too many runs that wait | Why not |
+|---|---|
+| Leave them out of the count | Open runs are in memory |
+| Lend to the newcomer at once | The disk then fills for the price of the steps |
+| Delay the deployments that might come to wait | Any call might, and a delayed confirmation misses its deadline |
+| **Fault the newcomer** | Chosen. It gives up "never faults for room" for runs that outgrow their deposits, and only under this attack |
+
+**The scan of sources stays.** The source is inside the program's hash. It only chooses between two callers that the same program could have read anyway, and what a program sends to others speaks for its
+deployer regardless. It is linear: the worst 64 KB of ten shapes took 9 ms on a shared machine, where loading them counts as 5 ms. But an author can attach a text that makes such a join mean the other caller.
+
+These held, by reading alone:
+
+- Groups share only a program's code, its constants and its flow, and each has its own meter. Who is isolated, and the cost of a load, do not depend on a cache.
+- A term that is left out sends its stacks home, and an offer is compared at the sizes that the proof bounded.
+- A delayed deployment is priced again in each cut, so its id is on a shelf or in the state until its grace ends, and is never refunded in the cut that refuses it.
+
+Left as they are: a cut reads the balance of each 32-byte argument of an isolated deployment for about a third of a record's ticks, and a dry run shows a deposit as held for a purse that the real cut opens and closes.
+
 ## Tests that had changed
 
 | Test | Judgement |
@@ -61,3 +92,6 @@ We only let burnt tokens count as put up, which is never cheaper than a deposit.
 | The bytes that one cut stores | Had gone. It is back at 2 MiB, **but wide messages of lists now store 5.4 MB**, since values are no longer shared. [That was mended](lending-room.md#refunds-and-bulk) |
 | `LargeContractsTest`, from 1.5 to 2 times | At 1.5 it fails: 1.70 and 1.74 at 5,000 entries. It is 1.81 at 40,000 and 1.76 at 100,000, so the cost is a step and not growth |
 | The simulator's `FloodTest` | Looser by design: a flood may take the spare room. It now also bounds the honest wait. Its copies came from one payer, and again come from many |
+| `WeakeningTest`'s type test, which now weakens `Prices` | Stricter: both old comparisons, and the cost of code. None weakens the test of a reply name's toll |
+| `MoneyTest`'s long pool, in ten batches | Stricter: the same 100,000 runs, and it now checks whose tokens go |
+| `MoneyTest`'s heap of garbage | Had lost its restart after each cut. It is back |
