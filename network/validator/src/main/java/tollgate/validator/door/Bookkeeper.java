@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
@@ -20,9 +21,14 @@ final class Bookkeeper {
   /** A genesis with fewer is a treasury, and says nothing of what a user holds. */
   private static final int PURSES_MIN = 1_000;
 
+  private static final int NOT_RUN_MAX = 8_192;
+
   private final Gate gate;
   private final int genesisPurses;
   private final Executor executor;
+
+  /** The payers of what has not run in its own cut. The ledger may only have delayed it. */
+  private final Recent<Hash, Hash> notRun = new Recent<>(NOT_RUN_MAX);
 
   Bookkeeper(Gate gate, int genesisPurses, Executor executor) {
     this.gate = gate;
@@ -46,6 +52,7 @@ final class Bookkeeper {
     for (Receipt receipt : cut.applied().receipts()) {
       if (receipt.refusal() == null) {
         ran.putIfAbsent(receipt.id(), receipt);
+        Optional.ofNullable(notRun.remove(receipt.id())).ifPresent(shares::onRun);
       }
       receipt.movements().credits().forEach(sum -> shares.onReceived(sum.purse(), sum.tokens()));
     }
@@ -64,6 +71,8 @@ final class Bookkeeper {
           shares.onJudged(claim, run != null);
           if (run != null) {
             gate.onWoke(claim, Cost.ofWaking(run));
+          } else {
+            notRun.put(entry.id(), claim.payer());
           }
         }
       }

@@ -107,8 +107,17 @@ final class Shares {
     Payer payer = open(claim.payer());
     long now = loop.nowMicros();
     payer.excess.add(claim.excess(), now);
-    payer.waste.add(hasRun ? -RUN_CREDIT : claim.cost(), now);
-    payer.runs.add(hasRun ? 1 : 0, now);
+    if (hasRun) {
+      onRun(claim.payer());
+    } else {
+      payer.waste.add(claim.cost(), now);
+    }
+  }
+
+  void onRun(Hash address) {
+    Payer payer = open(address);
+    payer.waste.add(-RUN_CREDIT, loop.nowMicros());
+    payer.runs.add(1, loop.nowMicros());
   }
 
   void onWoke(Hash payer, long cost) {
