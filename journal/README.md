@@ -54,6 +54,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Event streams](event-streams.md)
 - [Snapshots and history](snapshots-and-history.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)
+- [Coming back under load](returning.md)
 - [One fetcher](one-fetcher.md)
 - [Finding old receipts](finding-old-receipts.md)
 - [A validator's JVM options](jvm-options.md)

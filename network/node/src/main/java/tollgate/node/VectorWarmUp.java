@@ -55,7 +55,10 @@ final class VectorWarmUp {
     }
   }
 
-  /** With {@code --add-modules}, an incubating module would cost the trained cache its linking. */
+  /**
+   * With {@code --add-modules}, an incubating module would cost the trained cache its linking, and
+   * a return about a tenth more time. See journal/returning.md.
+   */
   private static void loadModule() throws ReflectiveOperationException {
     Class.forName("jdk.internal.module.Modules")
         .getMethod("loadModule", String.class)

@@ -41,8 +41,8 @@ final class WarmUp {
 
   /**
    * Building or fetching a state is mostly hashing, which is fast only once it is optimised. A
-   * replay races the network, and each of its cold reads would wait out the compiler's turn. So it
-   * gives the compiler only the time in which it may yet be left for a fetch.
+   * replay races the network, so it gives the compiler only the time in which it may yet be left
+   * for a fetch.
    */
   private static void awaitState(Supplier<Phase> phase) throws InterruptedException {
     Duration replayLeft = FIRST_REPLAY;
