@@ -16,17 +16,6 @@ import tollgate.prover.Prover;
 
 /** The machine reads a program's source only to mend the joins that release 0.3.0 built. */
 class SourceTest {
-  private static final String JOIN =
-      """
-      new out(`rho:io:stdout`), open, go, other, state, code in {
-        publish open | publish go | publish other | state!(1) |
-        contract open() = {
-          let @who <- caller() in for (_ <- state & <- go) {
-            %s
-          }
-        }
-      }""";
-
   private static final List<String> WORDS =
       List.of(
           "caller()",
@@ -66,7 +55,7 @@ class SourceTest {
     Random random = new Random(4);
     for (int i = 0; i < 50; i++) {
       StringBuilder text = new StringBuilder();
-      random.ints(2 * i * i, 0, WORDS.size()).forEach(word -> text.append(WORDS.get(word)));
+      random.ints(2L * i * i, 0, WORDS.size()).forEach(word -> text.append(WORDS.get(word)));
       VerifiedProgram lying =
           Checker.check(ProgramCodec.encode(honest.program().withSource(text.toString())))
               .orThrow();
@@ -77,7 +66,18 @@ class SourceTest {
   }
 
   private static VerifiedProgram withItsSource(String body) {
-    return Prover.prove(JOIN.formatted(body), Options.DEFAULT).orThrow().program();
+    String source =
+        """
+        new out(`rho:io:stdout`), open, go, other, state, code in {
+          publish open | publish go | publish other | state!(1) |
+          contract open() = {
+            let @who <- caller() in for (_ <- state & <- go) {
+              %s
+            }
+          }
+        }"""
+            .formatted(body);
+    return Prover.prove(source, Options.DEFAULT).orThrow().program();
   }
 
   private static List<String> outputOfAStrangersCall(VerifiedProgram program) {
