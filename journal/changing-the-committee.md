@@ -84,6 +84,7 @@ heights of history, with growing timeouts: nothing in a test, and by arithmetic 
 | First cuts are held, and a process that was ready and ran the last cut needs no fence (13) | 2,171; 1,814 |
 | Links are kept (13) | 2,662; 1,598; 1,806; and 2,554 with four dead. The first broke both bounds |
 | **The last save is not paced, and the door opens without waiting for a new cut** (7, on cores shared with other work) | 1,131; 1,046; and 959 with two dead |
+| The same, with the third row's 13 validators and seed | 1,367; 1,207; 1,579; and 1,910 with four dead. Clean |
 
 The third row's door was meant to open early too, and still waited for history to hold a new cut. The save had kept the pace that leaves room for cuts, when there were none to run. What is left of it grows with the changes since the last snapshot.
 Validators now move so nearly together that `committee submit` once found every API down, so following a committee tries again for 5 s.
