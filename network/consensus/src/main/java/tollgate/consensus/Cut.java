@@ -13,6 +13,12 @@ public final class Cut {
   static final int BLOCKS_MAX = 2048;
   static final int BYTES_MAX = 2 << 20;
 
+  /**
+   * What an honest leader puts in a cut, about as much as the ledger judges in one. The fixed cost
+   * is then spread thin, so the next comes sooner.
+   */
+  static final int FULL_BYTES = 320 << 10;
+
   private static final int VERSION = 1;
 
   /** A cut's place in history. */

@@ -25,9 +25,6 @@ final class Pace {
   /** One late cut, after a collection or a slow sync, should change nothing. */
   private static final int SMOOTHING_CUTS = 16;
 
-  /** A cut this large has spread its fixed cost thin. A larger one only makes everyone wait. */
-  private static final long FULL_CUT_BYTES = 512 << 10;
-
   private static final long LIGHT_CUT_BYTES = 48 << 10;
   private static final int KEPT_CUTS = 256;
 
@@ -51,7 +48,7 @@ final class Pace {
 
   /** Whether cuts are small. */
   boolean isLight() {
-    return fullness * FULL_CUT_BYTES < LIGHT_CUT_BYTES;
+    return fullness * Cut.FULL_BYTES < LIGHT_CUT_BYTES;
   }
 
   long stretch(long micros) {
@@ -59,7 +56,7 @@ final class Pace {
   }
 
   void onFinal(long height, long bytes) {
-    fullness += ((double) bytes / FULL_CUT_BYTES / slowdown() - fullness) / SMOOTHING_CUTS;
+    fullness += ((double) bytes / Cut.FULL_BYTES / slowdown() - fullness) / SMOOTHING_CUTS;
     finalMicrosByHeight.put(height, loop.nowMicros());
     if (finalMicrosByHeight.size() > KEPT_CUTS) {
       finalMicrosByHeight.pollFirstEntry();

@@ -16,9 +16,6 @@ final class Picker {
   /** Bundles can overtake each other, so a lane's missing block gets a little time. */
   private static final long GAP_MICROS = 150_000;
 
-  /** What we put in a cut. A larger one would take too long to run, so the next comes sooner. */
-  private static final long CUT_BYTES_MAX = 512 << 10;
-
   /**
    * After this many terms with nothing final, cuts are empty until one is. Voters may have no room
    * for blocks, since they must keep those of every cut that they voted for.
@@ -55,7 +52,7 @@ final class Picker {
     long roomBytes =
         failedTerms > FAILED_TERMS_MAX
             ? 0
-            : Math.min(CUT_BYTES_MAX, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - openBytes);
+            : Math.min(Cut.FULL_BYTES, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - openBytes);
     Deque<Iterator<Block>> turns = new ArrayDeque<>();
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
@@ -71,7 +68,7 @@ final class Picker {
       Block block = lane.next();
       // A large one may run over, or small ones would keep it out for ever.
       if (block.sizeBytes() <= roomBytes
-          || (roomBytes > 0 && block.sizeBytes() > CUT_BYTES_MAX / 2)) {
+          || (roomBytes > 0 && block.sizeBytes() > Cut.FULL_BYTES / 2)) {
         roomBytes -= block.sizeBytes();
         picked.add(block);
         if (lane.hasNext()) {
@@ -84,7 +81,7 @@ final class Picker {
 
   /** Whether a cut of ours may have left blocks out for lack of room. */
   boolean isFull(Cut cut) {
-    return cut.sizeBytes() > CUT_BYTES_MAX * 3 / 4;
+    return cut.sizeBytes() > Cut.FULL_BYTES * 3 / 4;
   }
 
   /** Notes the lanes whose blocks did not reach a voter. */

@@ -10,7 +10,7 @@ import tollgate.host.fake.World;
 
 class PaceTest {
   @ParameterizedTest
-  @CsvSource({"16, 4", "128, 4", "256, 2", "512, 1", "1024, 1"})
+  @CsvSource({"10, 4", "80, 4", "160, 2", "320, 1", "640, 1"})
   void slowRunsStretchCutsUntilTheyAreFull(long kibAtUsualPace, double slowdown) {
     World world = new World(1);
     Pace pace = new Pace(new FakeLoop(world));

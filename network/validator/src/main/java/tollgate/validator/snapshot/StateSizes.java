@@ -7,7 +7,7 @@ package tollgate.validator.snapshot;
  * @param segmentBytes the size of one file of the state's log
  */
 public record StateSizes(long cacheBytes, long segmentBytes) {
-  public static final StateSizes STANDARD = new StateSizes(160 << 20, 16 << 20);
+  public static final StateSizes STANDARD = new StateSizes(208 << 20, 16 << 20);
 
   /** What the log may take beyond twice the state. */
   long slackBytes() {
