@@ -11,9 +11,14 @@ import tollgate.protocol.Receipt;
 
 /** A recorded deployment draws what it was signed for, and a plain payment delivers all of it. */
 final class PaymentCheck implements Check {
+  /** A run that was carried has ended, and its program's deposit is to follow. */
+  private record Owed(Line.Sent sent, Net moved, Net due, long sinceMs) {}
+
   private final Subject subject;
   private final Findings findings;
   private final Map<Hash, Net> movedSoFar = new HashMap<>();
+  private final Map<Hash, Owed> owed = new HashMap<>();
+  private long timeMs;
 
   PaymentCheck(Subject subject, Findings findings) {
     this.subject = subject;
@@ -43,18 +48,33 @@ final class PaymentCheck implements Check {
 
   @Override
   public void onCut(Witness.Cut cut) {
+    timeMs = cut.checkpoint().timeMs();
     for (Receipt receipt : cut.receipts()) {
       boolean ran = receipt.refusal() == null && receipt.status() != Receipt.Status.FOLLOW_UP;
       Line.Sent sent = subject.sent(receipt.id());
       if (ran && sent != null) {
         follow(sent, receipt);
+      } else if (owed.get(receipt.id()) instanceof Owed it) {
+        it.moved().move(receipt.movements().debits(), receipt.movements().credits());
+      }
+    }
+  }
+
+  @Override
+  public void finish() {
+    for (Owed it : owed.values()) {
+      if (it.moved().equals(it.due()) || it.sinceMs() < timeMs - EscrowCheck.OVERDUE_MS) {
+        judge(it.sent(), it.moved(), it.due());
+      } else {
+        findings.couldNotCheck("that a payment which had just ended got its deposit back");
       }
     }
   }
 
   private void follow(Line.Sent sent, Receipt receipt) {
     List<Amount> debits = receipt.movements().debits();
-    if (!movedSoFar.containsKey(sent.id())) {
+    boolean wasCarried = movedSoFar.containsKey(sent.id());
+    if (!wasCarried) {
       Net debited = new Net().move(List.of(), debits);
       expect(sent, "was debited", debited, demand(subject, sent, receipt));
       if (receipt.surcharge().deposit() > 0) {
@@ -79,10 +99,18 @@ final class PaymentCheck implements Check {
         if (!RefusalCheck.foundNoRoom(receipt)) {
           due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));
         }
-        expect(sent, "moved", moved, due);
-        findings.checked("payments", 1);
+        if (wasCarried && receipt.charge().held() > 0) {
+          owed.put(sent.id(), new Owed(sent, moved, due, receipt.timeMs()));
+        } else {
+          judge(sent, moved, due);
+        }
       }
     }
+  }
+
+  private void judge(Line.Sent sent, Net moved, Net due) {
+    expect(sent, "moved", moved, due);
+    findings.checked("payments", 1);
   }
 
   private void expect(Line.Sent sent, String verb, Net found, Net due) {
