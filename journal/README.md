@@ -51,6 +51,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 ## A validator
 
 - [One rule for admission](admission.md)
+- [Admission on real cores](admission-on-real-cores.md)
 - [Event streams](event-streams.md)
 - [Snapshots and history](snapshots-and-history.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)

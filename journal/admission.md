@@ -104,7 +104,9 @@ Doomed calls then took all of it, and the network idled: 119,181 of 141,650 went
 after 16 s and still 1.3 to 2.6 s after 40 s. The peak itself is 70% of that limit, so retries have little room to drain in. The run at 10,000 a second did not end in its time limit, and has no figures.
 With more to spare it does end: at `698f81e`, from 400 a second to 2,400 for 10 s against a limit near 1,800, all were served, and the usual median was back 12 s after the burst. Serving the backlog and giving newcomers their usual wait pull against each other. The next thing to try is to admit retries only to spare room.
 
-## What remains
+## What remained
+
+[The next entry](admission-on-real-cores.md) mends the first of these, and changes several constants above.
 
 - **The whole mix on validators whose cuts take over 15 ms is throttled.** On a busy machine all were served, but the p99 was 12.9 s for long payouts and 8.9 s for company spends, from the payroll's burst on.
   New programs and payouts alone take four fifths of the usual spare room, and by arithmetic the backend passes its share once waits near 1 s. A larger usual rate (190,000) or more weight for runs (1.5 or 2) should

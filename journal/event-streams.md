@@ -21,6 +21,10 @@ The machine allowed a process 20,000 open files, so 40,000 streams were not trie
 
 When all 10,000 follow one purse, an event is 10,000 writes. The last follower heard it up to 444 ms after the first (p99 406 ms, read by one Python thread on the same busy machine). That misses 250 ms, and would need more than one thread.
 
+Each stream used to be made ready for its next event, with a new timer, before the next stream was written to. Now all are written first. One validator on one quiet core, with a Java reader on others,
+took 270 to 384 ms to reach the 9,900th follower, against 396 to 713 before: seven and eight events, and the two builds differed in other ways too. It still misses. Of the 29 µs for each stream,
+16 are the kernel's, which on loopback does the receiver's work as well.
+
 ## The API's own thread
 
 HTTP and TLS moved off the validator's loop. Routes see the validator through a proxy that carries questions over and answers back, and holds a copy of the status, so health and metrics wait for nothing. A copy that is 2 s old counts as
