@@ -131,7 +131,11 @@ final class Delivery implements Dispatch.Job {
       dispatch.refundHedge();
     }
     if (!result.isDone()) {
-      dispatch.retries().onReceipt();
+      if (attempt.ageMs() > 1.25 * dispatch.waitsAt(peer).receipt().bestMedianMs) {
+        dispatch.retries().onSlowReceipt();
+      } else {
+        dispatch.retries().onReceipt();
+      }
     }
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
