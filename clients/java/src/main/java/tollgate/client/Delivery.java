@@ -131,11 +131,7 @@ final class Delivery implements Dispatch.Job {
       dispatch.refundHedge();
     }
     if (!result.isDone()) {
-      if (attempt.ageMs() > 1.25 * dispatch.waitsAt(peer).receipt().bestMedianMs) {
-        dispatch.retries().onSlowReceipt();
-      } else {
-        dispatch.retries().onReceipt();
-      }
+      dispatch.retries().onReceipt();
     }
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();

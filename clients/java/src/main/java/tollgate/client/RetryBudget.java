@@ -16,7 +16,7 @@ final class RetryBudget {
   static final long TICK_MS = 100;
 
   /** Enough to find out that the network is back. */
-  static final double PER_TICK = 10;
+  static final double PER_TICK = 50;
 
   private static final double PER_RECEIPT = 2;
 
@@ -46,10 +46,6 @@ final class RetryBudget {
 
   void onReceipt() {
     earn(PER_RECEIPT);
-  }
-
-  void onSlowReceipt() {
-    earn(0.1);
   }
 
   private void earn(double retries) {

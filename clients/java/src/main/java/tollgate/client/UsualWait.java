@@ -11,7 +11,6 @@ final class UsualWait {
   static final long MARGIN_MS = 40;
 
   private final long[] samplesMs = new long[SAMPLES_MAX];
-  long bestMedianMs = Long.MAX_VALUE;
   private long count;
   private long overdueMs = Long.MAX_VALUE;
 
@@ -20,7 +19,6 @@ final class UsualWait {
     if (count % SAMPLES_MIN == 0) {
       long[] sorted = Arrays.copyOf(samplesMs, (int) Math.min(count, SAMPLES_MAX));
       Arrays.sort(sorted);
-      if (count >= SAMPLES_MAX) bestMedianMs = Math.min(bestMedianMs, sorted[sorted.length / 2]);
       long highMs = sorted[sorted.length * 19 / 20];
       overdueMs = highMs + highMs / 8 + MARGIN_MS;
     }
