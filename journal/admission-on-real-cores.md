@@ -33,7 +33,7 @@ These runs also had the audit report 8 lost tokens for some payouts. A carried r
 
 ## What a flood cost
 
-Not its 33 requests a second at a door, which add 3 to 5% of a core. The waits by second on 300 validators showed lumps: one of 3 s at the start, and one about every 9 s. Each was a few dozen large programs and long runs,
+Not its 33 requests a second at a door, which add 3 to 5% of a core. The waits by second on 300 validators showed lumps: one of 3 s at the start, and one about every 9 s. By the count of what was admitted, they were large programs and long runs,
 which all 300 then ran, partly in code that the first such program deoptimises. They got in as a connection's first requests, and whenever the room for failing connections reopened. Nothing looked at a connection again after its pause.
 
 The model of 300 doors, under the usual flood from 8 connections each, with one change taken out at a time. Thousands of cost, over three seeds:
@@ -60,7 +60,7 @@ On 300 real validators at `10908b19`, with a quiet p99 of 516, the flood's first
 - **Growth of a tenth a second** gave a valid flood 340,000. Not growing while swamped starved honest payouts, whose retries swamp it too. It is 3%.
 - **Shrinking the room when far more is turned away than let in** was not built. Honest retries look the same, and would keep it shrunk.
 
-A flood of large programs from one key passes its test by little: six of eight seeds are within 1.2 times, and the worst is 1.39.
+A flood of large programs from one key passes its test by little: seven of eight seeds are within 1.2 times, and the worst is 1.39.
 
 ## Past the limit
 

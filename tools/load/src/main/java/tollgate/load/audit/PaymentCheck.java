@@ -52,10 +52,11 @@ final class PaymentCheck implements Check {
     for (Receipt receipt : cut.receipts()) {
       boolean ran = receipt.refusal() == null && receipt.status() != Receipt.Status.FOLLOW_UP;
       Line.Sent sent = subject.sent(receipt.id());
+      Owed owing = owed.get(receipt.id());
       if (ran && sent != null) {
         follow(sent, receipt);
-      } else if (owed.get(receipt.id()) instanceof Owed it) {
-        it.moved().move(receipt.movements().debits(), receipt.movements().credits());
+      } else if (owing != null) {
+        owing.moved().move(receipt.movements().debits(), receipt.movements().credits());
       }
     }
   }
