@@ -28,6 +28,7 @@
     <module>network/api</module>
     <module>network/node</module>
     <module>tools/hostile</module>
+    <module>tools/launch</module>
     <module>tools/load</module>
     <module>tools/sim</module>
     <module>tools/bench</module>

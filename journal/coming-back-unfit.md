@@ -59,7 +59,7 @@ On 300 real validators, with all of this entry but the clients' last change, the
 
 ## Going round silent relays
 
-Votes waited 500 ms before they went to the stewards, and cuts 400 before they went to everyone, once for each round. Both now wait a quarter longer than the usual round. Votes on cuts that were under way then go to the stewards at once,
+Votes waited 500 ms before they went to the aggregators, and cuts 400 before they went to everyone, once for each round. Both now wait a quarter longer than the usual round. Votes on cuts that were under way then go to the aggregators at once,
 and the leader lists only those whose votes ended the stall. A voter that lacked the parent of a new term's first cut used to ask the dead leader, and then anyone. It now asks the new leader, and those who are listed.
 
 The longest wait, as a mean over ten seeds, at 52 validators:

@@ -155,7 +155,7 @@ Every run of `run faults` on the way to it, each on a shared machine. None broke
 
 | Commit | Run | Deployments |
 |---|---|---|
-| `d384258` | 13 validators, so with relays and stewards; 300 a second; six rounds | 53,796 |
+| `d384258` | 13 validators, so with relays and aggregators; 300 a second; six rounds | 53,796 |
 | `b570dc9` | The usual, seed 22 | 397,206 |
 | `2818942` | 7 validators at 2,500 a second, the rate that calls for endorsements; five rounds | 318,513 |
 | `4a70433` | The usual, seed 24 | 331,799 |

@@ -42,7 +42,7 @@ after that, watching for 12 to 16 s. `tools/forecast 300 833 5 2.5 standard sile
 | A full timeout for each round of votes (in fa680b8) | The same in 12 seeds of 14, and worse in the others. The first notarization is itself what comes late |
 | Skipping a leader who is missing from the skip certificate | Not built. A certificate holds the fastest two-thirds, so it leaves out live leaders too |
 | Voting to skip several terms at once | Not built. The fence that keeps a wiped validator from voting twice assumes that votes run ahead by one term at most |
-| Stewards announcing that a third have voted to skip | Not built. It needs a new message, and 0.2.0 ignores a peer that sends one, which would spoil a rolling upgrade. Resignation does the same with an old one |
+| Aggregators announcing that a third have voted to skip | Not built. It needs a new message, and 0.2.0 ignores a peer that sends one, which would spoil a rolling upgrade. Resignation does the same with an old one |
 | Shuffling the order of leaders | The same objection: two releases would disagree on who leads |
 
 ## The timeout, three times

@@ -20,9 +20,9 @@ Votes to skip, and stuck votes, went to everyone each 500 ms: a million frames a
 | Option | Result |
 |---|---|
 | Skip votes through the usual relays | Not built. Relays are drawn from a cut's list of who is up, and are dead just when a region is |
-| Eight stewards drawn for the term | A silent leader of 16 was no longer replaced within 2 s, and the test failed. We changed two things at once, and do not know which mattered: the next leader became a steward, and timeouts no longer start stretched |
-| Stewards first, then everyone each 10 ms × the committee's size (054fb03) | All get stuck together, so all appealed in the same second. Each burst cost 25 to 420 retransmissions in the rig |
-| **Stewards, and 50 others in turn with each appeal** | Chosen. The same mean rate with no burst, and one path in the code |
+| Eight aggregators drawn for the term | A silent leader of 16 was no longer replaced within 2 s, and the test failed. We changed two things at once, and do not know which mattered: the next leader became an aggregator, and timeouts no longer start stretched |
+| Aggregators first, then everyone each 10 ms × the committee's size (054fb03) | All get stuck together, so all appealed in the same second. Each burst cost 25 to 420 retransmissions in the rig |
+| **Aggregators, and 50 others in turn with each appeal** | Chosen. The same mean rate with no burst, and one path in the code |
 
 With these, 1,000 validators on 320 cores were ready within 70 s of starting.
 

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-node</artifactId>
+      <artifactId>tollgate-launch</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

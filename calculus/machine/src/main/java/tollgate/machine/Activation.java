@@ -42,7 +42,7 @@ final class Activation implements Patterns.Slots {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Mark(Value[] frame, int effects, int openPorts, long promised) {}
 
-  private final Cut cut;
+  private final CutContext cut;
   private final Run run;
   private final Author author;
   private final Task.Work work;
@@ -61,7 +61,8 @@ final class Activation implements Patterns.Slots {
   private long scannedRuns;
   private int at = Position.NONE;
 
-  private Activation(Cut cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
+  private Activation(
+      CutContext cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
     this.cut = cut;
     this.run = run;
     this.author = author;
@@ -75,7 +76,7 @@ final class Activation implements Patterns.Slots {
   }
 
   /** Sets up the activation of a start or a firing. */
-  static Activation of(Task.Work work, Run run, Cut cut) {
+  static Activation of(Task.Work work, Run run, CutContext cut) {
     if (work instanceof Task.Start start) {
       Author author = start.author();
       return new Activation(cut, run, author, work, start.frame(), start.hand());
@@ -89,7 +90,7 @@ final class Activation implements Patterns.Slots {
     return new Activation(cut, run, author, work, firing.continuation().values(), hand);
   }
 
-  Cut cut() {
+  CutContext cut() {
     return cut;
   }
 

@@ -71,7 +71,7 @@ final class Arrival {
     }
   }
 
-  private final Cut cut;
+  private final CutContext cut;
   private final State state;
   private final Meter meter;
   private final Slice slice;
@@ -88,7 +88,7 @@ final class Arrival {
   /** Whether a receive would have taken the message from a sender who meant it. */
   private boolean wasNotMeant;
 
-  Arrival(Cut cut, Leftovers leftovers, Term term, Cursor cursor, Run run) {
+  Arrival(CutContext cut, Leftovers leftovers, Term term, Cursor cursor, Run run) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();

@@ -19,7 +19,7 @@ final class Bucket {
   private long ticks;
 
   /** With a refill time of 0, every cut finds it full. */
-  Bucket(long capacityTicks, int refillMs, long fullAt, Cut cut) {
+  Bucket(long capacityTicks, int refillMs, long fullAt, CutContext cut) {
     this.capacityTicks = capacityTicks;
     this.refillUnits = (long) refillMs * UNITS_PER_MS;
     // Each cut counts as a millisecond more, so work goes on while slow clocks hold the time back.

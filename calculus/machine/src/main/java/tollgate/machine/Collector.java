@@ -48,7 +48,7 @@ final class Collector {
 
   private record Search(Ability sought, Iterator<Mention> mentions) {}
 
-  private final Cut cut;
+  private final CutContext cut;
   private final State state;
   private final References references;
   private final Books books;
@@ -57,7 +57,7 @@ final class Collector {
   private long endTicks;
   private boolean hasDropped;
 
-  Collector(Cut cut, Leftovers leftovers) {
+  Collector(CutContext cut, Leftovers leftovers) {
     this.cut = cut;
     this.state = cut.state();
     this.references = state.references();

@@ -26,7 +26,7 @@ final class Credit {
   private final Bucket units;
   private final int waitingMax;
 
-  Credit(Cut cut, Budget budget, FairQueue slowRuns, long fullAt) {
+  Credit(CutContext cut, Budget budget, FairQueue slowRuns, long fullAt) {
     this.state = cut.state();
     this.agenda = state.agenda();
     this.deposits = cut.deposits();

@@ -34,7 +34,7 @@ final class Interpreter {
 
   private final Activation activation;
   private final Author author;
-  private final Cut cut;
+  private final CutContext cut;
   private final Patterns patterns;
   private final Evaluator evaluator;
   private int openAttempts;

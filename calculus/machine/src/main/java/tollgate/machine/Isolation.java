@@ -58,10 +58,10 @@ final class Isolation {
     }
   }
 
-  private final Cut cut;
+  private final CutContext cut;
   private final Budget budget;
 
-  Isolation(Cut cut, Budget budget) {
+  Isolation(CutContext cut, Budget budget) {
     this.cut = cut;
     this.budget = budget;
   }
@@ -157,7 +157,8 @@ final class Isolation {
   private byte[] runGroup(List<Trial> group) {
     State state = new State(RecordSource.of(Map.of()), 0);
     state.begin();
-    Cut own = new Cut(state, cut.height(), cut.timeMs(), group.size(), cut.tariff(), _ -> 1);
+    CutContext own =
+        new CutContext(state, cut.height(), cut.timeMs(), group.size(), cut.tariff(), _ -> 1);
     FairQueue slowRuns = new FairQueue(state, budget, 0);
     Worker worker = new Worker(own, budget, slowRuns, new Credit(own, budget, slowRuns, 0));
     for (Trial trial : group) {

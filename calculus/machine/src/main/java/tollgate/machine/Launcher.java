@@ -20,11 +20,11 @@ import tollgate.machine.value.Value;
 final class Launcher {
   private Launcher() {}
 
-  static Run launch(Accepted deployment, Cut cut) {
+  static Run launch(Accepted deployment, CutContext cut) {
     return launch(deployment, cut.state().codeOf(deployment.instance().program()), cut);
   }
 
-  static Run launch(Accepted deployment, Code code, Cut cut) {
+  static Run launch(Accepted deployment, Code code, CutContext cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");

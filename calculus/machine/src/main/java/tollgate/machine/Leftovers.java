@@ -29,13 +29,13 @@ final class Leftovers {
 
   private static final int DROP_TICKS = 48;
 
-  private final Cut cut;
+  private final CutContext cut;
   private final State state;
   private final Directory directory;
   private final Made made;
   private final Exits exits;
 
-  Leftovers(Cut cut) {
+  Leftovers(CutContext cut) {
     this.cut = cut;
     this.state = cut.state();
     this.directory = state.directory();

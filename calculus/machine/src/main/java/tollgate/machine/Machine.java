@@ -66,7 +66,8 @@ public final class Machine {
   /** Runs a cut and all of its deployments, however long that takes. */
   public Outcome run(long height, long timeMs, List<Accepted> accepted, Purses purses) {
     beginCut();
-    OpenCut cut = new OpenCut(new Cut(state, height, timeMs, accepted.size(), tariff, purses));
+    OpenCut cut =
+        new OpenCut(new CutContext(state, height, timeMs, accepted.size(), tariff, purses));
     cut.start(accepted, false, Workers.NONE);
     return cut.close(List.of());
   }
@@ -86,7 +87,8 @@ public final class Machine {
       Purses purses,
       Workers workers) {
     beginCut();
-    OpenCut open = new OpenCut(new Cut(state, height, timeMs, accepted.size(), tariff, purses));
+    OpenCut open =
+        new OpenCut(new CutContext(state, height, timeMs, accepted.size(), tariff, purses));
     open.cut.meter().count(priorTicks);
     open.start(accepted, true, workers);
     return open;
@@ -94,11 +96,11 @@ public final class Machine {
 
   /** A cut whose deployments have had their first slices. */
   public final class OpenCut {
-    private final Cut cut;
+    private final CutContext cut;
     private final Scheduler scheduler;
     private List<Accepted> started = List.of();
 
-    private OpenCut(Cut cut) {
+    private OpenCut(CutContext cut) {
       this.cut = cut;
       this.scheduler = new Scheduler(cut, budget);
     }
@@ -142,7 +144,7 @@ public final class Machine {
   public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
     state.begin();
     try {
-      Cut cut = new Cut(state, height, timeMs, 1, tariff, purses);
+      CutContext cut = new CutContext(state, height, timeMs, 1, tariff, purses);
       new Scheduler(cut, budget).runAlone(Launcher.launch(deployment, cut));
       if (state.hasNoNewTerms()) {
         cut.placeholders().refundPrograms();
@@ -296,7 +298,7 @@ public final class Machine {
     return Census.of(state);
   }
 
-  private Outcome outcomeOf(Cut cut, Pacing pacing) {
+  private Outcome outcomeOf(CutContext cut, Pacing pacing) {
     Books books = cut.books();
     long ticks = cut.slice().ticks();
     List<Progress> progress = books.progress();

@@ -17,11 +17,11 @@ import tollgate.machine.state.Timetable.Alarm;
 final class Precedence {
   static final long PATIENCE_MS = 10_000;
 
-  private final Cut cut;
+  private final CutContext cut;
   private final Agenda agenda;
   private final Timetable timetable;
 
-  Precedence(Cut cut) {
+  Precedence(CutContext cut) {
     this.cut = cut;
     this.agenda = cut.state().agenda();
     this.timetable = cut.state().space().timetable();

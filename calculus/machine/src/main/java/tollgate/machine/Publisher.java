@@ -14,13 +14,13 @@ import tollgate.machine.value.Stack;
 
 /** Ends an activation: burns its steps, and publishes all of its effects or none. */
 final class Publisher {
-  private final Cut cut;
+  private final CutContext cut;
   private final State state;
   private final Books books;
   private final Rendezvous rendezvous;
   private final Leftovers leftovers;
 
-  Publisher(Cut cut, Rendezvous rendezvous, Leftovers leftovers) {
+  Publisher(CutContext cut, Rendezvous rendezvous, Leftovers leftovers) {
     this.cut = cut;
     this.state = cut.state();
     this.books = cut.books();

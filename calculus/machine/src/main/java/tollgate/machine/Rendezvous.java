@@ -13,12 +13,12 @@ import tollgate.machine.state.Term;
  * Arrival}. What the slice has no room for stays behind as a task, and goes on where it stopped.
  */
 final class Rendezvous {
-  private final Cut cut;
+  private final CutContext cut;
   private final Leftovers leftovers;
   private final List<Term> paused = new ArrayList<>();
   private Cursor pausedAt = Cursor.START;
 
-  Rendezvous(Cut cut, Leftovers leftovers) {
+  Rendezvous(CutContext cut, Leftovers leftovers) {
     this.cut = cut;
     this.leftovers = leftovers;
   }

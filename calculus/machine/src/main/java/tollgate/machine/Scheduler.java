@@ -27,7 +27,7 @@ final class Scheduler {
 
   private static final int DEPLOYMENTS_PER_REFUND = 16;
 
-  private final Cut cut;
+  private final CutContext cut;
   private final Budget budget;
   private final Agenda agenda;
   private final Slice slice;
@@ -40,7 +40,7 @@ final class Scheduler {
   private final Bucket slowWork;
   private final long busyTicks;
 
-  Scheduler(Cut cut, Budget budget) {
+  Scheduler(CutContext cut, Budget budget) {
     Pacing pacing = cut.state().counters().pacing();
     this.cut = cut;
     this.budget = budget;

@@ -21,7 +21,7 @@ final class TimerSweep {
     PASS_SIGNER
   }
 
-  private final Cut cut;
+  private final CutContext cut;
   private final Budget budget;
   private final Worker worker;
   private final Timetable timetable;
@@ -32,7 +32,7 @@ final class TimerSweep {
   private long passingTicks;
   private int fired;
 
-  TimerSweep(Cut cut, Budget budget, Worker worker, Alarm position) {
+  TimerSweep(CutContext cut, Budget budget, Worker worker, Alarm position) {
     this.cut = cut;
     this.budget = budget;
     this.worker = worker;

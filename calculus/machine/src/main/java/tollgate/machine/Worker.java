@@ -25,7 +25,7 @@ final class Worker {
   /** Choosing a task, and filing it and what follows from it. */
   private static final int TASK_TICKS = 32;
 
-  private final Cut cut;
+  private final CutContext cut;
   private final State state;
   private final Meter meter;
   private final Slice slice;
@@ -38,7 +38,7 @@ final class Worker {
   private final Leftovers leftovers;
   private long oldestRunToMove;
 
-  Worker(Cut cut, Budget budget, FairQueue slowRuns, Credit credit) {
+  Worker(CutContext cut, Budget budget, FairQueue slowRuns, Credit credit) {
     this.cut = cut;
     this.state = cut.state();
     this.meter = cut.meter();

@@ -32,18 +32,18 @@ enum Weakening {
   BRANCH_FORGETS_A_MOVE("Frame", "moved = movedByAny", ""),
   STACK_HIDES_IN_A_VALUE("Known", "isStack() != stack", "stack && !isStack()"),
   PATTERN_COPIES_A_STACK("Patterns", "isWhole || !value.isStack()", "true"),
-  LAST_BRANCH_IS_THE_DEAREST("Account", "Math.max(dearest[i], need[i])", "need[i]"),
+  LAST_BRANCH_IS_THE_DEAREST("TokenCount", "Math.max(dearest[i], need[i])", "need[i]"),
   SOME_BRANCH_ALWAYS_RUNS(
-      "Account",
+      "TokenCount",
       "dearest = new long[TERMS + count]",
       "dearest = java.util.stream.LongStream.generate(() -> -999).limit(TERMS + count).toArray()"),
-  SUMS_WRAP_ROUND("Account", "addExact(need[CONSTANT], tokens)", "need[CONSTANT] + tokens"),
+  SUMS_WRAP_ROUND("TokenCount", "addExact(need[CONSTANT], tokens)", "need[CONSTANT] + tokens"),
   COEFFICIENTS_ARE_NOT_SETTLED(
-      "Account", "need[i] > hand[i]", "i == CONSTANT && need[i] > hand[i]"),
-  UNKNOWN_SIZE_IS_FREE("Account", "paid, Cause.UNKNOWN_SIZE", "true, Cause.UNKNOWN_SIZE"),
-  MEASURE_GOES_BELOW_ZERO("Account", "Math.max(rest, -least)", "rest"),
-  FACT_OUTLIVES_ITS_BRANCH("Account", "floors = floorsOfTheRest;", ""),
-  NOT_ZERO_MEANS_POSITIVE("Account", "floors[i] == value", "floors[i] <= value"),
+      "TokenCount", "need[i] > hand[i]", "i == CONSTANT && need[i] > hand[i]"),
+  UNKNOWN_SIZE_IS_FREE("TokenCount", "paid, Cause.UNKNOWN_SIZE", "true, Cause.UNKNOWN_SIZE"),
+  MEASURE_GOES_BELOW_ZERO("TokenCount", "Math.max(rest, -least)", "rest"),
+  FACT_OUTLIVES_ITS_BRANCH("TokenCount", "floors = floorsOfTheRest;", ""),
+  NOT_ZERO_MEANS_POSITIVE("TokenCount", "floors[i] == value", "floors[i] <= value"),
   EVERY_SORT_IS_NATURAL("Known", "sort == Basic.NAT || isCollection()", "true"),
   LESS_LEARNS_TOO_MUCH("Primitives", "a.size()), -1)", "a.size()), -2)"),
   EITHER_MEANS_BOTH(
@@ -59,14 +59,14 @@ enum Weakening {
   REST_IS_TOO_SHORT("Patterns", "whole.size(), -items", "whole.size(), -items - 1"),
   SIZE_SURVIVES_CAPTURE("Known", "&& size.isConstant()", ""),
   PRODUCT_IS_PAID_ONCE(
-      "Account", "term.measure(), factor, values)", "term.measure(), ABSENT, values)"),
-  FACTOR_MAY_GROW("Account", "&& offset <= measures[factor].offset()", ""),
-  FACTOR_MAY_BE_A_SUM("Account", "|| times.extra() != NONE", ""),
-  FACTOR_MAY_BE_NEGATIVE("Account", "Math.max(0, offset)", "offset"),
-  ANY_FACTOR_WILL_DO("Account", "&& factors[i] == factor", ""),
-  REST_IS_NOT_MULTIPLIED("Account", "factor == ABSENT ? CONSTANT : TERMS + factor", "CONSTANT"),
-  OFFSETS_ARE_MERGED("Account", "&& measures[known].offset() == m.offset()", ""),
-  EVERY_SIZE_HAS_A_LIMIT("Account", "&& values.apply(m.high()).isCollection()", "");
+      "TokenCount", "term.measure(), factor, values)", "term.measure(), ABSENT, values)"),
+  FACTOR_MAY_GROW("TokenCount", "&& offset <= measures[factor].offset()", ""),
+  FACTOR_MAY_BE_A_SUM("TokenCount", "|| times.extra() != NONE", ""),
+  FACTOR_MAY_BE_NEGATIVE("TokenCount", "Math.max(0, offset)", "offset"),
+  ANY_FACTOR_WILL_DO("TokenCount", "&& factors[i] == factor", ""),
+  REST_IS_NOT_MULTIPLIED("TokenCount", "factor == ABSENT ? CONSTANT : TERMS + factor", "CONSTANT"),
+  OFFSETS_ARE_MERGED("TokenCount", "&& measures[known].offset() == m.offset()", ""),
+  EVERY_SIZE_HAS_A_LIMIT("TokenCount", "&& values.apply(m.high()).isCollection()", "");
 
   final String className;
   final String sound;

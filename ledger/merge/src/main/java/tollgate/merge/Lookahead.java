@@ -21,7 +21,7 @@ final class Lookahead<C extends Claim> {
     prefetch.keep(sum);
   }
 
-  void lookups(int start, int end, Standing<C> standing) {
+  void lookups(int start, int end, LedgerView<C> standing) {
     claims(start, end);
     long sum = 0;
     for (int i = start; i < end; i++) {

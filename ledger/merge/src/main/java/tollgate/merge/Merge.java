@@ -28,7 +28,7 @@ public final class Merge<C extends Claim> {
   private static final int NONE = -1;
 
   private final List<C> order;
-  private final Standing<C> standing;
+  private final LedgerView<C> standing;
   private final Ruling[] rulings;
   private final Tensor tensor;
   private final Lookahead<C> lookahead;
@@ -42,7 +42,7 @@ public final class Merge<C extends Claim> {
   private final Room waitingForFunds = new Room();
   private final Room waitingForLedger = new Room();
 
-  private Merge(List<C> order, long timeMs, Standing<C> standing) {
+  private Merge(List<C> order, long timeMs, LedgerView<C> standing) {
     this.order = order;
     this.standing = standing;
     this.rulings = new Ruling[order.size()];
@@ -65,7 +65,7 @@ public final class Merge<C extends Claim> {
 
   /** One ruling for each claim, given in {@link MergeOrder}. */
   public static <C extends Claim> List<Ruling> judge(
-      List<C> order, long timeMs, Standing<C> standing) {
+      List<C> order, long timeMs, LedgerView<C> standing) {
     return new Merge<>(order, timeMs, standing).walk();
   }
 

@@ -19,7 +19,7 @@ import tollgate.protocol.Refusal;
  * do not run it. Tests and the benchmark hold {@link Merge} to its answers.
  */
 public final class SequentialMerge<C extends Claim> {
-  private final Standing<C> standing;
+  private final LedgerView<C> standing;
   private final Set<Hash> seen = new HashSet<>();
   private final Map<Hash, Long> reserved = new HashMap<>();
   private final Map<Hash, C> oldestShort = new HashMap<>();
@@ -27,12 +27,12 @@ public final class SequentialMerge<C extends Claim> {
   private final Room waitingForFunds = new Room();
   private final Room waitingForLedger = new Room();
 
-  private SequentialMerge(Standing<C> standing) {
+  private SequentialMerge(LedgerView<C> standing) {
     this.standing = standing;
   }
 
   public static <C extends Claim> List<Ruling> judge(
-      List<C> order, long timeMs, Standing<C> standing) {
+      List<C> order, long timeMs, LedgerView<C> standing) {
     SequentialMerge<C> walk = new SequentialMerge<>(standing);
     List<Ruling> rulings = new ArrayList<>();
     for (C claim : order) {

@@ -41,7 +41,7 @@ class MergeTest {
     }
   }
 
-  private static final class Books implements Standing<Bid> {
+  private static final class Books implements LedgerView<Bid> {
     final Map<Hash, Long> balances = new HashMap<>();
     final Map<Hash, Long> running = new HashMap<>();
     final Set<Hash> judged = new HashSet<>();

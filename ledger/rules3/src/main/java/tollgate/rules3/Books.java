@@ -23,8 +23,8 @@ import tollgate.rules3.machine.Machine;
 import tollgate.rules3.machine.Publication;
 import tollgate.rules3.machine.Purses;
 import tollgate.state.Applied;
+import tollgate.state.CheckedCut;
 import tollgate.state.Commons;
-import tollgate.state.Cut;
 import tollgate.state.Engine;
 import tollgate.state.JudgedIds;
 import tollgate.state.ProgramTable;
@@ -59,7 +59,7 @@ record Books(
   }
 
   @Override
-  public Applied apply(Checkpoint previous, Cut cut, Workers workers) {
+  public Applied apply(Checkpoint previous, CheckedCut cut, Workers workers) {
     if (cut.timeMs() < rules.fromMs()) {
       throw new UnsupportedRulesException(
           "cut "

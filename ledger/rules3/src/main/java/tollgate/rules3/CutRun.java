@@ -27,14 +27,14 @@ import tollgate.rules3.machine.Outcome;
 import tollgate.rules3.machine.Progress;
 import tollgate.state.Applied;
 import tollgate.state.Balances;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Dropped;
 import tollgate.state.store.RecordKind;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
   private final Books books;
-  private final Cut cut;
+  private final CheckedCut cut;
   private final Checkpoint previous;
   private final Bookings bookings;
   private final Receipts writer;
@@ -44,14 +44,14 @@ final class CutRun {
   private final Map<Hash, Candidate> awaitingProgress = new HashMap<>();
   private final List<Receipt> refusals = new ArrayList<>();
 
-  CutRun(Books books, Checkpoint previous, Cut cut) {
+  CutRun(Books books, Checkpoint previous, CheckedCut cut) {
     this.books = books;
     this.cut = cut;
     this.previous = previous;
     this.bookings = books.bookings(previous);
     this.writer = new Receipts(cut.height(), cut.timeMs());
-    for (Cut.Lane lane : cut.lanes()) {
-      for (Cut.Entry entry : lane.entries()) {
+    for (CheckedCut.Lane lane : cut.lanes()) {
+      for (CheckedCut.Entry entry : lane.entries()) {
         if (entry.attached() != null && !isTooNew(entry)) {
           attached.putIfAbsent(entry.attached().hash(), entry.attached());
         }
@@ -92,11 +92,11 @@ final class CutRun {
   private List<List<Candidate>> takeInLanes() {
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
     int lastIndex = -1;
-    for (Cut.Lane lane : cut.lanes()) {
+    for (CheckedCut.Lane lane : cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
       lastIndex = lane.index();
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
-      for (Cut.Entry entry : lane.entries()) {
+      for (CheckedCut.Entry entry : lane.entries()) {
         Dropped.Reason reason = takeIn(lane.index(), entry, candidates);
         if (reason != null) {
           dropped.add(new Dropped(lane.index(), entry.authorized(), reason));
@@ -110,14 +110,15 @@ final class CutRun {
   }
 
   /** Release 0.3.0 cannot read its window or its program, and so leaves it out of the cut. */
-  private boolean isTooNew(Cut.Entry entry) {
+  private boolean isTooNew(CheckedCut.Entry entry) {
     return entry.authorized().deployment().window().isLong()
         || (entry.attached() != null
             && entry.attached().version() > books.rules().programVersionMax());
   }
 
   /** Adds the entry to the candidates, or says why not. */
-  private Dropped.@Nullable Reason takeIn(int lane, Cut.Entry entry, List<Candidate> candidates) {
+  private Dropped.@Nullable Reason takeIn(
+      int lane, CheckedCut.Entry entry, List<Candidate> candidates) {
     if (isTooNew(entry)) {
       return Dropped.Reason.INVALID;
     }

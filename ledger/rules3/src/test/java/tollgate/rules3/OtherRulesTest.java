@@ -24,7 +24,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -42,11 +42,11 @@ class OtherRulesTest {
                       Header.PLAIN, Linear.of(1), Proc.NIL, "", ProgramCodec.NONLINEAR_VERSION)))
           .orThrow();
 
-  private static Cut.Entry entry(long nonce, boolean isAttached) {
+  private static CheckedCut.Entry entry(long nonce, boolean isAttached) {
     return entry(NEWER, Window.starting(0, 60_000), nonce, isAttached);
   }
 
-  private static Cut.Entry entry(
+  private static CheckedCut.Entry entry(
       VerifiedProgram program, Window window, long nonce, boolean isAttached) {
     Intent intent =
         Intent.builder(NETWORK, program.hash(), window, nonce)
@@ -56,12 +56,13 @@ class OtherRulesTest {
     Deployment signed = Deployment.unsigned(intent).signedBy(DevelopmentPurses.key(0));
     Authorized byHash = Authorized.check(signed, NETWORK).orThrow();
     return isAttached
-        ? new Cut.Entry(byHash.withProgram(Bytes.wrap(program.bytes())), program)
-        : new Cut.Entry(byHash, null);
+        ? new CheckedCut.Entry(byHash.withProgram(Bytes.wrap(program.bytes())), program)
+        : new CheckedCut.Entry(byHash, null);
   }
 
-  private static Cut cut(long height, Cut.Entry... entries) {
-    return new Cut(height, Hash.ZERO, 1_000, List.of(new Cut.Lane(0, List.of(entries))));
+  private static CheckedCut cut(long height, CheckedCut.Entry... entries) {
+    return new CheckedCut(
+        height, Hash.ZERO, 1_000, List.of(new CheckedCut.Lane(0, List.of(entries))));
   }
 
   @Test
@@ -71,7 +72,7 @@ class OtherRulesTest {
     assertThat(ledger.apply(cut(1, entry(0, true), entry(1, false))).checkpoint())
         .isEqualTo(Ledger.create(GENESIS, BOTH).apply(cut(1)).checkpoint());
 
-    Cut again = cut(2, entry(0, true), entry(1, false));
+    CheckedCut again = cut(2, entry(0, true), entry(1, false));
     assertThat(ledger.switchRulesAndApply(again, Workers.NONE).receipts())
         .extracting(Receipt::status)
         .containsExactly(Receipt.Status.EXECUTED, Receipt.Status.EXECUTED);
@@ -84,7 +85,7 @@ class OtherRulesTest {
         Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")))
             .orThrow();
     Window window = new Window(0, Window.BRIEF_MS_MAX + 1);
-    Cut.Entry entry = entry(old, window, 0, true);
+    CheckedCut.Entry entry = entry(old, window, 0, true);
     Ledger ledger = Ledger.create(GENESIS, BOTH);
     assertThat(ledger.rules().admit(new Window(0, Window.BRIEF_MS_MAX)))
         .isInstanceOf(Verdict.Valid.class);

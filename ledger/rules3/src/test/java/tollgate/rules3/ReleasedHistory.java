@@ -21,13 +21,14 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Genesis;
 import tollgate.rules3.machine.Budget;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 
 /**
  * Cuts that release 0.3.0 ran, with the hash of the checkpoint that it made of each. The files in
  * {@code vectors/rules3} must never be written again.
  */
-record ReleasedHistory(Rules3 rules, Genesis genesis, List<Cut> cuts, List<String> checkpoints) {
+record ReleasedHistory(
+    Rules3 rules, Genesis genesis, List<CheckedCut> cuts, List<String> checkpoints) {
   static Stream<String> names() {
     return Stream.of("freight", "crowded", "starved", "language", "lodgings");
   }
@@ -35,21 +36,23 @@ record ReleasedHistory(Rules3 rules, Genesis genesis, List<Cut> cuts, List<Strin
   static ReleasedHistory read(String name) {
     List<String[]> lines = text(name).lines().map(line -> line.split(" ", -1)).toList();
     List<Amount> balances = new ArrayList<>();
-    List<Cut> cuts = new ArrayList<>();
+    List<CheckedCut> cuts = new ArrayList<>();
     List<String> checkpoints = new ArrayList<>();
-    Map<Integer, Cut.Lane> lanes = new TreeMap<>();
+    Map<Integer, CheckedCut.Lane> lanes = new TreeMap<>();
     for (String[] words : lines.subList(1, lines.size())) {
       switch (words[0]) {
         case "purse" -> balances.add(new Amount(Hash.fromHex(words[1]), Long.parseLong(words[2])));
         case "entry" ->
             lanes
-                .computeIfAbsent(Integer.valueOf(words[1]), i -> new Cut.Lane(i, new ArrayList<>()))
+                .computeIfAbsent(
+                    Integer.valueOf(words[1]), i -> new CheckedCut.Lane(i, new ArrayList<>()))
                 .entries()
                 .add(entry(HexFormat.of().parseHex(words[2])));
         default -> {
           long height = cuts.size() + 1L;
           Hash hash = Hash.ofText("cut " + height);
-          cuts.add(new Cut(height, hash, Long.parseLong(words[1]), List.copyOf(lanes.values())));
+          cuts.add(
+              new CheckedCut(height, hash, Long.parseLong(words[1]), List.copyOf(lanes.values())));
           checkpoints.add(words[2]);
           lanes.clear();
         }
@@ -73,9 +76,9 @@ record ReleasedHistory(Rules3 rules, Genesis genesis, List<Cut> cuts, List<Strin
     return new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6], n[7]);
   }
 
-  private static Cut.Entry entry(byte[] bytes) {
+  private static CheckedCut.Entry entry(byte[] bytes) {
     Deployment deployment = Deployment.read(bytes).orThrow();
-    return new Cut.Entry(
+    return new CheckedCut.Entry(
         Authorized.check(deployment, deployment.intent().domain()).orThrow(),
         deployment.programBytes().isPresent() ? Admitted.program(deployment).orThrow() : null);
   }

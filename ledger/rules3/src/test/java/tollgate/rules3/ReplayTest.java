@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
@@ -24,7 +24,7 @@ class ReplayTest {
     ReleasedHistory history = ReleasedHistory.read(name);
     Rulebook rulebook = Rulebook.of(history.rules());
     Ledger ledger = Ledger.create(history.genesis(), rulebook);
-    for (Cut cut : history.cuts()) {
+    for (CheckedCut cut : history.cuts()) {
       if (cut.height() % CUTS_BETWEEN_SNAPSHOTS == 0) {
         ledger = restored(ledger, rulebook);
       }

@@ -22,7 +22,7 @@ import tollgate.protocol.Window;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
 import tollgate.rules3.machine.Budget;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -85,13 +85,13 @@ class StrandedTokensTest {
     assertThat(ledger.balance(OTHER)).isEqualTo(DevelopmentPurses.BALANCE + 2_500);
   }
 
-  private Cut next(String... sources) {
+  private CheckedCut next(String... sources) {
     long height = ledger.checkpoint().height() + 1;
-    List<Cut.Entry> entries = Stream.of(sources).map(StrandedTokensTest::entry).toList();
-    return new Cut(height, Hash.ZERO, height, List.of(new Cut.Lane(0, entries)));
+    List<CheckedCut.Entry> entries = Stream.of(sources).map(StrandedTokensTest::entry).toList();
+    return new CheckedCut(height, Hash.ZERO, height, List.of(new CheckedCut.Lane(0, entries)));
   }
 
-  private static Cut.Entry entry(String source) {
+  private static CheckedCut.Entry entry(String source) {
     VerifiedProgram program =
         Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
     Intent.Builder intent = Intent.builder(DOMAIN, program.hash(), Window.starting(0, 60_000), 0);
@@ -105,7 +105,7 @@ class StrandedTokensTest {
         Deployment.unsigned(intent.build())
             .signedBy(DevelopmentPurses.key(0))
             .withProgram(Bytes.wrap(program.bytes()));
-    return new Cut.Entry(
+    return new CheckedCut.Entry(
         Authorized.check(deployment, DOMAIN).orThrow(), Admitted.program(deployment).orThrow());
   }
 }

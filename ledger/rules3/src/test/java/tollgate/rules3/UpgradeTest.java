@@ -18,7 +18,7 @@ import tollgate.machine.Holding;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Receipt;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -46,7 +46,7 @@ class UpgradeTest {
     runUnderRules3(history, height);
     switchWith(history.cuts().get(height));
     Ledger restored = ReplayTest.restored(ledger, rulebook);
-    for (Cut cut : history.cuts().subList(height + 1, history.cuts().size())) {
+    for (CheckedCut cut : history.cuts().subList(height + 1, history.cuts().size())) {
       assertThat(note(ledger.apply(cut)).checkpoint()).isEqualTo(restored.apply(cut).checkpoint());
     }
     finish();
@@ -84,9 +84,9 @@ class UpgradeTest {
     assertThat(ledger.checkpoint().rules()).isEqualTo(3);
   }
 
-  private Cut emptyCutAt(long timeMs) {
+  private CheckedCut emptyCutAt(long timeMs) {
     long height = ledger.checkpoint().height() + 1;
-    return new Cut(height, Hash.ofText("cut " + height), timeMs, List.of());
+    return new CheckedCut(height, Hash.ofText("cut " + height), timeMs, List.of());
   }
 
   @Test
@@ -104,7 +104,7 @@ class UpgradeTest {
               .toList();
       returned += due.stream().mapToLong(it -> depositsOf(it.purse())).sum();
       long height = ledger.checkpoint().height() + 1;
-      switchWith(new Cut(height, Hash.ZERO, ledger.checkpoint().timeMs(), List.of()));
+      switchWith(new CheckedCut(height, Hash.ZERO, ledger.checkpoint().timeMs(), List.of()));
 
       for (Amount each : due) {
         assertThat(depositsOf(each.purse())).isZero();
@@ -122,7 +122,7 @@ class UpgradeTest {
   }
 
   /** A validator that has run all along, and one that has just loaded a snapshot, agree. */
-  private void switchWith(Cut cut) {
+  private void switchWith(CheckedCut cut) {
     Applied again = ReplayTest.restored(ledger, rulebook).switchRulesAndApply(cut, Workers.NONE);
     assertThat(note(ledger.switchRulesAndApply(cut, Workers.NONE)).checkpoint())
         .isEqualTo(again.checkpoint());

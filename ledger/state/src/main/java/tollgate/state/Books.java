@@ -66,7 +66,7 @@ record Books(
   }
 
   @Override
-  public Applied apply(Checkpoint previous, Cut cut, Workers workers) {
+  public Applied apply(Checkpoint previous, CheckedCut cut, Workers workers) {
     return new CutRun(this, previous, cut, workers).apply();
   }
 

@@ -28,7 +28,7 @@ import tollgate.state.store.RecordKind;
 final class CutRun {
 
   private final Books books;
-  private final Cut cut;
+  private final CheckedCut cut;
   private final Checkpoint previous;
   private final Workers workers;
   private final Pricing pricing;
@@ -39,7 +39,7 @@ final class CutRun {
   private final List<Receipt> refusals = new ArrayList<>();
   private final Map<Hash, KeptId> refusedIds = new LinkedHashMap<>();
 
-  CutRun(Books books, Checkpoint previous, Cut cut, Workers workers) {
+  CutRun(Books books, Checkpoint previous, CheckedCut cut, Workers workers) {
     int entries = Math.min(cut.entryCount(), Intake.WEIGHT_MAX);
     this.books = books;
     this.cut = cut;

@@ -12,14 +12,14 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.machine.Publication;
+import tollgate.merge.LedgerView;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
-import tollgate.merge.Standing;
 import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;
 
 /** Answers one merge's questions from the state before its cut, and from programs' headers. */
-final class CutStanding implements Standing<Candidate> {
+final class CutStanding implements LedgerView<Candidate> {
   /** How long a deployment waits for one that it pins. */
   static final long IMPORT_WAIT_MS_MAX = 30_000;
 

@@ -19,7 +19,7 @@ import tollgate.protocol.Window;
 
 /** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
 public interface Engine {
-  Applied apply(Checkpoint previous, Cut cut, Workers workers);
+  Applied apply(Checkpoint previous, CheckedCut cut, Workers workers);
 
   Receipt dryRun(Checkpoint last, Call call);
 

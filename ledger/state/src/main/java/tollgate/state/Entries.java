@@ -23,9 +23,9 @@ import tollgate.protocol.Window;
 /** Turns a cut's entries into candidates for the merge, and drops those that are not fit for it. */
 final class Entries {
   private final Books books;
-  private final Cut cut;
+  private final CheckedCut cut;
   private final Pricing pricing;
-  private final List<Cut.Entry> entries = new ArrayList<>();
+  private final List<CheckedCut.Entry> entries = new ArrayList<>();
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
 
   // By each entry's position in the cut. It has either a call and its need, or a reason.
@@ -33,15 +33,15 @@ final class Entries {
   private final @Nullable Need[] needs;
   private final Dropped.@Nullable Reason[] reasons;
 
-  Entries(Books books, Cut cut, Pricing pricing) {
+  Entries(Books books, CheckedCut cut, Pricing pricing) {
     this.books = books;
     this.cut = cut;
     this.pricing = pricing;
     int lastIndex = -1;
-    for (Cut.Lane lane : cut.lanes()) {
+    for (CheckedCut.Lane lane : cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
       lastIndex = lane.index();
-      for (Cut.Entry entry : lane.entries()) {
+      for (CheckedCut.Entry entry : lane.entries()) {
         entries.add(entry);
         if (entry.attached() != null) {
           attached.putIfAbsent(entry.attached().hash(), entry.attached());
@@ -65,7 +65,7 @@ final class Entries {
     prefetchLabels();
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
     int at = 0;
-    for (Cut.Lane lane : cut.lanes()) {
+    for (CheckedCut.Lane lane : cut.lanes()) {
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
       for (int end = at + lane.entries().size(); at < end; at++) {
         Authorized entry = entries.get(at).authorized();

@@ -17,28 +17,28 @@ final class EntryLookahead {
   private final Prefetch prefetch = new Prefetch();
 
   /** Warms as many as a cut takes in. */
-  void warm(List<Cut.Entry> entries) {
+  void warm(List<CheckedCut.Entry> entries) {
     for (int at = 0; at < Math.min(entries.size(), Intake.WEIGHT_MAX); at += BATCH) {
       warmBatch(entries.subList(at, Math.min(at + BATCH, entries.size())));
     }
   }
 
   /** The loops are short, so that many of their loads are in flight at once. */
-  private void warmBatch(List<Cut.Entry> batch) {
+  private void warmBatch(List<CheckedCut.Entry> batch) {
     long sum = 0;
-    for (Cut.Entry entry : batch) {
+    for (CheckedCut.Entry entry : batch) {
       Authorized authorized = entry.authorized();
       sum += authorized.id().w3() + authorized.deployment().intent().nonce();
     }
-    for (Cut.Entry entry : batch) {
+    for (CheckedCut.Entry entry : batch) {
       Intent intent = entry.authorized().deployment().intent();
       sum += intent.window().fromMs() + intent.program().w3() + intent.arguments().length();
     }
-    for (Cut.Entry entry : batch) {
+    for (CheckedCut.Entry entry : batch) {
       Parties parties = entry.authorized().parties();
       sum += parties.caller().w3() + parties.payer().w3() + parties.purses().getLast().w3();
     }
-    for (Cut.Entry entry : batch) {
+    for (CheckedCut.Entry entry : batch) {
       List<Import> imports = entry.authorized().deployment().intent().imports();
       if (!imports.isEmpty()) {
         Import first = imports.getFirst();

@@ -60,7 +60,7 @@ final class Intake {
   }
 
   /** The entries that must come again, by their position in the cut. */
-  BitSet crowdedOut(List<Cut.Entry> entries, long height) {
+  BitSet crowdedOut(List<CheckedCut.Entry> entries, long height) {
     prefetch(entries.subList(0, Math.min(entries.size(), WEIGHT_MAX)));
     int[] weights = new int[entries.size()];
     List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
@@ -121,7 +121,7 @@ final class Intake {
     return BYTE_TICKS * bytes + (long) UNRUN_TICKS * (order.size() - accepted);
   }
 
-  private void prefetch(List<Cut.Entry> entries) {
+  private void prefetch(List<CheckedCut.Entry> entries) {
     List<Name> names = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX; i++) {
       for (Import wanted : entries.get(i).authorized().deployment().intent().imports()) {
@@ -182,7 +182,7 @@ final class Intake {
 
   /** An entry's level is its payer's weight up to and with it. The lowest levels are taken. */
   private static BitSet pastTheShares(
-      List<Cut.Entry> entries, int[] weights, int room, long height) {
+      List<CheckedCut.Entry> entries, int[] weights, int room, long height) {
     int[] levels = new int[weights.length];
     long[] weightAt = new long[WEIGHT_MAX + 2];
     Map<Hash, Integer> byPayer = new HashMap<>();

@@ -93,12 +93,12 @@ public final class Ledger {
   }
 
   /** Runs a cut on this thread alone. */
-  public Applied apply(Cut cut) {
+  public Applied apply(CheckedCut cut) {
     return apply(cut, Workers.NONE);
   }
 
   /** The same result, sooner if {@code workers} has threads to share the work. */
-  public Applied apply(Cut cut, Workers workers) {
+  public Applied apply(CheckedCut cut, Workers workers) {
     return applyUnder(rules(), cut, workers);
   }
 
@@ -107,7 +107,7 @@ public final class Ledger {
    *
    * @throws UnsupportedRulesException if the rulebook lacks them, and then nothing has changed
    */
-  public Applied switchRulesAndApply(Cut cut, Workers workers) {
+  public Applied switchRulesAndApply(CheckedCut cut, Workers workers) {
     Rules next = rulebook.get(checkpoint.rules() + 1);
     commons.store().beginHeight(cut.height());
     // There may not be memory for the terms of both.
@@ -122,7 +122,7 @@ public final class Ledger {
     return Objects.requireNonNull(engine, "a switch of rules failed");
   }
 
-  private Applied applyUnder(Rules rules, Cut cut, Workers workers) {
+  private Applied applyUnder(Rules rules, CheckedCut cut, Workers workers) {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
     commons.store().beginHeight(cut.height());

@@ -74,9 +74,9 @@ class AnswersTest {
           publish a as "a" | publish b as "b" | contract a(@n: Nat) = { emit(to, n) } | contract b() = { Nil }
         }
         """;
-    Cut.Entry service = exchange.deploy(1, source, Exchange.address(Exchange.main(3)));
+    CheckedCut.Entry service = exchange.deploy(1, source, Exchange.address(Exchange.main(3)));
     exchange.cut(service);
-    Cut.Entry call = exchange.callOf(2, "import a = \"a\"\na!(7)", service, "a");
+    CheckedCut.Entry call = exchange.callOf(2, "import a = \"a\"\na!(7)", service, "a");
 
     assertThat(effectsOf(call).events()).map(Effects.Event::value).containsExactly("7");
     Hash publisher = Exchange.main(1).address();
@@ -107,7 +107,7 @@ class AnswersTest {
     }
   }
 
-  private Effects effectsOf(Cut.Entry entry) {
+  private Effects effectsOf(CheckedCut.Entry entry) {
     exchange.cut(entry);
     return Decoder.whole(exchange.answer(entry).toBytes(), Receipt::decode).effects();
   }

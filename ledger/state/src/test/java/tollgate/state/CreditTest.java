@@ -114,11 +114,11 @@ class CreditTest {
           }
         }"""
             .formatted(copying);
-    Cut.Entry log = exchange.deploy(0, source);
+    CheckedCut.Entry log = exchange.deploy(0, source);
     finish(log);
     finish(call(1, log, "note", "note!(\"" + "x".repeat(50_000) + "\")"));
     useUpTheUnpaidEighth();
-    Cut.Entry copy = call(2, log, "copy", "copy!(9)");
+    CheckedCut.Entry copy = call(2, log, "copy", "copy!(9)");
     exchange.cut(copy);
 
     Receipt noted = exchange.cut(call(3, log, "note", "note!(\"y\")")).receipts().getFirst();
@@ -135,7 +135,7 @@ class CreditTest {
     Budget fortyPlaces = new Budget(1_000, 16_000, 250_000, 115_000, 1_000, 40, 100);
     exchange = new Exchange(fortyPlaces, RICH, new Tariff(PRICE, CAPACITY_BYTES));
     useUpTheUnpaidEighth();
-    List<Cut.Entry> crowd =
+    List<CheckedCut.Entry> crowd =
         Stream.generate(() -> exchange.sendTo(3, SMUGGLER, new Data.Text("x".repeat(2_000))))
             .limit(50)
             .toList();
@@ -194,7 +194,7 @@ class CreditTest {
 
   @Test
   void anAuctionClosesOnTimeWhileOthersWaitForRoom() {
-    Cut.Entry auction = exchange.auction("lot", 5_000, wallet(STRANGER));
+    CheckedCut.Entry auction = exchange.auction("lot", 5_000, wallet(STRANGER));
     finish(auction);
     useUpTheUnpaidEighth();
     exchange.cutOf(List.of(Stream.generate(this::hog).limit(8).toList()));
@@ -214,7 +214,7 @@ class CreditTest {
     RandomHistory history = new RandomHistory(exchange, new Random(seed));
     List<Receipt> receipts = new ArrayList<>();
     for (int cut = 0; cut < 60; cut++) {
-      List<Cut.Entry> entries = Stream.generate(history::honest).limit(16).toList();
+      List<CheckedCut.Entry> entries = Stream.generate(history::honest).limit(16).toList();
       receipts.addAll(exchange.cutOf(List.of(entries)).receipts());
     }
 
@@ -235,11 +235,11 @@ class CreditTest {
     exchange.cut(smuggler());
   }
 
-  private Cut.Entry smuggler() {
+  private CheckedCut.Entry smuggler() {
     return exchange.sendTo(HOG, SMUGGLER, new Data.Text("x".repeat(20_000)));
   }
 
-  private Cut.Entry hog() {
+  private CheckedCut.Entry hog() {
     String source =
         """
         new go in {
@@ -249,12 +249,12 @@ class CreditTest {
     return exchange.deploy(HOG, source);
   }
 
-  private Cut.Entry call(int user, Cut.Entry callee, String label, String body) {
+  private CheckedCut.Entry call(int user, CheckedCut.Entry callee, String label, String body) {
     return exchange.callOf(user, "import " + label + "\n" + body, callee, label);
   }
 
   /** Sends it, unless that was done, and cuts until it has its answer. */
-  private Receipt finish(Cut.Entry entry) {
+  private Receipt finish(CheckedCut.Entry entry) {
     exchange.cut(entry);
     for (int cuts = 0; !exchange.isAnswered(entry); cuts++) {
       assertThat(cuts).as("cuts that it took").isLessThan(500);

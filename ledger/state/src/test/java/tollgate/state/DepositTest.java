@@ -43,7 +43,7 @@ class DepositTest {
   @Test
   void anAuctionHoldsItsDepositUntilItClosesAndItsBiddersNone() {
     long empty = exchange.ledger.keptBytes();
-    Cut.Entry auction = run(exchange.auction("lot", 10_000));
+    CheckedCut.Entry auction = run(exchange.auction("lot", 10_000));
     long deposit = deposits(0);
     assertThat(deposit).isGreaterThanOrEqualTo(tokensFor(exchange.ledger.keptBytes() - empty));
 
@@ -74,7 +74,7 @@ class DepositTest {
             new lost in { lost!(all) | bin!(*lost) at now() + 1000 | for (_ <- bin) { Nil } }
           }
         }""";
-    Cut.Entry pool = run(exchange.deploy(0, source));
+    CheckedCut.Entry pool = run(exchange.deploy(0, source));
     for (int payment = 0; payment < 40; payment++) {
       run(call(1 + payment % 7, pool, "pay", "pay!(draw(payer, 50))"));
     }
@@ -87,7 +87,7 @@ class DepositTest {
 
   @Test
   void eachCallerPaysForItsOwnEntryAndGetsItBackWhoeverTakesIt() {
-    Cut.Entry board = run(exchange.deploy(0, BOARD));
+    CheckedCut.Entry board = run(exchange.deploy(0, BOARD));
     long owners = deposits(0);
     run(call(1, board, "put", "put!(1, \"" + "x".repeat(20_000) + "\")"));
     run(call(2, board, "put", "put!(2, \"short\")"));
@@ -102,7 +102,7 @@ class DepositTest {
 
   @Test
   void stateThatIsPutBackKeepsItsDepositorsSoACallerPaysOnlyForItsGrowth() {
-    Cut.Entry log = run(exchange.deploy(0, LOG));
+    CheckedCut.Entry log = run(exchange.deploy(0, LOG));
     long before = exchange.ledger.keptBytes();
     run(call(1, log, "note", "note!(\"" + "x".repeat(30_000) + "\")"));
     long first = deposits(1);
@@ -169,7 +169,7 @@ class DepositTest {
       })
   void aHogPaysForAllThatItKeeps(String body) {
     long before = exchange.ledger.keptBytes();
-    Cut.Entry hog = run(exchange.deploy(1, "param text: String\n" + body, text(10_000)));
+    CheckedCut.Entry hog = run(exchange.deploy(1, "param text: String\n" + body, text(10_000)));
     exchange.nowMs += 1000;
     exchange.cut();
     exchange.settle();
@@ -200,7 +200,7 @@ class DepositTest {
   @Test
   void aPayerWhoCannotPutUpTheDepositIsRefusedForNothing() {
     exchange = new Exchange(Budget.DEFAULT, 1000, new Tariff(PRICE, 1 << 30));
-    Cut.Entry auction = run(exchange.auction("lot", 10_000));
+    CheckedCut.Entry auction = run(exchange.auction("lot", 10_000));
 
     assertThat(exchange.fate(auction)).isEqualTo("short-of-funds");
     assertThat(exchange.answer(auction).surcharge().deposit()).isGreaterThan(1000);
@@ -209,7 +209,7 @@ class DepositTest {
 
   @Test
   void aDryRunForetellsTheDeposit() {
-    for (Cut.Entry entry :
+    for (CheckedCut.Entry entry :
         List.of(
             exchange.auction("lot", 10_000),
             exchange.transfer(1, STRANGER, 5),
@@ -225,9 +225,9 @@ class DepositTest {
   @Test
   void aNearlyFullLedgerRefusesNewStateAndLetsTheOldFinish() {
     exchange = exchangeOf(256 << 10);
-    Cut.Entry auction = run(exchange.auction("lot", 600_000, wallet(STRANGER)));
-    Cut.Entry board = run(exchange.deploy(0, BOARD));
-    Cut.Entry last;
+    CheckedCut.Entry auction = run(exchange.auction("lot", 600_000, wallet(STRANGER)));
+    CheckedCut.Entry board = run(exchange.deploy(0, BOARD));
+    CheckedCut.Entry last;
     int lots = 0;
     do {
       last = run(exchange.auction("lot " + lots++, 600_000));
@@ -236,7 +236,7 @@ class DepositTest {
     assertThat(exchange.answer(last).movements().debits()).isEmpty();
     assertThat(exchange.ledger.keptBytes()).isBetween(200L << 10, 240L << 10);
 
-    List<Cut.Entry> old = new ArrayList<>();
+    List<CheckedCut.Entry> old = new ArrayList<>();
     old.add(run(exchange.transfer(1, 2, 5)));
     old.add(run(exchange.bid(1, "lot", auction, 7)));
     old.add(run(call(1, board, "put", "put!(1, \"x\")")));
@@ -263,11 +263,11 @@ class DepositTest {
     return new Data.Text("x".repeat(length));
   }
 
-  private Cut.Entry call(int user, Cut.Entry callee, String label, String body) {
+  private CheckedCut.Entry call(int user, CheckedCut.Entry callee, String label, String body) {
     return exchange.callOf(user, "import " + label + "\n" + body, callee, label);
   }
 
-  private Cut.Entry run(Cut.Entry entry) {
+  private CheckedCut.Entry run(CheckedCut.Entry entry) {
     exchange.cut(entry);
     exchange.settle();
     return entry;

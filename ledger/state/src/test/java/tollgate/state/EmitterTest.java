@@ -13,19 +13,19 @@ import tollgate.protocol.Effects;
 class EmitterTest {
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
 
-  private List<Effects.Event> eventsOf(Cut.Entry entry) {
+  private List<Effects.Event> eventsOf(CheckedCut.Entry entry) {
     exchange.cut(entry);
     return exchange.answer(entry).effects().events();
   }
 
   @Test
   void aForgedEventDiffersFromTheAuctionsOnlyByItsEmitter() {
-    Cut.Entry auction = exchange.auction("lot", 60_000);
+    CheckedCut.Entry auction = exchange.auction("lot", 60_000);
     Hash pin = auction.authorized().id();
     exchange.cut(auction);
     exchange.cut(exchange.bid(1, "lot", auction, 5));
     Effects.Event real = eventsOf(exchange.bid(2, "lot", auction, 6)).getFirst();
-    Cut.Entry forger =
+    CheckedCut.Entry forger =
         exchange.deploy(2, "param to: Address\nemit(to, (\"outbid\", \"lot\"))", address(main(1)));
     Effects.Event forged = eventsOf(forger).getFirst();
 
@@ -43,9 +43,9 @@ class EmitterTest {
   void codeThatAnotherProgramRunsStillSpeaksForItsWriter() {
     String runs =
         "new run in { publish run as \"run\" | contract run(@code: Proc<10>) = { *code } }";
-    Cut.Entry runner = exchange.deploy(1, runs);
+    CheckedCut.Entry runner = exchange.deploy(1, runs);
     exchange.cut(runner);
-    Cut.Entry writer =
+    CheckedCut.Entry writer =
         exchange.callOf(2, "import run = \"run\"\nrun!({ emit(\"mine\") })", runner, "run");
     assertThat(eventsOf(writer))
         .map(Effects.Event::emitter)

@@ -120,16 +120,16 @@ final class Exchange {
     return PROVED.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program());
   }
 
-  static Cut.Entry byHash(Cut.Entry entry) {
-    return new Cut.Entry(entry.authorized().withoutProgram(), null);
+  static CheckedCut.Entry byHash(CheckedCut.Entry entry) {
+    return new CheckedCut.Entry(entry.authorized().withoutProgram(), null);
   }
 
   /** Signed by the user, whose main purse pays and whose wallet is any other purse. */
-  Cut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
+  CheckedCut.Entry deploy(int user, String source, UnaryOperator<Intent.Builder> more) {
     return deploy(user, programOf(source), more);
   }
 
-  Cut.Entry deploy(int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
+  CheckedCut.Entry deploy(int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
     Intent.Builder builder =
         Intent.builder(
             NEThasCarriedWork, program.hash(), Window.starting(nowMs, lifetimeMs), nonce++);
@@ -139,7 +139,7 @@ final class Exchange {
   }
 
   /** A transfer whose payee pays the fuel. */
-  Cut.Entry sweep(int from, long amount, int to) {
+  CheckedCut.Entry sweep(int from, long amount, int to) {
     VerifiedProgram program = programOf(example("transfer.rho"));
     Intent intent =
         Intent.builder(
@@ -153,12 +153,12 @@ final class Exchange {
     return attach(Deployment.unsigned(intent).signedBy(key(to)).signedBy(key(from)), program);
   }
 
-  private static Cut.Entry attach(Deployment signed, VerifiedProgram program) {
+  private static CheckedCut.Entry attach(Deployment signed, VerifiedProgram program) {
     Deployment deployment = signed.withProgram(Bytes.wrap(program.bytes()));
-    return new Cut.Entry(Authorized.check(deployment, NEThasCarriedWork).orThrow(), program);
+    return new CheckedCut.Entry(Authorized.check(deployment, NEThasCarriedWork).orThrow(), program);
   }
 
-  Cut.Entry deploy(int user, String source, Data... arguments) {
+  CheckedCut.Entry deploy(int user, String source, Data... arguments) {
     return deploy(user, source, builder -> builder.arguments(List.of(arguments)));
   }
 
@@ -166,16 +166,16 @@ final class Exchange {
     return pinned.containsKey(source) ? pinned.get(source) : prove(source);
   }
 
-  Cut.Entry transfer(int from, int to, long amount) {
+  CheckedCut.Entry transfer(int from, int to, long amount) {
     return deploy(from, example("transfer.rho"), address(wallet(to)), new Data.Int(amount));
   }
 
   /** User 0 sells. */
-  Cut.Entry auction(String lot, long lastsMs) {
+  CheckedCut.Entry auction(String lot, long lastsMs) {
     return auction(lot, lastsMs, wallet(0));
   }
 
-  Cut.Entry auction(String lot, long lastsMs, Purse proceeds) {
+  CheckedCut.Entry auction(String lot, long lastsMs, Purse proceeds) {
     return deploy(
         0,
         example("auction.rho"),
@@ -185,13 +185,13 @@ final class Exchange {
         new Data.Int(nowMs + lastsMs));
   }
 
-  Cut.Entry bid(int user, String lot, Cut.Entry auction, long amount) {
+  CheckedCut.Entry bid(int user, String lot, CheckedCut.Entry auction, long amount) {
     return call(
         user, example("bid.rho"), auction, "bid/" + lot, new Data.Text(lot), new Data.Int(amount));
   }
 
   /** A call to a program that is not among the examples, proved against what it has published. */
-  Cut.Entry callOf(int user, String source, Cut.Entry callee, String label) {
+  CheckedCut.Entry callOf(int user, String source, CheckedCut.Entry callee, String label) {
     Name name = new Name(callee.authorized().parties().caller(), label);
     Imports imports = Imports.NONE.orLookup(_ -> ledger.published(name).map(PublishedName::type));
     pinned.computeIfAbsent(
@@ -201,7 +201,7 @@ final class Exchange {
   }
 
   /** A program that is proved against the types that open names have now. */
-  Cut.Entry sendTo(int user, String source, Data... arguments) {
+  CheckedCut.Entry sendTo(int user, String source, Data... arguments) {
     Imports imports =
         Imports.NONE.withOpenNames(
             name -> ledger.openShapes(name).stream().findFirst().map(ChannelType::of));
@@ -211,13 +211,14 @@ final class Exchange {
     return deploy(user, source, arguments);
   }
 
-  Cut.Entry call(int user, String source, Cut.Entry callee, String label, Data... arguments) {
+  CheckedCut.Entry call(
+      int user, String source, CheckedCut.Entry callee, String label, Data... arguments) {
     Import name =
         new Import(callee.authorized().parties().caller(), label, callee.authorized().id());
     return deploy(user, source, builder -> builder.importing(name).arguments(List.of(arguments)));
   }
 
-  Receipt dryRun(Cut.Entry entry) {
+  Receipt dryRun(CheckedCut.Entry entry) {
     return ledger.dryRun(Admitted.check(entry.authorized(), entry.attached()).orThrow().call());
   }
 
@@ -226,19 +227,21 @@ final class Exchange {
   }
 
   /** A cut of one lane. */
-  Applied cut(Cut.Entry... entries) {
+  Applied cut(CheckedCut.Entry... entries) {
     return cutOf(List.of(Arrays.asList(entries)));
   }
 
-  Applied cutOf(List<List<Cut.Entry>> lanes) {
+  Applied cutOf(List<List<CheckedCut.Entry>> lanes) {
     nowMs += CUT_MS;
     long height = ledger.checkpoint().height() + 1;
-    Cut cut =
-        new Cut(
+    CheckedCut cut =
+        new CheckedCut(
             height,
             Hash.ofText("cut " + height),
             nowMs,
-            IntStream.range(0, lanes.size()).mapToObj(i -> new Cut.Lane(i, lanes.get(i))).toList());
+            IntStream.range(0, lanes.size())
+                .mapToObj(i -> new CheckedCut.Lane(i, lanes.get(i)))
+                .toList());
     if (!isChecked) {
       return ledger.apply(cut);
     }
@@ -277,17 +280,17 @@ final class Exchange {
     return ledger.nextTimerMs().isPresent() || ledger.sizes().delayed() > 0;
   }
 
-  boolean isAnswered(Cut.Entry entry) {
+  boolean isAnswered(CheckedCut.Entry entry) {
     return answers.containsKey(entry.authorized().id());
   }
 
-  Receipt answer(Cut.Entry entry) {
+  Receipt answer(CheckedCut.Entry entry) {
     assertThat(answers).containsKey(entry.authorized().id());
     return answers.get(entry.authorized().id());
   }
 
   /** The refusal's code, or else the status; or "unanswered". */
-  String fate(Cut.Entry entry) {
+  String fate(CheckedCut.Entry entry) {
     Receipt answer = answers.get(entry.authorized().id());
     if (answer == null) {
       return "unanswered";

@@ -24,9 +24,9 @@ class IntakeTest {
 
   @Test
   void onePayersFloodIsCutDownAndThoseBehindItAreNot() {
-    List<Cut.Entry> entries = new ArrayList<>();
+    List<CheckedCut.Entry> entries = new ArrayList<>();
     IntStream.range(0, 3_000).forEach(_ -> entries.add(exchange.transfer(1, 2, 1)));
-    List<Cut.Entry> others =
+    List<CheckedCut.Entry> others =
         IntStream.range(3, 8).mapToObj(i -> exchange.transfer(i, 2, 1)).toList();
     entries.addAll(others);
 
@@ -42,10 +42,10 @@ class IntakeTest {
   @Test
   void aCutOfDearDeploymentsEndsEarlyAndTheRestRunWhenTheyComeAgain() {
     String dear = "new go in { go!(99) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
-    List<Cut.Entry> entries = new ArrayList<>();
+    List<CheckedCut.Entry> entries = new ArrayList<>();
     IntStream.range(0, 1_500).forEach(i -> entries.add(exchange.deploy(i % 2, dear)));
-    Cut.Entry light = exchange.transfer(2, 3, 1);
-    Cut.Entry doomed = exchange.transfer(1, 3, 2 * Exchange.MONEY);
+    CheckedCut.Entry light = exchange.transfer(2, 3, 1);
+    CheckedCut.Entry doomed = exchange.transfer(1, 3, 2 * Exchange.MONEY);
     entries.addAll(List.of(light, doomed));
 
     Applied applied = exchange.cutOf(List.of(entries));
@@ -66,7 +66,7 @@ class IntakeTest {
 
   @Test
   void aBlockOfTwoThousandPaymentsFitsOneCut() {
-    List<Cut.Entry> entries =
+    List<CheckedCut.Entry> entries =
         IntStream.range(0, 2_000).mapToObj(i -> exchange.transfer(i % 8, 7 - i % 8, 1)).toList();
     exchange.cutOf(List.of(entries));
 
@@ -75,7 +75,7 @@ class IntakeTest {
 
   @Test
   void aCutIsFullSoonerWithTheBytesOfItsPrograms() {
-    List<Cut.Entry> entries =
+    List<CheckedCut.Entry> entries =
         IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
@@ -93,7 +93,7 @@ class IntakeTest {
             .map(proof -> proof.orThrow().program())
             .flatMap(program -> Stream.of(program, program))
             .iterator();
-    List<Cut.Entry> entries =
+    List<CheckedCut.Entry> entries =
         IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     BitSet out = new Intake(_ -> programs.next(), new Imports(machine)).crowdedOut(entries, 1);

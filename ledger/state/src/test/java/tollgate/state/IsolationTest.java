@@ -57,7 +57,7 @@ class IsolationTest {
   void aReceiptIsTheSameAsInTheRealStateEvenIfTheRunMustGoBackToIt() {
     Purse unopened = DevelopmentPurses.purse(1, 7);
     Data items = new Data.ListOf(IntStream.range(0, 600).<Data>mapToObj(Data.Int::new).toList());
-    List<Cut.Entry> entries = new ArrayList<>();
+    List<CheckedCut.Entry> entries = new ArrayList<>();
     entries.add(exchange.transfer(1, 2, 5));
     entries.add(payout(1, List.of(wallet(2), wallet(3), wallet(2))));
     entries.add(payout(1, List.of(wallet(2), unopened)));
@@ -67,7 +67,7 @@ class IsolationTest {
             "purse wallet\ndeposit(draw(wallet, 3), \"%s\".hexToBytes())"
                 .formatted("ab".repeat(32))));
     entries.add(exchange.deploy(1, DEAR, items));
-    for (Cut.Entry entry : entries) {
+    for (CheckedCut.Entry entry : entries) {
       Receipt foreseen = exchange.dryRun(entry);
       exchange.cut(entry);
       assertThat(exchange.answer(entry))
@@ -101,7 +101,8 @@ class IsolationTest {
         Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
     assertThat(new Code(program).profile().isIsolated()).isTrue();
     for (Purse home : List.of(Exchange.main(1), wallet(2), DevelopmentPurses.purse(1, 7))) {
-      Cut.Entry entry = exchange.deploy(1, program, it -> it.arguments(List.of(address(home))));
+      CheckedCut.Entry entry =
+          exchange.deploy(1, program, it -> it.arguments(List.of(address(home))));
       Receipt foreseen = exchange.dryRun(entry);
       exchange.cut(entry);
       assertThat(exchange.answer(entry).movements()).isEqualTo(foreseen.movements());
@@ -113,11 +114,11 @@ class IsolationTest {
   @Test
   void largeCutsWithAHotPurseAndAHotAuctionEndAlikeUnderManySchedules() {
     Random random = new Random(16);
-    Cut.Entry auction = exchange.auction("hot", 60_000);
+    CheckedCut.Entry auction = exchange.auction("hot", 60_000);
     exchange.cut(auction);
     long paid = 0;
     for (int cut = 0; cut < 24; cut++) {
-      List<Cut.Entry> entries = new ArrayList<>();
+      List<CheckedCut.Entry> entries = new ArrayList<>();
       for (int i = 0; i < 150; i++) {
         int user = 2 + random.nextInt(Exchange.USERS - 2);
         int kind = random.nextInt(4);
@@ -135,7 +136,7 @@ class IsolationTest {
     assertThat(exchange.money(1)).isEqualTo(Exchange.MONEY + paid);
   }
 
-  private Cut.Entry payout(int user, List<Purse> payees) {
+  private CheckedCut.Entry payout(int user, List<Purse> payees) {
     List<Data> rows =
         payees.stream()
             .<Data>map(it -> new Data.Tuple(List.of(address(it), new Data.Int(1))))

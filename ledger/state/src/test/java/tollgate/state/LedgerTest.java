@@ -50,7 +50,7 @@ class LedgerTest {
     return applied.dropped().stream().map(Dropped::reason).toList();
   }
 
-  private Applied cutAt(long timeMs, Cut.Entry... entries) {
+  private Applied cutAt(long timeMs, CheckedCut.Entry... entries) {
     exchange.nowMs = timeMs - Exchange.CUT_MS;
     return exchange.cut(entries);
   }
@@ -59,7 +59,7 @@ class LedgerTest {
   @ValueSource(longs = {0, 1, 2000, JudgedIds.SHELF_MS - 1})
   void aCopyNeverGetsASecondReceiptBeforeOrAfterItsIdIsForgotten(long offsetInShelfMs) {
     exchange.nowMs = 300 * JudgedIds.SHELF_MS - LIFETIME_MS + offsetInShelfMs;
-    Cut.Entry transfer = exchange.transfer(1, 2, 5);
+    CheckedCut.Entry transfer = exchange.transfer(1, 2, 5);
     long lastMs = transfer.authorized().deployment().window().judgedUntilMs();
     exchange.cut(transfer);
     for (long timeMs : new long[] {lastMs - Window.GRACE_MS, lastMs - 1, lastMs}) {
@@ -74,7 +74,8 @@ class LedgerTest {
 
   @Test
   void theWindowHoldsAtBothEdges() {
-    List<Cut.Entry> all = IntStream.range(0, 3).mapToObj(_ -> exchange.transfer(1, 2, 5)).toList();
+    List<CheckedCut.Entry> all =
+        IntStream.range(0, 3).mapToObj(_ -> exchange.transfer(1, 2, 5)).toList();
     Window window = all.getFirst().authorized().deployment().window();
     assertThat(drops(cutAt(window.fromMs() - 1, all.get(0)))).containsExactly(Reason.EARLY);
     cutAt(window.fromMs(), all.get(0));
@@ -85,7 +86,7 @@ class LedgerTest {
 
   @Test
   void aDelayedDeploymentIsAnsweredOnceEvenAfterALongHalt() {
-    Cut.Entry delayed = exchange.transfer(1, 2, 600);
+    CheckedCut.Entry delayed = exchange.transfer(1, 2, 600);
     exchange.cut(exchange.transfer(1, 2, 600), delayed);
     assertThat(drops(cutAt(exchange.nowMs + 86_400_000, delayed))).containsExactly(Reason.STALE);
     assertThat(exchange.fate(delayed)).isEqualTo("expired");
@@ -94,7 +95,7 @@ class LedgerTest {
 
   @Test
   void aProgramGoesByHashWhileItIsInUseAndThenLeavesNoTrace() {
-    Cut.Entry first = exchange.transfer(1, 1, 1);
+    CheckedCut.Entry first = exchange.transfer(1, 1, 1);
     assertThat(drops(exchange.cut(byHash(first)))).containsExactly(Reason.UNKNOWN_PROGRAM);
     assertThat(exchange.cut(byHash(exchange.transfer(1, 1, 1)), first).receipts()).hasSize(2);
     assertThat(exchange.cut(byHash(exchange.transfer(1, 1, 1))).receipts()).hasSize(1);
@@ -107,9 +108,9 @@ class LedgerTest {
 
   @Test
   void aFullTableKeepsWhatItHasAndNewProgramsStillRun() {
-    Cut.Entry transfer = exchange.transfer(1, 1, 1);
+    CheckedCut.Entry transfer = exchange.transfer(1, 1, 1);
     String filler = "match \"%d" + "x".repeat(30_000) + "\" { _ => Nil }";
-    List<Cut.Entry> flood = new ArrayList<>(List.of(transfer));
+    List<CheckedCut.Entry> flood = new ArrayList<>(List.of(transfer));
     IntStream.range(0, 150)
         .forEach(i -> flood.add(exchange.deploy(2, filler.replace("%d", "" + i))));
     // One cut can book room for only some twenty programs of this size.
@@ -169,7 +170,7 @@ class LedgerTest {
 
   @Test
   void argumentsThatDoNotFitAreDroppedUnjudged() {
-    Cut.Entry unfit = exchange.deploy(1, Exchange.example("transfer.rho"), Data.NIL);
+    CheckedCut.Entry unfit = exchange.deploy(1, Exchange.example("transfer.rho"), Data.NIL);
     Hash before = exchange.cut().checkpoint().stateRoot();
     Applied applied = exchange.cut(unfit);
     assertThat(drops(applied)).containsExactly(Reason.INVALID);
@@ -230,13 +231,13 @@ class LedgerTest {
 
   @Test
   void aDryRunForetellsTheReceiptAndChangesNothing() {
-    Cut.Entry auction = exchange.auction("lot", 10_000);
+    CheckedCut.Entry auction = exchange.auction("lot", 10_000);
     assertThat(exchange.dryRun(exchange.bid(1, "lot", auction, 5)).refusal().code())
         .isEqualTo("import-missing");
     exchange.cut(auction);
     assertThat(exchange.dryRun(exchange.bid(1, "lot", auction, MONEY + 1)).refusal().code())
         .isEqualTo("short-of-funds");
-    Cut.Entry bid = exchange.bid(1, "lot", auction, 5);
+    CheckedCut.Entry bid = exchange.bid(1, "lot", auction, 5);
     exchange.dryRun(exchange.bid(2, "lot", auction, 500));
     Receipt foretold = exchange.dryRun(bid);
     assertThat(cutAt(exchange.nowMs, bid).receipts()).containsExactly(foretold);
@@ -245,8 +246,8 @@ class LedgerTest {
   @Test
   void aDryRunOfADeploymentThatAlreadyRanOrIsRunningChangesNothing() {
     exchange = new Exchange(MergeCasesTest.SMALL_SLICES);
-    Cut.Entry auction = exchange.auction("lot", 10_000);
-    Cut.Entry slow =
+    CheckedCut.Entry auction = exchange.auction("lot", 10_000);
+    CheckedCut.Entry slow =
         exchange.deploy(
             1, MergeCasesTest.SPEND_TEN, address(wallet(2)), new Data.Int(50), new Data.Int(40));
     exchange.cut(auction, slow);
@@ -273,9 +274,9 @@ class LedgerTest {
   void haltsOnACutOutOfOrder() {
     exchange.cut();
     assertThatThrownBy(
-            () -> exchange.ledger.apply(new Cut(3, Hash.ZERO, exchange.nowMs, List.of())))
+            () -> exchange.ledger.apply(new CheckedCut(3, Hash.ZERO, exchange.nowMs, List.of())))
         .hasMessageContaining("in order");
-    assertThatThrownBy(() -> exchange.ledger.apply(new Cut(2, Hash.ZERO, 1, List.of())))
+    assertThatThrownBy(() -> exchange.ledger.apply(new CheckedCut(2, Hash.ZERO, 1, List.of())))
         .hasMessageContaining("goes back");
   }
 
@@ -287,10 +288,10 @@ class LedgerTest {
   void receiptsReplayToTheBalancesOfARandomHistory(int seed) {
     exchange = new Exchange(seed % 2 == 0 ? Budget.DEFAULT : MergeCasesTest.SMALL_SLICES);
     Random random = new Random(seed);
-    List<Cut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));
-    List<Cut.Entry> sent = new ArrayList<>(auctions);
+    List<CheckedCut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));
+    List<CheckedCut.Entry> sent = new ArrayList<>(auctions);
     for (int cut = 0; cut < 150; cut++) {
-      List<List<Cut.Entry>> lanes =
+      List<List<CheckedCut.Entry>> lanes =
           List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
       for (int i = random.nextInt(5); i > 0; i--) {
         sent.add(randomEntry(random, auctions, sent));
@@ -336,11 +337,11 @@ class LedgerTest {
     exchange = new Exchange(budget).withoutChecks();
     Random random = new Random(seed);
     Random asking = new Random(-seed);
-    List<Cut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));
-    List<Cut.Entry> known = new ArrayList<>(auctions);
+    List<CheckedCut.Entry> auctions = new ArrayList<>(List.of(exchange.auction("0", 3000)));
+    List<CheckedCut.Entry> known = new ArrayList<>(auctions);
     List<Checkpoint> checkpoints = new ArrayList<>();
     for (int cut = 0; cut < 200; cut++) {
-      List<Cut.Entry> entries = new ArrayList<>();
+      List<CheckedCut.Entry> entries = new ArrayList<>();
       for (int i = 0; i < 4; i++) {
         boolean isRace = random.nextInt(3) == 0;
         known.add(isRace ? race(random, auctions) : randomEntry(random, auctions, known));
@@ -361,7 +362,7 @@ class LedgerTest {
   }
 
   /** Reaches into what other runs have left, perhaps while they are still carried. */
-  private Cut.Entry race(Random random, List<Cut.Entry> auctions) {
+  private CheckedCut.Entry race(Random random, List<CheckedCut.Entry> auctions) {
     if (random.nextInt(5) == 0) {
       int lot = auctions.size() - 1;
       Hash pin = auctions.get(lot).authorized().id();
@@ -384,7 +385,8 @@ class LedgerTest {
         random.nextInt(Exchange.USERS), source, new Data.Int(random.nextInt(30)));
   }
 
-  private Cut.Entry randomEntry(Random random, List<Cut.Entry> auctions, List<Cut.Entry> sent) {
+  private CheckedCut.Entry randomEntry(
+      Random random, List<CheckedCut.Entry> auctions, List<CheckedCut.Entry> sent) {
     int user = random.nextInt(Exchange.USERS);
     int other = random.nextInt(Exchange.USERS);
     int lot = Math.max(0, auctions.size() - 1 - random.nextInt(3));

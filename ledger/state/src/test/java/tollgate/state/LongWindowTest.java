@@ -26,7 +26,7 @@ class LongWindowTest {
 
   @Test
   void itRunsDaysAfterItWasSignedAndNoCopyEverRunsAgain() {
-    Cut.Entry payment = exchange.transfer(1, 2, 5);
+    CheckedCut.Entry payment = exchange.transfer(1, 2, 5);
     long untilMs = payment.authorized().deployment().window().untilMs();
     exchange.nowMs += 3 * DAY_MS;
     Receipt foretold = exchange.dryRun(payment);
@@ -53,7 +53,7 @@ class LongWindowTest {
 
   @Test
   void oneThatComesInItsLastTenMinutesTakesNoDeposit() {
-    Cut.Entry payment = exchange.transfer(1, 2, 5);
+    CheckedCut.Entry payment = exchange.transfer(1, 2, 5);
     exchange.nowMs += exchange.lifetimeMs - Window.BRIEF_MS_MAX;
     exchange.cut(payment);
 
@@ -63,7 +63,7 @@ class LongWindowTest {
 
   @Test
   void aRefusalIsFinalTooAndItsDepositComesBack() {
-    Cut.Entry tooMuch = exchange.transfer(1, 2, Exchange.MONEY + 1);
+    CheckedCut.Entry tooMuch = exchange.transfer(1, 2, Exchange.MONEY + 1);
     assertThat(exchange.cut(tooMuch).receipts()).hasSize(1);
     assertThat(exchange.fate(tooMuch)).isEqualTo("short-of-funds");
     assertThat(exchange.answer(tooMuch).movements().debits())
@@ -81,8 +81,8 @@ class LongWindowTest {
   @Test
   void noIdIsKeptThatItsPayerCannotPayFor() {
     long empty = exchange.ledger.keptBytes();
-    Cut.Entry good = exchange.transfer(1, 2, 5);
-    List<Cut.Entry> doomed =
+    CheckedCut.Entry good = exchange.transfer(1, 2, 5);
+    List<CheckedCut.Entry> doomed =
         Stream.generate(() -> exchange.transfer(1, 2, 5 * Exchange.MONEY)).limit(20).toList();
     Applied applied = exchange.cutOf(List.of(doomed, List.of(good)));
 
@@ -95,7 +95,7 @@ class LongWindowTest {
 
   @Test
   void oneThatWasNeverSentExpires() {
-    Cut.Entry payment = exchange.transfer(1, 2, 5);
+    CheckedCut.Entry payment = exchange.transfer(1, 2, 5);
     exchange.nowMs += exchange.lifetimeMs;
     exchange.cut(payment);
 

@@ -40,15 +40,15 @@ class MergeCasesTest {
 
   private Exchange exchange = new Exchange(Budget.DEFAULT);
 
-  private Cut.Entry spendTen(long amount, long turns) {
+  private CheckedCut.Entry spendTen(long amount, long turns) {
     return exchange.deploy(
         1, SPEND_TEN, address(wallet(2)), new Data.Int(amount), new Data.Int(turns));
   }
 
   @Test
   void ofTwoThatOverdrawTogetherOneRunsAndTheOtherPaysNothing() {
-    Cut.Entry first = exchange.transfer(1, 2, 600);
-    Cut.Entry second = exchange.transfer(1, 3, 600);
+    CheckedCut.Entry first = exchange.transfer(1, 2, 600);
+    CheckedCut.Entry second = exchange.transfer(1, 3, 600);
     exchange.cut(first, second);
     assertThat(exchange.ledger.isDelayed(second.authorized().id())).isTrue();
     exchange.cut();
@@ -66,7 +66,7 @@ class MergeCasesTest {
 
   @Test
   void fiftyThatDemand400AndSpend10FromAThousandAllRun() {
-    List<Cut.Entry> fifty = IntStream.range(0, 50).mapToObj(_ -> spendTen(400, 0)).toList();
+    List<CheckedCut.Entry> fifty = IntStream.range(0, 50).mapToObj(_ -> spendTen(400, 0)).toList();
     exchange.cutOf(List.of(fifty));
     exchange.settle();
     assertThat(fifty).extracting(exchange::fate).containsOnly("EXECUTED");
@@ -77,7 +77,7 @@ class MergeCasesTest {
   void aLargeDemandIsNotStarvedBySmallOnesThatKeepRunning() {
     exchange = new Exchange(SMALL_SLICES);
     exchange.cut(spendTen(300, 15));
-    Cut.Entry large = spendTen(900, 0);
+    CheckedCut.Entry large = spendTen(900, 0);
     exchange.cut(large);
     for (int cut = 0; cut < 7; cut++) {
       exchange.cut(spendTen(300, 15));
@@ -88,7 +88,7 @@ class MergeCasesTest {
 
   @Test
   void oneBalanceOfferedToAllValidatorsIsSpentOnce() {
-    List<Cut.Entry> offers =
+    List<CheckedCut.Entry> offers =
         IntStream.range(0, 300).mapToObj(_ -> exchange.transfer(1, 2, MONEY)).toList();
     exchange.cutOf(offers.stream().map(List::of).toList());
     exchange.settle();
@@ -101,8 +101,8 @@ class MergeCasesTest {
 
   @Test
   void bidsThatOvertakeTheirAuctionAndFindNoRoomToWaitMayComeAgain() {
-    Cut.Entry auction = exchange.auction("lot", 10_000);
-    List<Cut.Entry> bids =
+    CheckedCut.Entry auction = exchange.auction("lot", 10_000);
+    List<CheckedCut.Entry> bids =
         IntStream.range(0, 900).mapToObj(i -> exchange.bid(1 + i % 3, "lot", auction, 1)).toList();
     Applied early = exchange.cutOf(List.of(bids));
     assertThat(early.receipts()).isEmpty();
@@ -118,7 +118,7 @@ class MergeCasesTest {
 
   @Test
   void oneDeploymentInEveryLaneIsJudgedOnce() {
-    Cut.Entry transfer = exchange.transfer(1, 2, 1);
+    CheckedCut.Entry transfer = exchange.transfer(1, 2, 1);
     Applied applied =
         exchange.cutOf(IntStream.range(0, 300).mapToObj(_ -> List.of(transfer)).toList());
     assertThat(applied.dropped())
@@ -130,7 +130,7 @@ class MergeCasesTest {
 
   @Test
   void aPayoutPaysAllOrNone() {
-    Cut.Entry tooMuch = payout(501);
+    CheckedCut.Entry tooMuch = payout(501);
     exchange.cut(tooMuch);
     assertThat(exchange.fate(tooMuch)).isEqualTo("short-of-funds");
     assertThat(exchange.money(2)).isEqualTo(MONEY);
@@ -139,7 +139,7 @@ class MergeCasesTest {
         .containsExactly(0L, 1500L, 1500L);
   }
 
-  private Cut.Entry payout(long each) {
+  private CheckedCut.Entry payout(long each) {
     List<Data> rows =
         IntStream.of(2, 3)
             .<Data>mapToObj(
@@ -150,8 +150,8 @@ class MergeCasesTest {
 
   @Test
   void aBidThatOvertakesItsAuctionWaitsForIt() {
-    Cut.Entry auction = exchange.auction("lot", 1000);
-    Cut.Entry bid = exchange.bid(1, "lot", auction, 70);
+    CheckedCut.Entry auction = exchange.auction("lot", 1000);
+    CheckedCut.Entry bid = exchange.bid(1, "lot", auction, 70);
     exchange.cut(bid);
     exchange.cut(auction);
     exchange.cut();
@@ -168,7 +168,7 @@ class MergeCasesTest {
 
   @Test
   void aBidWhoseAuctionNeverComesIsRefusedInTheEnd() {
-    Cut.Entry bid = exchange.bid(1, "lot", exchange.auction("lot", 1000), 70);
+    CheckedCut.Entry bid = exchange.bid(1, "lot", exchange.auction("lot", 1000), 70);
     exchange.cut(bid);
     exchange.nowMs += CutStanding.IMPORT_WAIT_MS_MAX - Exchange.CUT_MS - 1;
     assertThat(exchange.cut().receipts()).isEmpty();
@@ -178,11 +178,11 @@ class MergeCasesTest {
 
   @Test
   void aBidInFlightDoesNotReachOtherCodeUnderTheSameName() {
-    Cut.Entry original = exchange.auction("lot", 60);
-    Cut.Entry inFlight = exchange.bid(1, "lot", original, 70);
+    CheckedCut.Entry original = exchange.auction("lot", 60);
+    CheckedCut.Entry inFlight = exchange.bid(1, "lot", original, 70);
     exchange.cut(original);
     exchange.cut();
-    Cut.Entry impostor = exchange.auction("lot", 10_000);
+    CheckedCut.Entry impostor = exchange.auction("lot", 10_000);
     exchange.cut(impostor);
     assertThat(
             exchange
@@ -198,10 +198,10 @@ class MergeCasesTest {
 
   @Test
   void aProofThatAssumesAnotherTypeForAnImportIsRefused() {
-    Cut.Entry auction = exchange.auction("lot", 10_000);
+    CheckedCut.Entry auction = exchange.auction("lot", 10_000);
     exchange.cut(auction);
     Import wrongName = new Import(main(0).address(), "close/lot", auction.authorized().id());
-    Cut.Entry bid =
+    CheckedCut.Entry bid =
         exchange.deploy(
             1,
             example("bid.rho"),
@@ -216,9 +216,9 @@ class MergeCasesTest {
   @Test
   void aSecondTypeForAnOpenNameIsRefusedInTheSameCutAndLater() {
     String dearer = "contract @\"x\"(@n) = { new a in { a!(n) | a!(n) | a!(n) } }";
-    Cut.Entry first = exchange.deploy(1, "contract @\"x\"(@n) = { Nil }");
-    Cut.Entry sameCut = exchange.deploy(2, dearer);
-    Cut.Entry later = exchange.deploy(2, dearer);
+    CheckedCut.Entry first = exchange.deploy(1, "contract @\"x\"(@n) = { Nil }");
+    CheckedCut.Entry sameCut = exchange.deploy(2, dearer);
+    CheckedCut.Entry later = exchange.deploy(2, dearer);
     exchange.cut(first, sameCut);
     exchange.cut(later);
     assertThat(List.of(first, sameCut, later))
@@ -230,8 +230,8 @@ class MergeCasesTest {
   void aPayerWhoseRunsCrowdTheCarryQueueWaitsAndOthersDoNot() {
     exchange = new Exchange(SMALL_SLICES);
     exchange.cutOf(List.of(IntStream.range(0, 8).mapToObj(_ -> spendTen(10, 20)).toList()));
-    Cut.Entry same = spendTen(10, 20);
-    Cut.Entry other = exchange.transfer(3, 4, 1);
+    CheckedCut.Entry same = spendTen(10, 20);
+    CheckedCut.Entry other = exchange.transfer(3, 4, 1);
     exchange.cut(same, other);
     assertThat(exchange.ledger.isDelayed(same.authorized().id())).isTrue();
     assertThat(exchange.ledger.isJudged(other.authorized().id())).isTrue();

@@ -90,10 +90,10 @@ class RandomHistoriesTest {
     exchange = new Exchange(slices, RICH, new Tariff(random.nextInt(1, 1000), CAPACITY_BYTES));
     RandomHistory history = new RandomHistory(exchange, random);
     for (int cut = 0; cut < CUTS; cut++) {
-      List<Cut.Entry> entries = new ArrayList<>();
+      List<CheckedCut.Entry> entries = new ArrayList<>();
       for (int left = random.nextInt(20); left > 0; left--) {
         boolean isHonest = random.nextBoolean();
-        Cut.Entry entry = isHonest ? history.honest() : history.odd();
+        CheckedCut.Entry entry = isHonest ? history.honest() : history.odd();
         entries.add(random.nextInt(150) == 0 ? history.leave() : entry);
         if (isHonest) {
           honestIds.add(entry.authorized().id());

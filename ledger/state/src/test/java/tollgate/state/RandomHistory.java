@@ -69,7 +69,7 @@ final class RandomHistory {
         kept!(draw(wallet, 3)) | due!() at time | for (<- due & @pay <- kept) { deposit(pay, to) }
       }""";
 
-  private record Opened(String name, Cut.Entry entry) {}
+  private record Opened(String name, CheckedCut.Entry entry) {}
 
   private final Exchange exchange;
   private final Random random;
@@ -88,7 +88,7 @@ final class RandomHistory {
    * One of the examples, used as its comments say, or an escrow for an address that it gets as
    * bytes. Money comes from wallets alone.
    */
-  Cut.Entry honest() {
+  CheckedCut.Entry honest() {
     return switch (random.nextInt(14)) {
       case 0 -> open(auctions, "auction.rho", anyone(), number(1, 3), soon());
       case 1 -> open(lanes, "lane.rho", soon());
@@ -107,7 +107,7 @@ final class RandomHistory {
   }
 
   /** One that hoards, loops, or pays addresses that it computes. It uses no wallet. */
-  Cut.Entry odd() {
+  CheckedCut.Entry odd() {
     return exchange.deploy(
         user(),
         ODD.get(random.nextInt(ODD.size())),
@@ -117,11 +117,11 @@ final class RandomHistory {
   }
 
   /** Wakes and ends all that waits for it. */
-  Cut.Entry leave() {
+  CheckedCut.Entry leave() {
     return exchange.deploy(user(), "@\"leave\"!(0) | for (_ <- @\"leave\") { Nil }");
   }
 
-  private Cut.Entry transfer() {
+  private CheckedCut.Entry transfer() {
     return exchange.transfer(user(), random.nextInt(ADDRESSES), random.nextInt(10));
   }
 
@@ -131,15 +131,15 @@ final class RandomHistory {
         80, () -> new Data.Tuple(List.of(random.nextInt(20) == 0 ? anyone() : few, number(0, 2))));
   }
 
-  private Cut.Entry open(List<Opened> kind, String file, Data... more) {
+  private CheckedCut.Entry open(List<Opened> kind, String file, Data... more) {
     String name = "n" + names++;
-    Cut.Entry entry =
+    CheckedCut.Entry entry =
         exchange.deploy(user(), example(file), named(name, more).toArray(Data[]::new));
     kind.add(new Opened(name, entry));
     return entry;
   }
 
-  private Cut.Entry call(List<Opened> kind, String file, String label, Data... more) {
+  private CheckedCut.Entry call(List<Opened> kind, String file, String label, Data... more) {
     if (kind.isEmpty()) {
       return transfer();
     }

@@ -35,7 +35,7 @@ class RandomProgramsTest {
   private static final int CUTS = 40;
   private static final int LASTS_MS_MAX = 3_000;
 
-  private record Service(Cut.Entry entry, String suffix, List<Kind> kinds) {
+  private record Service(CheckedCut.Entry entry, String suffix, List<Kind> kinds) {
     Name name(String label) {
       return new Name(entry.authorized().parties().caller(), label + suffix);
     }
@@ -59,7 +59,7 @@ class RandomProgramsTest {
         random.nextBoolean() ? Budget.DEFAULT : new Budget(slice, 4 * slice, 0, 64 * slice, 9, 200);
     exchange = new Exchange(budget, RICH, new Tariff(random.nextInt(1, 4), 1L << 40));
     for (int cut = 0; cut < CUTS; cut++) {
-      List<Cut.Entry> entries = new ArrayList<>();
+      List<CheckedCut.Entry> entries = new ArrayList<>();
       for (int left = random.nextInt(4); left > 0; left--) {
         entries.addAll(deploymentsOfANewProgram());
       }
@@ -79,7 +79,7 @@ class RandomProgramsTest {
   /**
    * None if it does not prove. A caller may come in a crowd, which makes long stacks and queues.
    */
-  private List<Cut.Entry> deploymentsOfANewProgram() {
+  private List<CheckedCut.Entry> deploymentsOfANewProgram() {
     List<Service> open =
         services.stream()
             .filter(it -> typeOf(it, it.kinds.getFirst().label()).isPresent())
@@ -96,7 +96,7 @@ class RandomProgramsTest {
     }
     sources.add(source);
     int copies = published.isEmpty() && random.nextInt(5) == 0 ? random.nextInt(1, 60) : 1;
-    List<Cut.Entry> entries =
+    List<CheckedCut.Entry> entries =
         Stream.generate(() -> deploy(program, callee, imported)).limit(copies).toList();
     if (!published.isEmpty()) {
       services.add(new Service(entries.getFirst(), "/" + sources.size(), published));
@@ -120,7 +120,7 @@ class RandomProgramsTest {
         : null;
   }
 
-  private Cut.Entry deploy(VerifiedProgram program, Service callee, List<Kind> imported) {
+  private CheckedCut.Entry deploy(VerifiedProgram program, Service callee, List<Kind> imported) {
     List<Data> arguments =
         List.of(
             new Data.Text("/" + sources.size()),

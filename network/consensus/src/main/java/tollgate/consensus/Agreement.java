@@ -26,7 +26,7 @@ final class Agreement {
   private final Lanes lanes;
   private final VoteLog voteLog;
   private final Recovery recovery;
-  private final Vigil vigil;
+  private final SafetyWatch safetyWatch;
   private final Consumer<Certificate> onCertified;
   private final Relay relay;
   private final DeferredCheckpoint deferred;
@@ -45,7 +45,7 @@ final class Agreement {
       Lanes lanes,
       VoteLog voteLog,
       Recovery recovery,
-      Vigil vigil,
+      SafetyWatch safetyWatch,
       Consumer<Certificate> onCertified,
       Application application) {
     this.context = context;
@@ -54,14 +54,14 @@ final class Agreement {
     this.lanes = lanes;
     this.voteLog = voteLog;
     this.recovery = recovery;
-    this.vigil = vigil;
+    this.safetyWatch = safetyWatch;
     this.onCertified = onCertified;
     relay =
         new Relay(
             context, certificates, lanes.rosters(), this::onCertificate, application::onShortSum);
     deferred = new DeferredCheckpoint(context, application::awaitsCheckpoint);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
-    voter = new Voter(context, order, voteLog, ownVotes, vigil.record());
+    voter = new Voter(context, order, voteLog, ownVotes, safetyWatch.record());
     pacemaker = new Pacemaker(context, order);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
@@ -157,10 +157,10 @@ final class Agreement {
         takeCertificates(sender, List.of(votes));
       }
     } else if (certificates.isOpen(votes.ballot()) && isNear(votes.ballot())) {
-      vigil.sightings().onVote(sender, votes);
+      safetyWatch.sightings().onVote(sender, votes);
       relay.onVotes(sender, votes);
     } else if (ShortSums.isShort(votes, context.committee())) {
-      vigil.onClaim(sender, votes);
+      safetyWatch.onClaim(sender, votes);
     }
   }
 
@@ -175,7 +175,7 @@ final class Agreement {
   /** Verifies and takes those that are news, and says whether all of those were sound. */
   boolean takeCertificates(int sender, List<Votes> claimed) {
     for (Votes votes : claimed) {
-      vigil.onClaim(sender, votes);
+      safetyWatch.onClaim(sender, votes);
       if (context.peers().isBlamed(sender) || context.peers().isMuted()) {
         return false;
       }
@@ -315,7 +315,7 @@ final class Agreement {
       newsMicros = context.nowMicros();
       lanes.fitness().onNews();
       voteLog.append(new VoteLog.Entry.Certified(certificate.votes()));
-      vigil.onCertificate(certificate);
+      safetyWatch.onCertificate(certificate);
       recovery.onCertificate(certificate.votes());
       pacemaker.onView(certificates.currentView());
     }

@@ -56,7 +56,9 @@ public sealed interface Message {
   /** The sender's own vote, its group's sum, or a quorum's. The count of voters tells which. */
   record Vote(Votes votes) implements Message {}
 
-  /** Sent to the stewards when stuck: the sender's last certificates, and its uncertified votes. */
+  /**
+   * Sent to the aggregators when stuck: the sender's last certificates, and its uncertified votes.
+   */
   record Appeal(List<Votes> certificates, List<Votes> votes, long clockMs) implements Message {}
 
   /** A relay tells the leader whom it has heard from in its group. */

@@ -17,7 +17,7 @@ import tollgate.crypto.Votes;
 
 /**
  * Signs and sends our votes, and sees them through: first to our relays, then to the {@link
- * Stewards} if no certificate overtakes them in time, and at last to everyone in turn.
+ * Aggregators} if no certificate overtakes them in time, and at last to everyone in turn.
  */
 final class OwnVotes {
   private static final long PATIENCE_MICROS = 500_000;
@@ -73,7 +73,7 @@ final class OwnVotes {
       Duty duty = Duty.toRelay(ballot.kind());
       context.peers().send(roster.onDuty(context.ownGroup(), duty), new Vote(vote));
       if (roster.view() <= doubtedView) {
-        context.peers().send(stewards(), new Vote(vote));
+        context.peers().send(aggregators(), new Vote(vote));
       }
     } else if (!context.usesRelays()) {
       context.peers().sendToAll(new Vote(vote));
@@ -130,7 +130,7 @@ final class OwnVotes {
   }
 
   /**
-   * The stewards. While votes stay stuck, also the next few of everyone, in case those are down.
+   * The aggregators. While votes stay stuck, also the next few of everyone, in case those are down.
    */
   private int[] audience() {
     int size = context.committee().size();
@@ -139,13 +139,13 @@ final class OwnVotes {
     int count = isWidening ? Math.min(size, OTHERS_PER_APPEAL) : 0;
     nextInTurn = (first + count) % size;
     return IntStream.concat(
-            Arrays.stream(stewards()), IntStream.range(first, first + count).map(i -> i % size))
+            Arrays.stream(aggregators()), IntStream.range(first, first + count).map(i -> i % size))
         .distinct()
         .toArray();
   }
 
-  private int[] stewards() {
-    return Stewards.of(context.terms(), context.committee().size(), certificates.currentView());
+  private int[] aggregators() {
+    return Aggregators.of(context.terms(), context.committee().size(), certificates.currentView());
   }
 
   private Hedge hedgeOf(Ballot.Kind kind) {

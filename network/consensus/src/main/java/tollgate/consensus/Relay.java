@@ -232,7 +232,7 @@ final class Relay {
     // Other groups' relays may have needed votes of ours that we had not yet sent them.
     if (placeFor(certificate.ballot()) >= 0) {
       sendToOtherRelays(certificate.votes());
-    } else if (Stewards.includeUs(context, certificates.currentView())) {
+    } else if (Aggregators.includeUs(context, certificates.currentView())) {
       context.peers().sendToAll(new Vote(certificate.votes()));
     }
     onFormed.accept(certificate);

@@ -23,7 +23,7 @@ final class Roster {
         case NOTARIZE -> NOTARIZE;
         case FINALIZE -> FINALIZE;
         case CHECKPOINT -> CHECKPOINT;
-        case SKIP -> throw new IllegalArgumentException("skip votes go to the stewards");
+        case SKIP -> throw new IllegalArgumentException("skip votes go to the aggregators");
       };
     }
   }

@@ -30,10 +30,10 @@ final class Run implements Recovery.Progress {
   private final Order order;
   private final Delivery delivery;
   private final Lanes lanes;
-  private final Librarian librarian;
+  private final BlockServer blockServer;
   private final Recovery recovery;
   private final Skimmer skimmer;
-  private final Vigil vigil;
+  private final SafetyWatch safetyWatch;
   private final Placement placement;
   private final ClockWatch clockWatch;
   private final Agreement agreement;
@@ -61,21 +61,21 @@ final class Run implements Recovery.Progress {
     recovery = new Recovery(context, certificates, voteLog, isIntact, nonce);
     skimmer = new Skimmer(context, certificates);
     VoteRecord record = new VoteRecord(context.self(), chain.tip().cut().view(), votes);
-    vigil = new Vigil(context, application, order, archive, recovery, record);
+    safetyWatch = new SafetyWatch(context, application, order, archive, recovery, record);
     placement = new Placement(context);
     clockWatch = new ClockWatch(context, order, placement);
     lanes = new Lanes(context, application, order, delivery);
-    librarian = new Librarian(context, chain, order.blocks(), archive);
+    blockServer = new BlockServer(context, chain, order.blocks(), archive);
     agreement =
         new Agreement(
-            context, order, lanes, voteLog, recovery, vigil, this::onCertified, application);
+            context, order, lanes, voteLog, recovery, safetyWatch, this::onCertified, application);
     agreement.restore(votes);
   }
 
   void begin(long votedView, BitSet survivors, boolean isUnbroken) {
     recovery.relyOn(survivors);
     isAfterDisaster = !survivors.isEmpty();
-    vigil.expectVoteIn(votedView);
+    safetyWatch.expectVoteIn(votedView);
     if (isUnbroken) {
       recovery.carryOn();
     }
@@ -98,9 +98,9 @@ final class Run implements Recovery.Progress {
         clockWatch.onReport(peer, appeal.clockMs(), /* isPolled= */ false);
         agreement.onAppeal(peer, appeal);
       }
-      case Message.Sighting sighting -> vigil.onSighting(peer, sighting.votes());
+      case Message.Sighting sighting -> safetyWatch.onSighting(peer, sighting.votes());
       case Message.Reach reach -> placement.onReport(peer, reach.micros());
-      case Message.Twin _ -> vigil.twins().onTold(peer);
+      case Message.Twin _ -> safetyWatch.twins().onTold(peer);
       case Message.Ask _, Message.WantCuts _, Message.WantBlocks _
           when !context.peers().mayAsk(peer) ->
           context.counters().count("requests_refused");
@@ -109,10 +109,10 @@ final class Run implements Recovery.Progress {
       case Message.Excuse _ -> agreement.onExcuse(peer);
       case Message.Ask ask -> onAsk(peer, ask);
       case Message.Answer answer -> onAnswer(peer, answer);
-      case Message.WantCuts want -> librarian.onWantCuts(peer, want);
+      case Message.WantCuts want -> blockServer.onWantCuts(peer, want);
       case Message.WantBlocks want -> {
         lanes.picker().onWantBlocks(want);
-        librarian.onWantBlocks(peer, want);
+        blockServer.onWantBlocks(peer, want);
       }
       case Message.Blocks blocks -> {
         lanes.onBlocks(peer, blocks);
@@ -126,7 +126,7 @@ final class Run implements Recovery.Progress {
   }
 
   void onTwin(int peer) {
-    vigil.twins().onSeen(peer);
+    safetyWatch.twins().onSeen(peer);
   }
 
   void offer() {
@@ -153,7 +153,7 @@ final class Run implements Recovery.Progress {
   }
 
   void jumpTo(Anchor anchor) {
-    if (vigil.admits(anchor.cut())) {
+    if (safetyWatch.admits(anchor.cut())) {
       chain.restartFrom(anchor);
       delivery.replayArchive();
     }
@@ -179,8 +179,8 @@ final class Run implements Recovery.Progress {
         agreement.leader(),
         chain.delivered().height(),
         certificates.certifiedHeight(),
-        vigil.record().syncedView(),
-        new Warnings(vigil.twins().current(), clockWatch.differing(), clockWatch.leadMs()),
+        safetyWatch.record().syncedView(),
+        new Warnings(safetyWatch.twins().current(), clockWatch.differing(), clockWatch.leadMs()),
         context.counters().snapshot());
   }
 
@@ -259,7 +259,7 @@ final class Run implements Recovery.Progress {
     }
     if (ask.isJoining()) {
       agreement.hurry();
-      vigil
+      safetyWatch
           .sightings()
           .of(peer)
           .filter(_ -> context.peers().knowsNewFrames(peer))
@@ -303,7 +303,7 @@ final class Run implements Recovery.Progress {
     if (isDelivering) {
       return;
     }
-    vigil.decide();
+    safetyWatch.decide();
     if (context.peers().isMuted()) {
       return;
     }

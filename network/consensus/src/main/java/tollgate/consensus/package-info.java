@@ -65,7 +65,7 @@
  * leader proposes what a quorum of clocks is reported to have reached. Liars can report a clock and
  * then not vote, so from a skip until the next finalization it waits for the slowest.
  *
- * <h2>Past the limit ({@link tollgate.consensus.Vigil})</h2>
+ * <h2>Past the limit ({@link tollgate.consensus.SafetyWatch})</h2>
  *
  * A final chain holds every finalized cut. So a finalization that our chain passes by, or whose
  * ancestors pass our tip by, proves that more have failed than may. We then stop and hand the
@@ -81,7 +81,7 @@
  *
  * Regions, relays ({@link tollgate.consensus.Relay}), bundles ({@link tollgate.consensus.Bundler})
  * and attendance decide how fast things arrive. When they fail, votes go to a term's {@link
- * tollgate.consensus.Stewards}, and at last votes and cuts go to everyone. The {@link
+ * tollgate.consensus.Aggregators}, and at last votes and cuts go to everyone. The {@link
  * tollgate.consensus.Pacemaker} says when to skip, and {@link tollgate.consensus.Placement} when to
  * decline to lead. One that is not {@link tollgate.consensus.Fitness fit} has itself excused from
  * duties, which no one can do for another. When cores run short, the {@link

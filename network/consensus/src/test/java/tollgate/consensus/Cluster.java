@@ -77,7 +77,7 @@ final class Cluster {
     this.tuning = tuning;
     world = new World(seed);
     links = new FakeLinks(world, size);
-    links.setWeather(this::carry);
+    links.setConditions(this::carry);
     committee =
         FakeSignatures.committee(
             new Domain(Hash.ZERO, 0), size, List.of("e", "w", "eu", "a"), costs::metered);
@@ -186,7 +186,7 @@ final class Cluster {
     costs.charge(Costs.SEND_MICROS + Costs.BYTE_MICROS * frame.length);
     return isCut.test(from, to)
             || (isDropped != null && isDropped.test(from, Message.fromFrame(frame)))
-        ? FakeLinks.Weather.LOST
+        ? FakeLinks.LinkConditions.LOST
         : get(from).core.taskMicros()
             + extraDelayMicros
             + ROUND_TRIP_MS[from % 4][to % 4] * 500L

@@ -41,11 +41,11 @@ final class StrainTest {
   }
 
   @Test
-  void aLeaderIsReplacedEvenIfAllTheStewardsAreDown() {
+  void aLeaderIsReplacedEvenIfAllTheAggregatorsAreDown() {
     cluster.awaitReady();
     Cluster.Member leader = cluster.leader();
-    Arrays.stream(Stewards.of(cluster.terms(), SIZE, leader.consensus.status().view()))
-        .forEach(steward -> cluster.get(steward).loop.kill());
+    Arrays.stream(Aggregators.of(cluster.terms(), SIZE, leader.consensus.status().view()))
+        .forEach(aggregator -> cluster.get(aggregator).loop.kill());
     leader.loop.kill();
     cluster.load(100, 1);
     cluster.assertAllServed();

@@ -18,7 +18,7 @@ import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.History;
-import tollgate.validator.pace.Allowance;
+import tollgate.validator.pace.TokenBucket;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
@@ -41,7 +41,7 @@ final class ForkWatch {
   private final Consumer<Fork> onFork;
   private final NavigableMap<Long, Ours> recent = new TreeMap<>();
   private final ServedCertificates served;
-  private final List<Allowance> allowances;
+  private final List<TokenBucket> allowances;
   private long askedHeight = -1;
   private int roundsLeft;
   private long roundDueMicros = Long.MIN_VALUE;
@@ -55,7 +55,7 @@ final class ForkWatch {
     long now = host.loop().nowMicros();
     int rate = LOOKUPS_PER_PEER_PER_SECOND;
     allowances =
-        Stream.generate(() -> new Allowance(rate, 2 * rate, now))
+        Stream.generate(() -> new TokenBucket(rate, 2 * rate, now))
             .limit(peers.committee().size())
             .toList();
   }

@@ -37,11 +37,12 @@ final class ArchitectureTest {
       validator: consensus rules3
       api: validator schema
       node: api
+      launch: node
       client: schema
       load: client hostile prover state
       sim: validator load
       bench: load
-      cli: node sim bench
+      cli: launch sim bench
       """;
 
   /** What a simulator drives, and what must give the same answer on every validator. */

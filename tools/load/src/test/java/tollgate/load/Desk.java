@@ -8,7 +8,7 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Genesis;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 
 /** A ledger in memory with development purses, and a clock that the test moves. */
@@ -31,13 +31,14 @@ public final class Desk {
   /** Applies one cut, {@code afterMs} after the last. */
   public Applied cut(long afterMs, List<Deployment> deployments) {
     nowMs += afterMs;
-    List<Cut.Entry> entries = deployments.stream().map(Desk::checked).toList();
+    List<CheckedCut.Entry> entries = deployments.stream().map(Desk::checked).toList();
     long height = ledger.checkpoint().height() + 1;
-    return ledger.apply(new Cut(height, Hash.ZERO, nowMs, List.of(new Cut.Lane(0, entries))));
+    return ledger.apply(
+        new CheckedCut(height, Hash.ZERO, nowMs, List.of(new CheckedCut.Lane(0, entries))));
   }
 
-  private static Cut.Entry checked(Deployment deployment) {
-    return new Cut.Entry(
+  private static CheckedCut.Entry checked(Deployment deployment) {
+    return new CheckedCut.Entry(
         Authorized.check(deployment, DOMAIN).orThrow(), Admitted.program(deployment).orThrow());
   }
 }

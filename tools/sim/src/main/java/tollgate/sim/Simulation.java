@@ -34,15 +34,15 @@ import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Nemesis;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
+import tollgate.sim.world.LinkConditions;
 import tollgate.sim.world.Member;
-import tollgate.sim.world.Weather;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
 import tollgate.validator.metrics.Count;
 
 /** One seed's run. */
 public final class Simulation {
-  private static final Population POPULATION = new Population(96, Weather.REGIONS.size());
+  private static final Population POPULATION = new Population(96, LinkConditions.REGIONS.size());
   private static final List<Amount> OPENING = List.copyOf(POPULATION.purses().balances());
   private static final Genesis GENESIS = Genesis.of(OPENING);
 
@@ -165,7 +165,7 @@ public final class Simulation {
             startMs,
             0,
             0,
-            Weather.REGIONS,
+            LinkConditions.REGIONS,
             Share.ALL);
     Line.Opening opening =
         new Line.Opening(

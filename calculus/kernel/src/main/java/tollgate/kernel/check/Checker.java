@@ -19,7 +19,7 @@ import tollgate.kernel.check.Refusal.Cause;
 
 /** Checks that no activation of a program can need more tokens than it starts with. */
 public final class Checker {
-  private final Account account = new Account();
+  private final TokenCount account = new TokenCount();
   private final Frame frame = new Frame();
   private final Queue<Activation> bodies = new ArrayDeque<>();
   private final List<Node> sites = new ArrayList<>();

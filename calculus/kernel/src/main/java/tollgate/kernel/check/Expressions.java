@@ -29,13 +29,13 @@ final class Expressions {
   }
 
   private final Frame frame;
-  private final Account account;
+  private final TokenCount account;
   private final Patterns patterns;
   private final Primitives primitives;
   private final Queue<Activation> later;
   private @Nullable Open open;
 
-  Expressions(Frame frame, Account account, Patterns patterns, Queue<Activation> later) {
+  Expressions(Frame frame, TokenCount account, Patterns patterns, Queue<Activation> later) {
     this.frame = frame;
     this.account = account;
     this.patterns = patterns;

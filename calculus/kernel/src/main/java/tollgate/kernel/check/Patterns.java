@@ -11,10 +11,10 @@ final class Patterns {
   private record Goal(Pattern pattern, Known value, boolean mayBind) {}
 
   private final Frame frame;
-  private final Account account;
+  private final TokenCount account;
   private final ArrayDeque<Goal> goals = new ArrayDeque<>();
 
-  Patterns(Frame frame, Account account) {
+  Patterns(Frame frame, TokenCount account) {
     this.frame = frame;
     this.account = account;
   }

@@ -6,9 +6,9 @@ import tollgate.kernel.Sort.Basic;
 
 /** What is known of a primitive's result, given that it did not fault. */
 final class Primitives {
-  private final Account account;
+  private final TokenCount account;
 
-  Primitives(Account account) {
+  Primitives(TokenCount account) {
     this.account = account;
   }
 

@@ -25,7 +25,7 @@ final class Processes {
   }
 
   private final Frame frame;
-  private final Account account;
+  private final TokenCount account;
   private final Patterns patterns;
   private final Primitives primitives;
   private final Expressions expressions;
@@ -33,7 +33,7 @@ final class Processes {
   private @Nullable Open open;
   private int at = Position.NONE;
 
-  Processes(Frame frame, Account account, Patterns patterns, Queue<Activation> later) {
+  Processes(Frame frame, TokenCount account, Patterns patterns, Queue<Activation> later) {
     this.frame = frame;
     this.account = account;
     this.later = later;
@@ -208,7 +208,7 @@ final class Processes {
   /** Alternatives, of which at most one takes effect. */
   private final class Branches extends Open {
     private final Frame.Choice variables = frame.new Choice();
-    private final Account.Choice tokens = account.new Choice();
+    private final TokenCount.Choice tokens = account.new Choice();
     private final Proc proc;
     private final Known subject;
     private final int count;

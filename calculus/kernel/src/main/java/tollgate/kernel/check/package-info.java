@@ -7,7 +7,7 @@
  * own stack, and arithmetic that overflows is a refusal.
  *
  * <p>Read in this order: {@code Checker} (the bodies), {@code Processes}, {@code Expressions} and
- * {@code Patterns} (the rules), {@code Frame} (variables and stacks), {@code Account} (tokens), and
- * {@code Known} and {@code Size} (what is known of a value).
+ * {@code Patterns} (the rules), {@code Frame} (variables and stacks), {@code TokenCount} (tokens),
+ * and {@code Known} and {@code Size} (what is known of a value).
  */
 package tollgate.kernel.check;

@@ -7,7 +7,7 @@ import tollgate.host.Network;
 /** The links among all validators of a world. Each keeps its frames in order, as TCP does. */
 public final class FakeLinks {
   /** Decides each frame's fate. */
-  public interface Weather {
+  public interface LinkConditions {
     long LOST = -1;
 
     /** How long the frame travels, or {@link #LOST}. */
@@ -19,18 +19,18 @@ public final class FakeLinks {
   private final World world;
   private final @Nullable Endpoint[] endpoints;
   private final long[][] lastArrivalMicros;
-  private Weather weather;
+  private LinkConditions conditions;
   private long framesSent;
 
   public FakeLinks(World world, int size) {
     this.world = world;
     this.endpoints = new Endpoint[size];
     this.lastArrivalMicros = new long[size][size];
-    this.weather = (_, _, _) -> world.random().nextLong(500, 1_500);
+    this.conditions = (_, _, _) -> world.random().nextLong(500, 1_500);
   }
 
-  public void setWeather(Weather weather) {
-    this.weather = weather;
+  public void setConditions(LinkConditions conditions) {
+    this.conditions = conditions;
   }
 
   public long framesSent() {
@@ -63,8 +63,8 @@ public final class FakeLinks {
     Invariant.check(frame.length <= Network.FRAME_BYTES_MAX, "a frame fits the limit");
     framesSent++;
     Endpoint endpoint = endpoints[to];
-    long delayMicros = weather.delayMicros(from, to, frame);
-    if (endpoint == null || delayMicros == Weather.LOST) {
+    long delayMicros = conditions.delayMicros(from, to, frame);
+    if (endpoint == null || delayMicros == LinkConditions.LOST) {
       return;
     }
     long arrival = Math.max(world.nowMicros() + delayMicros, lastArrivalMicros[from][to]);

@@ -5,7 +5,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import tollgate.validator.pace.Allowance;
+import tollgate.validator.pace.TokenBucket;
 
 /** A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. */
 final class Budget {
@@ -17,7 +17,7 @@ final class Budget {
 
   private record Turn(long due, long number, long costMicros, Runnable proceed) {}
 
-  private final Allowance micros;
+  private final TokenBucket micros;
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMicros;
   private final TreeSet<Turn> waiting =
@@ -29,7 +29,7 @@ final class Budget {
 
   Budget(int percent, ScheduledExecutorService loop, LongSupplier clockMicros) {
     this.micros =
-        new Allowance(
+        new TokenBucket(
             percent * 1e6 / 100, percent * SAVED_MICROS_MAX / 100.0, clockMicros.getAsLong());
     this.loop = loop;
     this.clockMicros = clockMicros;

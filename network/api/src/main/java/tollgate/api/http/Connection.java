@@ -36,7 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Crowd crowd;
   private final Router router;
   private final Executor renderer;
-  private final Account account;
+  private final ConnectionScore account;
   private final long number;
   private RequestReader requests;
 
@@ -57,7 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.crowd = crowd;
     this.router = router;
     this.reads = crowd.reads();
-    this.account = new Account(crowd.gifts());
+    this.account = new ConnectionScore(crowd.gifts());
     this.requests = new RequestReader(crowd.limits().bodyBytesMax());
     this.number = crowd.join(this);
   }
@@ -271,9 +271,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     long kept = HttpUtil.isTransferEncodingChunked(head) ? crowd.limits().bodyBytesMax() : bytes;
-    long costMicros = Account.costMicros(isSkippingBody ? bytes / SKIPPING_SPEED_UP : kept);
+    long costMicros = ConnectionScore.costMicros(isSkippingBody ? bytes / SKIPPING_SPEED_UP : kept);
     boolean isDoubtful =
-        kept > Account.TRUSTED_BYTES && !account.covers(costMicros) && crowd.waste().isOverdrawn();
+        kept > ConnectionScore.TRUSTED_BYTES
+            && !account.covers(costMicros)
+            && crowd.waste().isOverdrawn();
     boolean mustPrepay = isSkippingBody || isDoubtful;
     pay(
         crowd.waste(),

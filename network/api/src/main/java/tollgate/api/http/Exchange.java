@@ -78,7 +78,7 @@ public final class Exchange {
 
   /** Books a submission as useful or as wasted. An exchange that books none is a read. */
   public void book(int bytes, boolean isUseful) {
-    long costMicros = Account.costMicros(bytes);
+    long costMicros = ConnectionScore.costMicros(bytes);
     usefulMicros += isUseful ? costMicros : 0;
     wastedMicros += isUseful ? 0 : costMicros;
     if (finished && !isUseful) {
@@ -92,10 +92,10 @@ public final class Exchange {
    * large one stays waste, since only that budget keeps bodies from being read.
    */
   public void bookShutOut(int bytes) {
-    if (finished || bodyBytes > Account.TRUSTED_BYTES) {
+    if (finished || bodyBytes > ConnectionScore.TRUSTED_BYTES) {
       book(bytes, false);
     } else {
-      shutOutMicros += Account.costMicros(bytes);
+      shutOutMicros += ConnectionScore.costMicros(bytes);
     }
   }
 
@@ -338,7 +338,7 @@ public final class Exchange {
     connection.buffer(bytes);
     Runnable proceed = () -> write(last, bytes, () -> connection.onAnswered(keepAlive));
     if (isRead()) {
-      connection.payForRead(Account.costMicros((long) bodyBytes + bytes), proceed);
+      connection.payForRead(ConnectionScore.costMicros((long) bodyBytes + bytes), proceed);
     } else {
       settle(proceed);
     }

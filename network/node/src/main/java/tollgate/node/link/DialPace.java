@@ -3,7 +3,7 @@ package tollgate.node.link;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import tollgate.host.Loop;
-import tollgate.validator.pace.Allowance;
+import tollgate.validator.pace.TokenBucket;
 
 /**
  * How many dials may be under way. TCP cannot tell that a thousand new connections crowd one
@@ -28,13 +28,13 @@ final class DialPace {
   private static final int RETRIES_PER_SUCCESS = 4;
 
   private final Loop loop;
-  private final Allowance retries;
+  private final TokenBucket retries;
   private final Queue<Long> startsMicros = new ArrayDeque<>();
   private int window = WINDOW_FIRST;
 
   DialPace(Loop loop) {
     this.loop = loop;
-    retries = new Allowance(RETRIES_PER_SECOND, WINDOW_MAX, loop.nowMicros());
+    retries = new TokenBucket(RETRIES_PER_SECOND, WINDOW_MAX, loop.nowMicros());
   }
 
   boolean hasRoom() {

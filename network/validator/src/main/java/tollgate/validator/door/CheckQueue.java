@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import tollgate.host.Loop;
-import tollgate.validator.pace.Allowance;
 import tollgate.validator.pace.FairQueue;
+import tollgate.validator.pace.TokenBucket;
 
 /**
  * Submissions that wait to be checked, in an order that is fair among connections. Checks that come
@@ -30,7 +30,7 @@ final class CheckQueue {
   private final Checker checker;
   private final Consumer<Submission> evict;
   private final FairQueue<Long, Submission> queue;
-  private final Allowance waste;
+  private final TokenBucket waste;
   private int batches;
   private boolean isBatchDue;
 
@@ -41,7 +41,7 @@ final class CheckQueue {
     this.evict = evict;
     this.queue = new FairQueue<>(limits.queuedCostMax());
     this.waste =
-        new Allowance(
+        new TokenBucket(
             (double) limits.wastePerSecond(), limits.wastePerSecond() / 10.0, loop.nowMicros());
   }
 

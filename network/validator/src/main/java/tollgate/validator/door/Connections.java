@@ -2,8 +2,8 @@ package tollgate.validator.door;
 
 import tollgate.codec.Recent;
 import tollgate.host.Loop;
-import tollgate.validator.pace.Allowance;
 import tollgate.validator.pace.DecayingSum;
+import tollgate.validator.pace.TokenBucket;
 
 /**
  * How each connection's deployments have lately fared in their checks. It is all that a door knows
@@ -44,7 +44,7 @@ final class Connections {
   private final int lanes;
   private final Recent<Long, DecayingSum> records = new Recent<>(TRACKED_MAX);
   private final DecayingSum failures = new DecayingSum(1_000_000);
-  private final Allowance forFailing;
+  private final TokenBucket forFailing;
   private long floodedFromMicros;
   private long floodedUntilMicros = Long.MIN_VALUE;
 
@@ -52,7 +52,7 @@ final class Connections {
     this.loop = loop;
     this.lanes = lanes;
     double costPerSecond = FAILING_COST_PER_SECOND / lanes;
-    this.forFailing = new Allowance(costPerSecond, 10 * costPerSecond, loop.nowMicros());
+    this.forFailing = new TokenBucket(costPerSecond, 10 * costPerSecond, loop.nowMicros());
   }
 
   /** Whether its check is likely to pass, or at least to be cheap. */

@@ -16,11 +16,12 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.consensus.Anchor;
+import tollgate.consensus.Cut;
 import tollgate.consensus.FinalCut;
 import tollgate.host.Loop;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.epoch.Ending;
@@ -211,10 +212,10 @@ public final class Executor {
       Run on, Waiting cut, List<CheckedBlock> blocks, Optional<Ending> proposed) {
     long begunMicros = loop.nowMicros();
     Checkpoint previous = on.ledger().checkpoint();
-    tollgate.consensus.Cut agreed = cut.anchor().cut();
+    Cut agreed = cut.anchor().cut();
     Ending ending = proposed.filter(_ -> previous.rules() >= Succession.RULES_MIN).orElse(null);
     Hash cutHash = ending == null ? agreed.hash() : ending.seal();
-    Cut next = new Cut(agreed.height(), cutHash, agreed.timeMs(), lanes(blocks));
+    CheckedCut next = new CheckedCut(agreed.height(), cutHash, agreed.timeMs(), lanes(blocks));
     Workers workers = isLarge(blocks) ? loop.assistants() : Workers.NONE;
     Applied applied =
         blocks.stream().anyMatch(block -> block.switchesTo(previous.rules() + 1, next.timeMs()))
@@ -254,17 +255,17 @@ public final class Executor {
     onExecuted.accept(executed);
   }
 
-  private static List<Cut.Lane> lanes(List<CheckedBlock> blocks) {
-    Map<Integer, List<Cut.Entry>> byLane = new TreeMap<>();
+  private static List<CheckedCut.Lane> lanes(List<CheckedBlock> blocks) {
+    Map<Integer, List<CheckedCut.Entry>> byLane = new TreeMap<>();
     for (CheckedBlock block : blocks) {
       for (Entry entry : block.entries()) {
         byLane
             .computeIfAbsent(block.lane(), _ -> new ArrayList<>())
-            .add(new Cut.Entry(entry.authorized(), entry.attached()));
+            .add(new CheckedCut.Entry(entry.authorized(), entry.attached()));
       }
     }
     return byLane.entrySet().stream()
-        .map(lane -> new Cut.Lane(lane.getKey(), lane.getValue()))
+        .map(lane -> new CheckedCut.Lane(lane.getKey(), lane.getValue()))
         .toList();
   }
 }

@@ -18,13 +18,13 @@ public final class Errands {
 
   private final Loop loop;
   private final Loop.Worker worker;
-  private final Allowance time;
+  private final TokenBucket time;
   private final Queue<Runnable> queue = new ArrayDeque<>();
 
   public Errands(Loop loop, Loop.Worker worker, long microsPerSecond) {
     this.loop = loop;
     this.worker = worker;
-    this.time = new Allowance(microsPerSecond, BURST_MICROS, loop.nowMicros());
+    this.time = new TokenBucket(microsPerSecond, BURST_MICROS, loop.nowMicros());
   }
 
   /** Returns false, and does nothing, if too many wait. */

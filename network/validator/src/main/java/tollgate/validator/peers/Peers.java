@@ -15,7 +15,7 @@ import tollgate.crypto.Committee;
 import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
-import tollgate.validator.pace.Allowance;
+import tollgate.validator.pace.TokenBucket;
 
 /** The other validators: whom to ask first, and how fast to serve them old data. */
 public final class Peers {
@@ -36,8 +36,8 @@ public final class Peers {
   private final Committee committee;
   private final int self;
   private final List<Integer> nearestFirst;
-  private final Allowance total;
-  private final List<Allowance> byPeer;
+  private final TokenBucket total;
+  private final List<TokenBucket> byPeer;
 
   /** What each peer waits for, the one being read included. The first peer has the turn. */
   private final SequencedMap<Integer, Queue<Supplier<Optional<Message>>>> uploads =
@@ -48,10 +48,10 @@ public final class Peers {
     this.committee = committee;
     this.self = self;
     long now = host.loop().nowMicros();
-    this.total = new Allowance(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
+    this.total = new TokenBucket(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
     this.byPeer =
         committee.members().stream()
-            .map(_ -> new Allowance(PEER_BYTES_PER_SECOND, PEER_BURST_BYTES, now))
+            .map(_ -> new TokenBucket(PEER_BYTES_PER_SECOND, PEER_BURST_BYTES, now))
             .toList();
     List<Integer> others = new ArrayList<>();
     IntStream.range(0, committee.size()).filter(peer -> peer != self).forEach(others::add);

@@ -130,11 +130,11 @@ class BackfillTest {
   void peersThatWereOnceSilentAreAskedAgainWhileAnotherTrickles() {
     joinAll(records, 99, 0);
     trickle(3, records);
-    links.setWeather((_, to, _) -> to == 1 || to == 2 ? FakeLinks.Weather.LOST : 1_000);
+    links.setConditions((_, to, _) -> to == 1 || to == 2 ? FakeLinks.LinkConditions.LOST : 1_000);
     runSeconds(7);
     assertThat(backfills.getFirst().isDone()).isFalse();
 
-    links.setWeather((_, _, _) -> 1_000);
+    links.setConditions((_, _, _) -> 1_000);
     runSeconds(10);
 
     assertThat(backfills.getFirst().isDone()).isTrue();

@@ -11,8 +11,8 @@ import tollgate.host.fake.World;
 
 class PaceTest {
   @Test
-  void anAllowanceRefillsUpToItsBurstAndMayBeOverdrawn() {
-    Allowance allowance = new Allowance(1_000_000, 50, 0);
+  void aTokenBucketRefillsUpToItsBurstAndMayBeOverdrawn() {
+    TokenBucket allowance = new TokenBucket(1_000_000, 50, 0);
     assertThat(allowance.trySpend(51, 0)).isFalse();
     assertThat(allowance.trySpend(50, 0)).isTrue();
     allowance.spend(30, 0);

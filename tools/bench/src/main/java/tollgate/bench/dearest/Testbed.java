@@ -23,7 +23,7 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 import tollgate.prover.Prover;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
 import tollgate.state.Rulebook;
@@ -67,7 +67,7 @@ public final class Testbed implements AutoCloseable {
     Genesis genesis = new Genesis(payers, isCold ? new DevelopmentPurses(COLD_PURSES) : null);
     Ledger ledger = Ledger.create(genesis, Rulebook.CURRENT, storage);
     for (int first = 0; first < contracts.length; first += CONTRACTS_IN_A_CUT) {
-      List<Cut.Entry> entries =
+      List<CheckedCut.Entry> entries =
           IntStream.range(first, first + CONTRACTS_IN_A_CUT)
               .parallel()
               .mapToObj(this::opening)
@@ -128,10 +128,13 @@ public final class Testbed implements AutoCloseable {
     return addressOf(KEYS.get(payer % PAYERS));
   }
 
-  static Cut next(Ledger ledger, List<Cut.Entry> entries) {
+  static CheckedCut next(Ledger ledger, List<CheckedCut.Entry> entries) {
     Checkpoint last = ledger.checkpoint();
-    return new Cut(
-        last.height() + 1, Hash.ZERO, last.timeMs() + CUT_MS, List.of(new Cut.Lane(0, entries)));
+    return new CheckedCut(
+        last.height() + 1,
+        Hash.ZERO,
+        last.timeMs() + CUT_MS,
+        List.of(new CheckedCut.Lane(0, entries)));
   }
 
   static Intent.Builder intent(VerifiedProgram program, int payer, long nonce) {
@@ -141,15 +144,15 @@ public final class Testbed implements AutoCloseable {
         .purse(Purse.of(key.publicKey()));
   }
 
-  static Cut.Entry entry(Intent intent, VerifiedProgram program, int payer) {
+  static CheckedCut.Entry entry(Intent intent, VerifiedProgram program, int payer) {
     Deployment deployment =
         Deployment.unsigned(intent)
             .withProgram(Bytes.wrap(program.bytes()))
             .signedBy(KEYS.get(payer));
-    return new Cut.Entry(Authorized.check(deployment, DOMAIN).orThrow(), program);
+    return new CheckedCut.Entry(Authorized.check(deployment, DOMAIN).orThrow(), program);
   }
 
-  private Cut.Entry opening(int contract) {
+  private CheckedCut.Entry opening(int contract) {
     int payer = contract % PAYERS;
     Intent intent =
         intent(CONTRACT, payer, 0).arguments(List.of(new Data.Text(tagOf(contract)))).build();

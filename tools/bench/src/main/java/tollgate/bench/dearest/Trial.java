@@ -17,7 +17,7 @@ import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 
 /** Runs a specimen on a testbed, in cuts so far apart that each has all the work it can have. */
@@ -83,7 +83,7 @@ public final class Trial {
     List<Bill> bills = new ArrayList<>();
     boolean isBusy = true;
     for (int wave = 1; wave <= cutsMax && isBusy; wave++) {
-      Cut cut = Testbed.next(ledger, wave <= WAVES ? entries(wave) : List.of());
+      CheckedCut cut = Testbed.next(ledger, wave <= WAVES ? entries(wave) : List.of());
       ledger = testbed.prepared(ledger);
       long allocated = THREADS.getCurrentThreadAllocatedBytes();
       long nanos = THREADS.getCurrentThreadCpuTime();
@@ -96,7 +96,7 @@ public final class Trial {
     return bills;
   }
 
-  private static Bill bill(Cut cut, Applied applied, long nanos, long allocatedBytes) {
+  private static Bill bill(CheckedCut cut, Applied applied, long nanos, long allocatedBytes) {
     long tokens = 0;
     long receiptBytes = 0;
     for (Receipt receipt : applied.receipts()) {
@@ -114,7 +114,7 @@ public final class Trial {
   }
 
   /** One deployment from each of so many payers. Past some megabytes, more would be dropped. */
-  private List<Cut.Entry> entries(int wave) {
+  private List<CheckedCut.Entry> entries(int wave) {
     int count = Math.min(specimen.deployments(), (8 << 20) / specimen.operandBytes());
     return IntStream.range(0, count)
         .parallel()

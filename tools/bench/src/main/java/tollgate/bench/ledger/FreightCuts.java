@@ -15,7 +15,7 @@ import tollgate.load.workload.Workload;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 
 /** The freight workload as the final cuts that 300 validators would make of it. */
 final class FreightCuts {
@@ -36,21 +36,22 @@ final class FreightCuts {
     orders = workload.iterator();
   }
 
-  List<Cut> nextSecond() {
-    List<Cut> cuts = new ArrayList<>();
+  List<CheckedCut> nextSecond() {
+    List<CheckedCut> cuts = new ArrayList<>();
     for (int i = 0; i < CUTS_PER_SECOND; i++) {
       long timeMs = START_MS + ++height * 1000 / CUTS_PER_SECOND;
       List<Order> due = ordersUntil(timeMs);
       List<Authorized> checked = due.parallelStream().map(this::receive).toList();
-      Map<Integer, Cut.Lane> lanes = new TreeMap<>();
+      Map<Integer, CheckedCut.Lane> lanes = new TreeMap<>();
       for (int at = 0; at < due.size(); at++) {
         int lane = due.get(at).planned().user() % LANES;
         lanes
-            .computeIfAbsent(lane, _ -> new Cut.Lane(lane, new ArrayList<>()))
+            .computeIfAbsent(lane, _ -> new CheckedCut.Lane(lane, new ArrayList<>()))
             .entries()
             .add(entry(checked.get(at)));
       }
-      cuts.add(new Cut(height, new Hash(height, 0, 0, 0), timeMs, List.copyOf(lanes.values())));
+      cuts.add(
+          new CheckedCut(height, new Hash(height, 0, 0, 0), timeMs, List.copyOf(lanes.values())));
     }
     return cuts;
   }
@@ -71,12 +72,12 @@ final class FreightCuts {
   }
 
   /** A program travels with its first deployment, and by hash after that. */
-  private Cut.Entry entry(Authorized authorized) {
+  private CheckedCut.Entry entry(Authorized authorized) {
     if (programs.containsKey(authorized.deployment().programHash())) {
-      return new Cut.Entry(authorized.withoutProgram(), null);
+      return new CheckedCut.Entry(authorized.withoutProgram(), null);
     }
     VerifiedProgram program = Admitted.program(authorized.deployment()).orThrow();
     programs.put(program.hash(), program);
-    return new Cut.Entry(authorized, program);
+    return new CheckedCut.Entry(authorized, program);
   }
 }

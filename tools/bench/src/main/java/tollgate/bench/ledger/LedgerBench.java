@@ -17,7 +17,7 @@ import tollgate.load.plan.Plan;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Receipt;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
 import tollgate.state.Restorer;
@@ -74,14 +74,14 @@ public final class LedgerBench {
       if (second % 10 == 0) {
         progress.accept("second " + second + " of " + seconds);
       }
-      for (Cut cut : cuts.nextSecond()) {
+      for (CheckedCut cut : cuts.nextSecond()) {
         bench.apply(cut, second >= seconds / 3);
       }
     }
     return bench.report();
   }
 
-  private void apply(Cut cut, boolean isTimed) {
+  private void apply(CheckedCut cut, boolean isTimed) {
     long start = System.nanoTime();
     Applied applied = ledger.apply(cut, workers);
 

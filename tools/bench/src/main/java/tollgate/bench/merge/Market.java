@@ -7,9 +7,9 @@ import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
+import tollgate.merge.LedgerView;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
-import tollgate.merge.Standing;
 import tollgate.protocol.Amount;
 import tollgate.state.JudgedIds;
 import tollgate.state.store.Store;
@@ -18,7 +18,7 @@ import tollgate.state.store.Store;
  * A store of purses, and cuts that draw on them. Use follows Zipf's law with exponent 0.8, and one
  * purse in eight holds only a few demands' worth, some of the busiest among them.
  */
-final class Market implements Standing<Market.Order> {
+final class Market implements LedgerView<Market.Order> {
   static final long NOW_MS = 1_800_000_000_000L;
 
   private static final double ZIPF_EXPONENT = 0.8;

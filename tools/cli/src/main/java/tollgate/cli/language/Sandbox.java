@@ -28,7 +28,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.WholeRun;
 import tollgate.protocol.Window;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules4;
@@ -78,7 +78,7 @@ final class Sandbox {
     programs.add(program);
     run.clear();
     Optional<Receipt> receipt =
-        cut(List.of(new Cut.Lane(0, List.of(new Cut.Entry(authorized, program)))));
+        cut(List.of(new CheckedCut.Lane(0, List.of(new CheckedCut.Entry(authorized, program)))));
     while (receipt.isEmpty()) {
       if (ledger.sizes().running() == 0 && !ledger.isDelayed(intent.id())) {
         throw Failure.of("dropped", "the ledger dropped the deployment without judging it");
@@ -119,9 +119,9 @@ final class Sandbox {
   }
 
   /** Applies a cut, and returns the final receipt in it, if any. */
-  private Optional<Receipt> cut(List<Cut.Lane> lanes) {
+  private Optional<Receipt> cut(List<CheckedCut.Lane> lanes) {
     long height = ledger.checkpoint().height() + 1;
-    Cut cut = new Cut(height, new Encoder().nat(height).digest(), timeMs, lanes);
+    CheckedCut cut = new CheckedCut(height, new Encoder().nat(height).digest(), timeMs, lanes);
     timeMs += CUT_MS;
     Applied applied = ledger.apply(cut);
     hasCarriedWork = applied.hasCarriedWork();

@@ -18,12 +18,12 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.Main;
-import tollgate.node.chaos.Chaos;
-import tollgate.node.chaos.Fault;
+import tollgate.launch.Devnet;
+import tollgate.launch.Devnet.Shape;
+import tollgate.launch.Lease;
+import tollgate.launch.chaos.Chaos;
+import tollgate.launch.chaos.Fault;
 import tollgate.node.host.SetupException;
-import tollgate.node.launch.Devnet;
-import tollgate.node.launch.Devnet.Shape;
-import tollgate.node.launch.Lease;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 

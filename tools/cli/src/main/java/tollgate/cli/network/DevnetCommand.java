@@ -14,8 +14,8 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.TariffOptions;
 import tollgate.kernel.Tariff;
-import tollgate.node.launch.Devnet;
-import tollgate.node.launch.Devnet.Shape;
+import tollgate.launch.Devnet;
+import tollgate.launch.Devnet.Shape;
 import tollgate.schema.Json;
 
 @Command(

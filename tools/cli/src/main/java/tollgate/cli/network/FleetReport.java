@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
-import tollgate.node.launch.Fleet;
-import tollgate.node.launch.ValidatorProcess;
+import tollgate.launch.Fleet;
+import tollgate.launch.ValidatorProcess;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 

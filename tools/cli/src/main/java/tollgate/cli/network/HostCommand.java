@@ -11,8 +11,8 @@ import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
-import tollgate.node.launch.Fleet;
-import tollgate.node.launch.HostFolder;
+import tollgate.launch.Fleet;
+import tollgate.launch.HostFolder;
 
 @Command(
     name = "host",

@@ -10,7 +10,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.crypto.Committee;
-import tollgate.node.launch.Inventory;
+import tollgate.launch.Inventory;
 import tollgate.protocol.Genesis;
 
 @Command(

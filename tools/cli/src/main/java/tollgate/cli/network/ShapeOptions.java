@@ -3,8 +3,8 @@ package tollgate.cli.network;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
-import tollgate.node.launch.Devnet;
-import tollgate.node.launch.Devnet.Shape;
+import tollgate.launch.Devnet;
+import tollgate.launch.Devnet.Shape;
 import tollgate.protocol.DevelopmentPurses;
 
 /** The options that describe a new development network. */

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
-import tollgate.node.launch.ValidatorProcess;
+import tollgate.launch.ValidatorProcess;
 
 /** Only reports. The launcher owns the caches, and has done the training by now. */
 @Command(

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.Options;
-import tollgate.node.launch.Devnet;
+import tollgate.launch.Devnet;
 
 @Command(
     name = "demo",

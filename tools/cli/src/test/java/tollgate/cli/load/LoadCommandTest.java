@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
-import tollgate.node.launch.Devnet;
+import tollgate.launch.Devnet;
 import tollgate.schema.JsonValue;
 
 /** Several runs on one network of real processes, one of whose four validators is down. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
-import tollgate.node.launch.Devnet;
+import tollgate.launch.Devnet;
 
 /** Real validator processes, on real sockets and disks. */
 class DevnetCommandTest {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
-import tollgate.node.launch.Devnet;
+import tollgate.launch.Devnet;
 import tollgate.schema.JsonValue;
 
 /** What needs no validator. The network here exists, and is never started. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
-import tollgate.node.launch.Devnet;
+import tollgate.launch.Devnet;
 import tollgate.schema.JsonValue;
 
 class StallTest {

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
-import tollgate.node.launch.Devnet;
-import tollgate.node.launch.Lease;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
 import tollgate.schema.JsonValue;
 
 /** What others' tolls may cost a signer, against four real validators. */

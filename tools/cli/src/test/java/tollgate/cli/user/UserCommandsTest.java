@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.cli.Call;
 import tollgate.codec.Hash;
-import tollgate.node.launch.Devnet;
-import tollgate.node.launch.Lease;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
 import tollgate.schema.JsonValue;
 
 /** Against four real validators. */

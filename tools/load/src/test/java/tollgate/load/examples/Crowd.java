@@ -29,7 +29,7 @@ import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
 import tollgate.state.Applied;
-import tollgate.state.Cut;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 
 /** Many users who call the examples on a ledger in memory. Each has one purse. */
@@ -112,7 +112,7 @@ final class Crowd {
 
   private List<Receipt> run(List<Invocation> calls) {
     workTicks = 0;
-    List<Cut.Entry> entries = calls.parallelStream().map(this::entry).toList();
+    List<CheckedCut.Entry> entries = calls.parallelStream().map(this::entry).toList();
     List<Receipt> done = new ArrayList<>();
     for (; done.size() < calls.size(); entries = List.of()) {
       List<Receipt> receipts = cut(entries).receipts();
@@ -123,23 +123,23 @@ final class Crowd {
     return done;
   }
 
-  private Applied cut(List<Cut.Entry> entries) {
+  private Applied cut(List<CheckedCut.Entry> entries) {
     nowMs += 100;
     Applied applied =
         ledger.apply(
-            new Cut(
+            new CheckedCut(
                 ledger.checkpoint().height() + 1,
                 Hash.ZERO,
                 nowMs,
-                List.of(new Cut.Lane(0, entries))));
+                List.of(new CheckedCut.Lane(0, entries))));
     workTicks += applied.workTicks();
     return applied;
   }
 
-  private Cut.Entry entry(Invocation call) {
+  private CheckedCut.Entry entry(Invocation call) {
     var deployment =
         call.sign(Desk.DOMAIN, Window.starting(nowMs, 60_000), nonce.incrementAndGet());
-    return new Cut.Entry(
+    return new CheckedCut.Entry(
         Authorized.check(deployment, Desk.DOMAIN).orThrow(),
         Admitted.program(deployment).orThrow());
   }

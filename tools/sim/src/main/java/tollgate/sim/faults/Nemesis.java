@@ -117,11 +117,11 @@ public final class Nemesis {
           Optional.of(victim).filter(Member::isReady).flatMap(this::spoil).map(this::drift);
       case CLOCK_SKEW -> Optional.of(skewClock(victim));
       case PARTITION, ONE_WAY_PARTITION, LOSS, DELAY, DEAFNESS ->
-          Optional.of(cluster.weather().add(storm(fault)));
+          Optional.of(cluster.conditions().add(storm(fault)));
     };
   }
 
-  private FakeLinks.Weather storm(Fault fault) {
+  private FakeLinks.LinkConditions storm(Fault fault) {
     BitSet side = new BitSet();
     cluster.members().forEach(member -> side.set(member.index(), random.nextBoolean()));
     double lossRate = random.nextDouble(0.5);
@@ -145,7 +145,7 @@ public final class Nemesis {
     victim.wipe();
     victim.restart();
     return cluster
-        .weather()
+        .conditions()
         .add((_, _, frame) -> lostIf(frame[0] == VOTE_TAG || frame[0] == APPEAL_TAG));
   }
 
@@ -229,6 +229,6 @@ public final class Nemesis {
   }
 
   private static long lostIf(boolean isLost) {
-    return isLost ? FakeLinks.Weather.LOST : 0;
+    return isLost ? FakeLinks.LinkConditions.LOST : 0;
   }
 }

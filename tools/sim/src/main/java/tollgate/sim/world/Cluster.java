@@ -31,20 +31,20 @@ public final class Cluster {
   private final Genesis genesis;
   private final Settings settings;
   private final FakeLinks links;
-  private final Weather weather;
+  private final LinkConditions conditions;
   private final Referee referee;
   private final List<Member> members = new ArrayList<>();
   private long trace;
 
   public Cluster(long seed, int size, boolean hasRegions, Genesis genesis, Settings settings) {
     this.world = new World(seed);
-    this.committee = FakeSignatures.committee(DOMAIN, size, Weather.REGIONS);
+    this.committee = FakeSignatures.committee(DOMAIN, size, LinkConditions.REGIONS);
     this.genesis = genesis;
     this.settings = settings;
     this.links = new FakeLinks(world, size);
-    this.weather = new Weather(world.random(), hasRegions);
+    this.conditions = new LinkConditions(world.random(), hasRegions);
     this.referee = new Referee(size);
-    links.setWeather(this::carry);
+    links.setConditions(this::carry);
     for (int index = 0; index < size; index++) {
       members.add(new Member(this, index));
     }
@@ -70,8 +70,8 @@ public final class Cluster {
     return links;
   }
 
-  public Weather weather() {
-    return weather;
+  public LinkConditions conditions() {
+    return conditions;
   }
 
   public List<Member> members() {
@@ -141,6 +141,6 @@ public final class Cluster {
     trace =
         ((trace * 31 + world.nowMicros()) * 31 + ((long) from << 16) + to) * 31
             + Arrays.hashCode(frame);
-    return weather.delayMicros(from, to, frame);
+    return conditions.delayMicros(from, to, frame);
   }
 }

@@ -145,7 +145,7 @@ class DoorTest {
 
   @Test
   void aCopyThatAnotherLaneAlreadyCarriesIsNotProposedAgain() {
-    rig.cluster.weather().add((_, _, _) -> 40_000);
+    rig.cluster.conditions().add((_, _, _) -> 40_000);
     Deployment payment = rig.payment();
     rig.submit(0, payment);
     rig.world.runFor(70_000);

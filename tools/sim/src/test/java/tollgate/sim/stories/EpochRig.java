@@ -76,10 +76,10 @@ final class EpochRig {
   EpochRig(long seed, int size) {
     world = new World(seed);
     links = new FakeLinks(world, MACHINES);
-    links.setWeather(
+    links.setConditions(
         (from, to, _) ->
             cutOff.get(from) || cutOff.get(to)
-                ? FakeLinks.Weather.LOST
+                ? FakeLinks.LinkConditions.LOST
                 : world.random().nextLong(500, 20_000));
     committees.add(committeeOf(size));
     IntStream.range(0, MACHINES).forEach(key -> machines.add(new Machine(key)));

@@ -74,7 +74,7 @@ class FarBehindTest {
     rig = new Rig(1, 19, Settings.STANDARD);
     rig.payFor(2);
     Runnable heal =
-        rig.cluster.weather().add((from, to, _) -> from * to == 0 && from + to > 4 ? -1 : 0);
+        rig.cluster.conditions().add((from, to, _) -> from * to == 0 && from + to > 4 ? -1 : 0);
     rig.wipe(0);
     rig.payFor(4);
 

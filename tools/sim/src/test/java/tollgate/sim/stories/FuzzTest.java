@@ -61,7 +61,7 @@ class FuzzTest {
     Rig rig = new Rig(seed);
     Map<Byte, byte[]> samples = new TreeMap<>();
     rig.cluster
-        .weather()
+        .conditions()
         .add(
             (from, _, frame) -> {
               if (from != LIAR && frame.length < 50_000) {

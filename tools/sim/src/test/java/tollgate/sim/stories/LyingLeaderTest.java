@@ -74,10 +74,12 @@ class LyingLeaderTest {
   void soIsOneThatTakesNoBlocks() {
     rig.payFor(3);
     rig.cluster
-        .weather()
+        .conditions()
         .add(
             (_, to, frame) ->
-                to == leader && read(frame) instanceof Message.Blocks ? FakeLinks.Weather.LOST : 0);
+                to == leader && read(frame) instanceof Message.Blocks
+                    ? FakeLinks.LinkConditions.LOST
+                    : 0);
     assertReplacedWithWaitsUnder(3_500);
   }
 
@@ -86,11 +88,11 @@ class LyingLeaderTest {
   void aRegionThatIsShownNoCutsAtAllFetchesThem() {
     int region = (leader + 1) % 4;
     rig.cluster
-        .weather()
+        .conditions()
         .add(
             (from, to, frame) ->
                 to % 4 == region && (from == leader || read(frame) instanceof Message.Proposal)
-                    ? FakeLinks.Weather.LOST
+                    ? FakeLinks.LinkConditions.LOST
                     : 0);
     long height = rig.at(leader).executedHeight();
     rig.payFor(6);

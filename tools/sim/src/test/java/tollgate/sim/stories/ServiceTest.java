@@ -157,8 +157,8 @@ class ServiceTest {
     CertifiedReceipt old = rig.deploy(0, rig.payment());
     Runnable heal =
         rig.cluster
-            .weather()
-            .add((from, to, _) -> from == 0 || to == 0 ? FakeLinks.Weather.LOST : 0);
+            .conditions()
+            .add((from, to, _) -> from == 0 || to == 0 ? FakeLinks.LinkConditions.LOST : 0);
     Deployment stranded = rig.deployments.pay(3, SHOP, 11, rig.window(60_000));
     assertThat(rig.submit(0, stranded)).isInstanceOf(Admission.Admitted.class);
     rig.deploy(1, stranded);

@@ -242,7 +242,7 @@ class ShortReceiptsTest {
   /** Keeps full certificates from member 0, and all other checkpoint votes. Returns the cure. */
   private static Runnable hearOnlyVotesOf(Rig rig, List<Integer> voters) {
     return rig.cluster
-        .weather()
+        .conditions()
         .add(
             (from, to, frame) -> {
               boolean isHeard =
@@ -255,7 +255,7 @@ class ShortReceiptsTest {
                         case Message.Answer _, Message.Appeal _ -> false;
                         default -> true;
                       };
-              return isHeard ? 0 : FakeLinks.Weather.LOST;
+              return isHeard ? 0 : FakeLinks.LinkConditions.LOST;
             });
   }
 

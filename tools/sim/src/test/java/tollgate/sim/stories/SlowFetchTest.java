@@ -90,7 +90,7 @@ class SlowFetchTest {
     rig.payFor(50);
     assertThat(rig.at(0).isReady()).isTrue();
 
-    Runnable heal = rig.cluster.weather().add((from, to, _) -> from == 0 || to == 0 ? -1 : 0);
+    Runnable heal = rig.cluster.conditions().add((from, to, _) -> from == 0 || to == 0 ? -1 : 0);
     rig.payFor(55);
     heal.run();
     rig.awaitReady(0);

@@ -1,0 +1,96 @@
+package tollgate.machine;
+
+import tollgate.kernel.Tariff;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Primitives;
+import tollgate.machine.state.State;
+
+/** What the parts of the machine share while they run one cut. */
+final class CutContext {
+  private final State state;
+  private final long height;
+  private final long timeMs;
+  private final Meter meter = new Meter();
+  private final Primitives primitives = new Primitives(meter);
+  private final Books books;
+  private final Queues queues;
+  private final Deposits deposits;
+  private final Placeholders placeholders;
+  private final Slice slice;
+  private final Precedence precedence;
+  private final long firstSerial;
+  private final Tariff tariff;
+  private final Purses purses;
+
+  CutContext(State state, long height, long timeMs, int deployments, Tariff tariff, Purses purses) {
+    this.state = state;
+    this.height = height;
+    this.timeMs = timeMs;
+    this.tariff = tariff;
+    this.purses = purses;
+    this.firstSerial = state.nextSerial();
+    this.slice = new Slice(meter, state);
+    this.queues = new Queues(state);
+    this.books = new Books(state, meter, slice, queues, deployments);
+    this.precedence = new Precedence(this);
+    this.deposits = new Deposits(state, books, tariff);
+    this.placeholders = new Placeholders(state, meter, books, deposits, purses);
+  }
+
+  State state() {
+    return state;
+  }
+
+  long height() {
+    return height;
+  }
+
+  long timeMs() {
+    return timeMs;
+  }
+
+  Tariff tariff() {
+    return tariff;
+  }
+
+  Purses purses() {
+    return purses;
+  }
+
+  Meter meter() {
+    return meter;
+  }
+
+  Primitives primitives() {
+    return primitives;
+  }
+
+  Books books() {
+    return books;
+  }
+
+  Deposits deposits() {
+    return deposits;
+  }
+
+  Placeholders placeholders() {
+    return placeholders;
+  }
+
+  Queues queues() {
+    return queues;
+  }
+
+  Slice slice() {
+    return slice;
+  }
+
+  Precedence precedence() {
+    return precedence;
+  }
+
+  /** Whatever has a lower serial was there before this cut. */
+  long firstSerial() {
+    return firstSerial;
+  }
+}

@@ -1,0 +1,170 @@
+package tollgate.consensus;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import tollgate.codec.MalformedException;
+import tollgate.consensus.Message.Blocks;
+import tollgate.consensus.Message.Cuts;
+import tollgate.consensus.Message.Hop;
+import tollgate.consensus.Message.WantBlocks;
+import tollgate.consensus.Message.WantCuts;
+import tollgate.consensus.Message.Wanted;
+import tollgate.host.Loop.Worker;
+
+/** Answers peers' requests for cuts and blocks, from memory or from the archive. */
+final class BlockServer {
+  private static final int CUTS_MAX = 512;
+  private static final int BLOCK_IDS_MAX = 16_384;
+  private static final int BLOCK_BYTES_MAX = 3 << 20;
+  private static final int READERS_MAX = 8;
+
+  private record Shelved(Archive.Place place, Set<Block.Id> blocks) {}
+
+  private final Context context;
+  private final Chain chain;
+  private final BlockStore blocks;
+  private final Archive archive;
+  private final BitSet readers = new BitSet();
+
+  BlockServer(Context context, Chain chain, BlockStore blocks, Archive archive) {
+    this.context = context;
+    this.chain = chain;
+    this.blocks = blocks;
+    this.archive = archive;
+  }
+
+  void onWantCuts(int peer, WantCuts want) {
+    Batch batch = new Batch();
+    Cut.Link next = want.newest();
+    // The cut that is named goes in any case. If it is that low, the asker is on another branch.
+    long aboveHeight = Math.min(want.aboveHeight(), heightOf(next) - 1);
+    for (Cut cut = chain.find(next);
+        cut != null && cut.height() > aboveHeight && batch.hasRoom();
+        cut = chain.find(next)) {
+      batch.add(cut);
+      next = cut.parent();
+    }
+    List<Archive.Place> places = new ArrayList<>();
+    for (Optional<Archive.Place> place = archive.atView(next.view());
+        place.isPresent() && place.get().height() > aboveHeight && places.size() < CUTS_MAX;
+        place = archive.atHeight(place.get().height() - 1)) {
+      places.add(place.get());
+    }
+    long lowestHeight = lowestHeight();
+    if (places.isEmpty()) {
+      context.peers().reply(peer, new Cuts(batch.cuts, lowestHeight));
+      return;
+    }
+    readFor(
+        peer,
+        () -> {
+          for (int i = 0; i < places.size() && batch.hasRoom(); i++) {
+            batch.add(archive.readCut(places.get(i)));
+          }
+          return new Cuts(batch.cuts, lowestHeight);
+        });
+  }
+
+  void onWantBlocks(int peer, WantBlocks want) {
+    Parcel inMemory = new Parcel();
+    List<Shelved> shelved = new ArrayList<>();
+    for (Wanted wanted : want.wanted()) {
+      Optional<Archive.Place> place = archive.atHeight(wanted.height());
+      if (place.isPresent()) {
+        shelved.add(new Shelved(place.get(), new HashSet<>(wanted.blocks())));
+      } else {
+        wanted.blocks().forEach(id -> Optional.ofNullable(blocks.get(id)).ifPresent(inMemory::add));
+      }
+    }
+    if (!inMemory.blocks.isEmpty()) {
+      context.peers().reply(peer, new Blocks(Hop.LAST, inMemory.blocks));
+    }
+    if (want.wanted().stream().anyMatch(wanted -> wanted.height() < lowestHeight())) {
+      context.peers().reply(peer, new Cuts(List.of(), lowestHeight()));
+    }
+    if (!shelved.isEmpty()) {
+      readFor(peer, () -> read(shelved));
+    }
+  }
+
+  private Message read(List<Shelved> shelved) {
+    Parcel parcel = new Parcel();
+    long bytesRead = 0;
+    for (int i = 0; i < shelved.size() && bytesRead < BLOCK_BYTES_MAX; i++) {
+      for (Block block : archive.readBlocks(shelved.get(i).place)) {
+        bytesRead += block.sizeBytes();
+        if (shelved.get(i).blocks.contains(block.id())) {
+          parcel.add(block);
+        }
+      }
+    }
+    return new Blocks(Hop.LAST, parcel.blocks);
+  }
+
+  /** Serves one request of a peer's at a time. It asks elsewhere if we are too busy. */
+  private void readFor(int peer, Supplier<Message> read) {
+    if (readers.get(peer) || readers.cardinality() >= READERS_MAX) {
+      return;
+    }
+    readers.set(peer);
+    context
+        .loop()
+        .work(
+            Worker.BULK,
+            () -> {
+              try {
+                return Optional.of(read.get());
+              } catch (MalformedException prunedMeanwhile) {
+                return Optional.<Message>empty();
+              }
+            },
+            answer -> {
+              readers.clear(peer);
+              answer.ifPresent(message -> context.peers().reply(peer, message));
+            });
+  }
+
+  private long heightOf(Cut.Link link) {
+    return Optional.ofNullable(chain.find(link))
+        .map(Cut::height)
+        .or(() -> archive.atView(link.view()).map(Archive.Place::height))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private long lowestHeight() {
+    return Math.min(archive.lowestHeight(), chain.delivered().height() + 1);
+  }
+
+  /** As many cuts as fit in one frame. */
+  private static final class Batch {
+    final List<Cut> cuts = new ArrayList<>();
+    int blockIds;
+
+    boolean hasRoom() {
+      return cuts.size() < CUTS_MAX && blockIds < BLOCK_IDS_MAX;
+    }
+
+    void add(Cut cut) {
+      cuts.add(cut);
+      blockIds += cut.blocks().size();
+    }
+  }
+
+  /** As many blocks as fit in one frame. */
+  private static final class Parcel {
+    final List<Block> blocks = new ArrayList<>();
+    int bytes;
+
+    void add(Block block) {
+      if (blocks.size() < Message.ITEMS_MAX && bytes + block.sizeBytes() <= BLOCK_BYTES_MAX) {
+        blocks.add(block);
+        bytes += block.sizeBytes();
+      }
+    }
+  }
+}

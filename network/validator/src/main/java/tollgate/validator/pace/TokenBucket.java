@@ -1,0 +1,47 @@
+package tollgate.validator.pace;
+
+/** A token bucket that may be overdrawn, because many costs are known only afterwards. */
+public final class TokenBucket {
+  private final double perMicro;
+  private final double burst;
+  private double left;
+  private long refilledMicros;
+
+  public TokenBucket(double perSecond, double burst, long nowMicros) {
+    this.perMicro = perSecond / 1e6;
+    this.burst = burst;
+    this.left = burst;
+    this.refilledMicros = nowMicros;
+  }
+
+  /** What is left, which is negative while overdrawn. */
+  public double left(long nowMicros) {
+    left = Math.min(burst, left + (nowMicros - refilledMicros) * perMicro);
+    refilledMicros = nowMicros;
+    return left;
+  }
+
+  /** Takes the amount, whether or not it is there. A negative amount gives some back. */
+  public void spend(long amount, long nowMicros) {
+    left = Math.min(burst, left(nowMicros) - amount);
+  }
+
+  /** Takes the amount, but forgives any debt below the floor. */
+  public void spendDownTo(long floor, long amount, long nowMicros) {
+    left = Math.max((double) floor, left(nowMicros) - amount);
+  }
+
+  /** Takes the amount only if it is there. */
+  public boolean trySpend(long amount, long nowMicros) {
+    if (left(nowMicros) < amount) {
+      return false;
+    }
+    left -= amount;
+    return true;
+  }
+
+  /** How long until the amount has accrued. Zero if it is there now. */
+  public long waitMicros(long amount, long nowMicros) {
+    return (long) Math.ceil(Math.max(0, amount - left(nowMicros)) / perMicro);
+  }
+}

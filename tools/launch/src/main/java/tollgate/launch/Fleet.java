@@ -1,0 +1,147 @@
+package tollgate.launch;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tollgate.node.host.SetupException;
+
+/** The validators that one folder runs on this machine. */
+public final class Fleet {
+  private static final int PROBE_MILLIS_MAX = 1_000;
+  private static final Duration PROBE_PAUSE = Duration.ofMillis(50);
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(3);
+  private static final int LOG_TAIL_LINES = 12;
+
+  private final List<ValidatorProcess> validators;
+
+  /** Those started from here. Just after a start, only the child itself tells if it is alive. */
+  private final Map<ValidatorProcess, Process> children = new HashMap<>();
+
+  Fleet(List<ValidatorProcess> validators) {
+    this.validators =
+        validators.stream()
+            .filter(validator -> !validator.tenure().hasLeft() || validator.isRunning())
+            .sorted(
+                Comparator.comparing((ValidatorProcess it) -> it.tenure().hasLeft())
+                    .thenComparingInt(ValidatorProcess::index))
+            .toList();
+  }
+
+  /** The members in their order, and then any that have left the committee and still run. */
+  public List<ValidatorProcess> validators() {
+    return validators;
+  }
+
+  List<ValidatorProcess> members() {
+    return validators.stream().filter(validator -> !validator.tenure().hasLeft()).toList();
+  }
+
+  /** Starts one unless it runs, and does not wait. */
+  void start(ValidatorProcess validator, Class<?> main, List<Integer> cores) throws IOException {
+    if (validator.isRunning()) {
+      children.remove(validator);
+    } else {
+      int evenShare = Runtime.getRuntime().availableProcessors() / validators.size();
+      children.put(
+          validator, validator.start(main, cores, cores.isEmpty() ? evenShare : cores.size()));
+    }
+  }
+
+  /** Waits until all are ready for clients. Throws if one exits, or the time runs out. */
+  public void awaitReady(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    await(Fleet::isReady, timeout, progress);
+  }
+
+  /** Waits until all answer, ready or not: they may depend on hosts that have yet to start. */
+  public void awaitListening(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    await(validator -> probe(validator) > 0, timeout, progress);
+  }
+
+  /** Shuts all down, and kills any that do not go. */
+  public void stop() throws IOException, InterruptedException {
+    for (ValidatorProcess validator : validators) {
+      validator.requestStop();
+    }
+    for (ValidatorProcess validator : validators) {
+      if (!validator.awaitExit()) {
+        validator.kill();
+      }
+    }
+  }
+
+  public static boolean isReady(ValidatorProcess validator) {
+    return probe(validator) == HttpURLConnection.HTTP_OK;
+  }
+
+  private void await(Predicate<ValidatorProcess> isDone, Duration timeout, Consumer<String> news)
+      throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    Duration nextNews = PROGRESS_PERIOD;
+    List<ValidatorProcess> awaited = new ArrayList<>(members());
+    while (!awaited.isEmpty()) {
+      ValidatorProcess next = awaited.getFirst();
+      if (isDone.test(next)) {
+        awaited.removeFirst();
+        continue;
+      }
+      Thread.sleep(PROBE_PAUSE);
+      for (ValidatorProcess validator : awaited) {
+        Process child = children.get(validator);
+        if (child == null ? !validator.isRunning() : !child.isAlive()) {
+          throw failure("validator-exited", validator, "exited");
+        }
+      }
+      Duration waited = Duration.ofNanos(System.nanoTime() - start);
+      if (waited.compareTo(timeout) > 0) {
+        throw failure("not-ready", next, "is not serving after " + timeout.toSeconds() + " s");
+      }
+      if (waited.compareTo(nextNews) > 0) {
+        nextNews = waited.plus(PROGRESS_PERIOD);
+        news.accept("waiting for validator " + next.index());
+      }
+    }
+  }
+
+  /** The status of the readiness endpoint, or 0 if there is no answer. */
+  private static int probe(ValidatorProcess validator) {
+    try {
+      HttpURLConnection connection =
+          (HttpURLConnection)
+              validator.api().resolve("/v1/ready").toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(PROBE_MILLIS_MAX);
+      connection.setReadTimeout(PROBE_MILLIS_MAX);
+      try {
+        return connection.getResponseCode();
+      } finally {
+        connection.disconnect();
+      }
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private static SetupException failure(String code, ValidatorProcess validator, String what)
+      throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(validator.logFile()), StandardCharsets.UTF_8)
+            .lines()
+            .toList();
+    List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
+    return new SetupException(
+        code,
+        "validator %d %s. The end of %s:\n%s"
+            .formatted(validator.index(), what, validator.logFile(), String.join("\n", tail)));
+  }
+}

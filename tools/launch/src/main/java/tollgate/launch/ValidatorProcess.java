@@ -1,0 +1,172 @@
+package tollgate.launch;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tollgate.node.NodeMain;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.host.SetupException;
+
+/**
+ * One validator on this machine, running or not.
+ *
+ * @param api the base URL at which this machine reaches it
+ * @param folder holds its config file, its log and its process id
+ */
+public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
+  /** The variable that adds JVM options for validators. Each {@code %i} becomes the index. */
+  public static final String OPTIONS_VARIABLE = "TOLLGATE_NODE_OPTS";
+
+  /** The variable in which the launcher names the cache that training made, if there is one. */
+  public static final String CACHE_VARIABLE = "TOLLGATE_NODE_CACHE";
+
+  private static final Duration STOP_TIME_MAX = Duration.ofSeconds(15);
+  private static final int GC_THREADS_MAX = 4;
+
+  /** The usual name of a validator's own folder. */
+  static String nameOf(int index) {
+    return "validator-" + index;
+  }
+
+  /** Its number in the committee, which after a change may not be its folder's. */
+  public int index() {
+    return tenure.index();
+  }
+
+  public String region() {
+    return tenure.seat().member().region();
+  }
+
+  public Path configFile() {
+    return folder.resolve(NodeConfig.NAME);
+  }
+
+  public Path logFile() {
+    return folder.resolve("node.log");
+  }
+
+  public Path dataFolder() throws IOException {
+    return NodeConfig.read(configFile()).data();
+  }
+
+  /** The process, if it runs. A process id alone proves nothing, because ids are reused. */
+  public Optional<ProcessHandle> process() {
+    try {
+      long pid = Long.parseLong(Files.readString(pidFile()).strip());
+      byte[] command = Files.readAllBytes(Path.of("/proc", "" + pid, "cmdline"));
+      String ending = "Main\0" + configFile() + "\0";
+      return new String(command, StandardCharsets.UTF_8).endsWith(ending)
+          ? ProcessHandle.of(pid)
+          : Optional.empty();
+    } catch (IOException | NumberFormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  public boolean isRunning() {
+    return process().isPresent();
+  }
+
+  /**
+   * Starts it in a session of its own, on these cores if any are given, and does not wait.
+   *
+   * @param main {@link NodeMain}, or a tool's class whose name also ends in {@code Main}
+   * @param share how many cores it can count on
+   */
+  Process start(Class<?> main, List<Integer> cores, int share) throws IOException {
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    if (!cores.isEmpty()) {
+      String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+      command.addAll(List.of("taskset", "-c", list));
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Optional.ofNullable(System.getenv(CACHE_VARIABLE))
+        .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
+    command.addAll(jvmOptions(share));
+    command.addAll(List.of(main.getName(), configFile().toString()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(folder.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile().toFile()));
+    builder.environment().put("CLASSPATH", absoluteClassPath());
+    Process process = builder.start();
+    Files.writeString(pidFile(), process.pid() + "\n");
+    return process;
+  }
+
+  /** Ends it at once, as a crash would, and waits until it is gone. */
+  public void kill() throws InterruptedException {
+    process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!awaitExit()) {
+      throw new SetupException("cannot-stop", "validator " + index() + " survived SIGKILL");
+    }
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Asks it to shut down, even if it is paused, and does not wait. */
+  void requestStop() throws IOException, InterruptedException {
+    signal("TERM", "CONT");
+  }
+
+  /** Whether it was gone within the time that a shutdown may take. */
+  boolean awaitExit() throws InterruptedException {
+    long deadline = System.nanoTime() + STOP_TIME_MAX.toNanos();
+    while (isRunning() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(10);
+    }
+    return !isRunning();
+  }
+
+  private void signal(String... names) throws IOException, InterruptedException {
+    Optional<ProcessHandle> process = process();
+    if (process.isPresent()) {
+      String script =
+          Stream.of(names)
+              .map(name -> "kill -" + name + " " + process.get().pid())
+              .collect(Collectors.joining(";"));
+      new ProcessBuilder("sh", "-c", script).redirectError(Redirect.DISCARD).start().waitFor();
+    }
+  }
+
+  private Path pidFile() {
+    return folder.resolve("pid");
+  }
+
+  private List<String> jvmOptions(int coreShare) throws IOException {
+    try (InputStream in = ValidatorProcess.class.getResourceAsStream("validator.options")) {
+      String usual = new String(Objects.requireNonNull(in).readAllBytes(), StandardCharsets.UTF_8);
+      String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index());
+      String collector = "-XX:ParallelGCThreads=" + Math.clamp(coreShare, 1, GC_THREADS_MAX);
+      return Stream.concat(usual.lines(), Stream.of((collector + " " + extra).split("\\s+")))
+          .filter(option -> !option.isBlank() && !option.startsWith("#"))
+          .toList();
+    }
+  }
+
+  private static String absoluteClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}
