@@ -251,11 +251,11 @@ final class Pacemaker {
    * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
    */
   boolean isNeglected(long ownBlockWaitedMicros) {
-    return finalizedMicros > termStartMicros
-        && context.microsSince(termStartMicros) > SETTLE_MICROS
-        && (Math.min(ownBlockWaitedMicros, finalizedMicros - steadyMicros)
-                > backoff.stretch(NEGLECT_MICROS)
-            || order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+    long steadyForMicros = finalizedMicros - Math.max(steadyMicros, termStartMicros);
+    return Math.min(ownBlockWaitedMicros, steadyForMicros) > backoff.stretch(NEGLECT_MICROS)
+        || (finalizedMicros > termStartMicros
+            && context.microsSince(termStartMicros) > SETTLE_MICROS
+            && order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
   }
 
   /** Returns whether that is news. */

@@ -73,14 +73,22 @@ class LyingLeaderTest {
   @Test
   void soIsOneThatTakesNoBlocks() {
     rig.payFor(3);
-    rig.cluster
-        .conditions()
-        .add(
-            (_, to, frame) ->
-                to == leader && read(frame) instanceof Message.Blocks
-                    ? FakeLinks.LinkConditions.LOST
-                    : 0);
+    loseBlocksTo(leader);
     assertReplacedWithWaitsUnder(3_500);
+  }
+
+  @Test
+  void aCensorGetsNoGraceForBeingNew() {
+    Liar.turn(rig.cluster, rig.member(leader), Lie.SILENCE);
+    int before;
+    do {
+      before = rig.leader();
+      rig.world.runFor(SECOND / 2);
+    } while (before == leader || before != rig.leader());
+    int censor = before;
+    loseBlocksTo(censor);
+    List<Long> waitsMs = waitsMsAt(rig.members().filter(it -> it != leader && it != censor));
+    assertThat(waitsMs).hasSize(PAYMENTS).allMatch(ms -> ms < 3_500);
   }
 
   /** It learns of newer finalizations faster than it can fetch any one cut. */
@@ -99,6 +107,16 @@ class LyingLeaderTest {
     long reached = rig.at(leader).executedHeight();
     assertThat(reached).isGreaterThan(height + 80);
     assertThat(membersOf(region)).allMatch(it -> rig.at(it).executedHeight() > reached - 50);
+  }
+
+  private void loseBlocksTo(int member) {
+    rig.cluster
+        .conditions()
+        .add(
+            (_, to, frame) ->
+                to == member && read(frame) instanceof Message.Blocks
+                    ? FakeLinks.LinkConditions.LOST
+                    : 0);
   }
 
   private void assertSoonReplaced(Lie lie, long waitMsMax) {
