@@ -3,6 +3,7 @@ package tollgate.crypto;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import supranational.blst.BLST_ERROR;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
@@ -11,6 +12,7 @@ import supranational.blst.P2_Affine;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 
 /**
  * The real signatures. Votes travel uncompressed, since decompressing one costs more than all else
@@ -20,6 +22,9 @@ final class BlsScheme implements Scheme {
   static final String VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   private static final int VOTE_BYTES = 96;
+
+  /** A handover builds its committees several times, while clients wait. */
+  private static final Recent<Bytes, P2_Affine> DECOMPRESSED = new Recent<>(2 * Committee.SIZE_MAX);
 
   private record KeySum(BitSet voters, P2_Affine key) {}
 
@@ -38,6 +43,12 @@ final class BlsScheme implements Scheme {
     return key.in_group()
         && !key.is_inf()
         && verifies(key, member.voteKey().array(), POSSESSION_SUITE, member.possession());
+  }
+
+  /** All cuts wait for this, so those who stay are not verified again. */
+  @Override
+  public void checkKeys(List<Member> next) {
+    Committee.checkKeys(next, Set.copyOf(members));
   }
 
   @Override
@@ -110,7 +121,7 @@ final class BlsScheme implements Scheme {
 
   private static P2_Affine voteKey(Member member) {
     try {
-      return new P2_Affine(member.voteKey().array());
+      return DECOMPRESSED.getOrAdd(member.voteKey(), () -> new P2_Affine(member.voteKey().array()));
     } catch (RuntimeException notOnTheCurve) {
       throw new MalformedException("the vote key of " + member.identity() + " is not a BLS key");
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -56,6 +57,11 @@ public final class Committee {
 
   /** Refuses members who may not form a committee. It takes about 1 ms of CPU for each. */
   public static void checkKeys(List<Member> members) {
+    checkKeys(members, Set.of());
+  }
+
+  /** The same, taking the proofs of some members as already verified. */
+  static void checkKeys(List<Member> members, Set<Member> proved) {
     if (members.isEmpty() || members.size() > SIZE_MAX) {
       throw new MalformedException("a committee has from 1 to " + SIZE_MAX + " validators");
     }
@@ -64,7 +70,7 @@ public final class Committee {
       if (byVoteKey.put(member.voteKey(), member) != null) {
         throw new MalformedException("validator " + member.identity() + " repeats a vote key");
       }
-      if (!BlsScheme.provesPossession(member)) {
+      if (!proved.contains(member) && !BlsScheme.provesPossession(member)) {
         throw new MalformedException(
             "validator " + member.identity() + " has no valid proof of its vote key");
       }

@@ -79,6 +79,12 @@ final class CommitteeTest {
         new Member(first.identity(), first.voteKey(), MEMBERS.get(1).possession(), "here");
     assertThatThrownBy(() -> Committee.checkKeys(List.of(rogue)))
         .hasMessageContaining("no valid proof");
+    Scheme present = Committee.of(DOMAIN, MEMBERS).scheme();
+    present.checkKeys(MEMBERS.reversed());
+    assertThatThrownBy(() -> present.checkKeys(List.of(rogue)))
+        .hasMessageContaining("no valid proof");
+    assertThatThrownBy(() -> present.checkKeys(List.of(first, first)))
+        .hasMessageContaining("repeats");
   }
 
   @ParameterizedTest
