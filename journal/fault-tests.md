@@ -412,3 +412,49 @@ It now stays closed (`e807cb1`). One more run of `handover-missed` on 7 real val
 about 1.5 cores, with 5 to 8 s of warming up vectors, and the machine had none to spare. Load and a slower start were not told apart. Nor was the p99 of the upgrade explained.
 
 The run with 10 million purses was not repeated on this commit.
+
+## The last check of 0.4.0
+
+A model that wrote none of the validator, but for the repairs that came of [its own review](short-receipts.md#the-review), ran each once. They had 16 cores of a shared machine, whose other 16 were busy, 2 million purses
+and the regions' delays. The load was 833 a second, and a share of the mix. **No run had a wrong answer or a lost receipt. Three of seven failed on time.** Times are of faults within the limit.
+
+| Commit | Validators, mix, seed | Rounds | Deployments | Longest silence, worst p99 | |
+|---|---|---|---|---|---|
+| `61d9d924` | 13, 15%, 201 | The first 18 of the usual 21 | 730,773 | 3.4 s, 1,248 ms | **Given up** in the 18th. All 32 checks held afterwards |
+| `61d9d924` | 13, 10%, 102 | Six of four real liars, the leader among them: 18 lies | 172,992 | 1.9 s, 1,828 ms | Clean |
+| `61d9d924` | 13, 15%, 202 | Two handovers, one missed by four; a wipe and a blackout | 107,035 | 2.9 s, 2,517 ms | **The first handover** broke both bounds |
+| `61d9d924` | 7 of 0.3.0, at 400 a second with no mix, 203 | Upgraded in turn, all killed at the switch, then a wipe | 44,991 | 1.2 s, 643 ms | Clean |
+| `61d9d924` | 8, the whole mix, 204 | A kill and a cut-off | 181,060 | 2.2 s, 1,603 ms | Clean |
+| `0fc48bb9` | 13, 10%, 102 | The liars again, and a handover | 184,473 | 4.7 s, 5,772 ms | **Two liars in a row, and the handover** |
+| `0fc48bb9` | The same | The first round of liars alone | 37,641 | 2.2 s, 1,809 ms | Clean, with another leader |
+
+**Wiped validators were not ready in two minutes.** After a blackout that also wiped four, they served the present, and fetched eleven minutes of old receipts at about 90 heights a second. The last had 300 heights to go when
+the witness gave up, so it read no history, and `blackout-late`, `wipe-one`, `rot` and the rounds past the limit did not run. Its disks were started again, and the closing reads were made by hand and checked with the record.
+A wipe took 19 s early in a run and 46 s after five minutes, so the time grows with the history, as the promises say.
+
+**Lying leaders in a row add up.** A censoring leader lost its term after 2 s. The next was a liar too, whose blocks were invalid, and its term passed with no cut in 3 s more. The witness allows for silent leaders in a row, and not for lying ones,
+and its bound was left so. The same pair led in a run at `63fe90b8`, with a silence of 4.5 s. The same seed meets other leaders from run to run, since terms pass with the clock.
+
+**A handover still stops receipts** for 1.8 to 3.1 s on 13 validators, where 2 s are allowed.
+
+### Found on the way
+
+| By | Found | Now |
+|---|---|---|
+| The first real liars | A leader that withheld blocks kept its term, with a p99 of 6.3 s | It is replaced: 1.2 to 1.8 s |
+| The suite's process tests on two cores | A validator that joined with an empty disk divided by zero, and halted | Mended in `f7c31049` |
+| One TypeScript process at the peak | It fell 9 s behind once short receipts were the default | [It takes the full form when busy](short-receipts.md#in-typescript) |
+| A mistake of the witness's | A page of history that has read its fill ends between two receipts, which it took for a gap | It follows the page's own cursor |
+
+Not run here: a full ledger, a real power cut, twins or a wrong clock as real processes, and a committee that gains or loses a member under the witness. [The run on 300](real-machines.md) used the same witness, but was not made by the same model.
+
+### Tests that were replaced
+
+Those of consensus, the machine and deposits are as strict as before. The door's are stricter than earlier in this release, but four bounds stay looser than in 0.3.0, since honest traffic of the same shape must now have room.
+
+| Bound | 0.3.0 | Now |
+|---|---|---|
+| Refusals that a flood gets in | 350 | 600 |
+| Deployments of one payer | 700 to 1,200 | 1,200 to 1,800 |
+| A flood of long runs, µs a second | 100,000 | 154,000, and only its dear ones count |
+| A flood that reconnects | 70,000 | The same, but only its large ones count |
