@@ -34,6 +34,9 @@ A pairing takes about 40 ms there, so the form costs 88 ms of CPU for each cut w
 So as a plain default it broke the client at the peak. It now asks for the form only while at most four submissions are open, which is about ten a second. Checking both sums in one
 pairing would save at most a third, and was not built.
 
+Afterwards both settings behaved alike at 833 a second, but neither kept up on that machine: a submission cost 1.7 to 2.0 ms of CPU, and the p99 was 4.3 s by default, and 4.4 and 6.3 s
+with the full form, in runs of 15 s. Earlier runs of the full form had cost 1.3 to 1.4 ms. The difference was not explained.
+
 ## Decisions
 
 | Question | Chosen | Why not the other |
