@@ -154,3 +154,14 @@ cuts under load, and checking each signature on fewer validators, are the two wa
   are waiting". The likely story is bids that came before their auction's opening and filled the merge's waiting room.
   That run was not repeated, but `MergeCasesTest` shows that the merge did refuse such bids for good. It now leaves them
   unjudged, and their lane brings them again: see `merge.md`. The audit's rule is unchanged.
+
+## The race of 0.4.0
+
+BFT-SMaRt `681cec8c` ran signed requests of 300 bytes from 400 clients, and Tollgate `61d9d924` ran freight with default options, audited. They took turns, with the replicas on one machine of 8 cores and the clients on another.
+
+| Replicas | BFT-SMaRt, a second | Tollgate, a second |
+|---|---|---|
+| 4 | 4,249, 4,150, 4,816 (p99 204 to 266 ms) | 5,500 (p99 at most 407 ms). At 6,500 the p99 was about 2 s |
+| 16 | 278, 723, 507 (p99 2 to 12 s) | 1,200 (p99 0.6 to 2.3 s) |
+
+At 4 replicas we carry 1.1 to 1.3 times as much, with a longer wait, so the aim of twice is missed. At 16 it is 1.7 to 4.3 times, on a machine that both overload.

@@ -68,3 +68,23 @@ A wiped one was quicker, at 248 s, because it did fetch: first all, and then wha
 Sixteen validators with 20 million purses lost power together, at the peak, twice in a minute. The second cut came before any new receipt, which the witness counts as a broken promise. After the second, they were ready in 57 s.
 Nothing was lost. A third cut, with the vectors' warm-up switched off, had them ready in 38 s. That is one run of each on different backlogs, and
 the test above showed no difference, so the warm-up stays on.
+
+## The last runs of 0.4.0
+
+[Performance](../docs/performance.md) has the figures. What they do not show:
+
+- **The machines differ more than our changes do.** A signature check took 38 to 76 µs, steal reached 34%, and seven machines were lost mid-run. At `10908b19` the same validators used 0.21 of a core on quiet hosts. So gains were judged on one quiet machine, three runs each:
+
+  | 16 validators | p50 | p99 | Ledger, a second | Merge | Memory, MiB |
+  |---|---|---|---|---|---|
+  | 0.3.0, `15bfff0` | 411, 400, 403 | 544, 534, 537 | 35,894, 37,304, 31,937 | 280, 268, 282 | 332 to 366 |
+  | `931302b` | 408, 398, 399 | 531, 515, 513 | | | |
+  | `4dfde9b1` | 350, 344, 345 | 433, 428, 433 | | | |
+  | `0fc48bb9` | 352, 355, 352 | 440, 444, 434 | 21,430, 22,316, 20,901 | 347, 323, 297 | 450 to 457 |
+
+  The wait is better than 0.3.0's. The ledger, the merge and the memory are worse.
+- **Cuts of 320 KiB.** On 100 validators of 4 cores, `769009b1` had a p99 of 734 at 6,000 a second and 3,050 at 8,000, and collapsed at 10,000. With larger cuts (`f827502d`, two machines lost) it was 1,108, 1,219 and 1,489. The ceiling rose; 6,000 was worse.
+- **No grace for a new leader that leaves blocks out** (`a0ece5b4`) took the simulated wait from 3,652 to 3,256 ms. Real processes did not confirm it: one run had 4.7 s of silence, against 1.9 and 4.5 s before.
+- **A wrong guess about the handover.** We blamed its 3.6 s on checking all 300 keys again, and `0fc48bb9` checks only new ones. The next run paused for 4.2 s. The cause is not known.
+- **The hour at full size** began with five minutes at a p99 of 11 to 29 s, in both networks. The cause is not confirmed.
+- **The witness at `0fc48bb9`** checked 396,134 deployments. We scheduled the partition 12 s later than the record says, so `minority-finalizes-nothing` reported 417 of 1,089 answers. Those it printed were given 6 s before the partition began. Every other check of answers held. `progress-resumes` broke once and `waits-recover` twice, all at the handover, and `serves-again` 17 times in 224.
