@@ -87,4 +87,4 @@ the test above showed no difference, so the warm-up stays on.
 - **No grace for a new leader that leaves blocks out** (`a0ece5b4`) took the simulated wait from 3,652 to 3,256 ms. Real processes did not confirm it: one run had 4.7 s of silence, against 1.9 and 4.5 s before.
 - **A wrong guess about the handover.** We blamed its 3.6 s on checking all 300 keys again, and `0fc48bb9` checks only new ones. The next run paused for 4.2 s. The cause is not known.
 - **The hour at full size** began with five minutes at a p99 of 11 to 29 s, in both networks. The cause is not confirmed.
-- **The witness at `0fc48bb9`** checked 396,134 deployments. We scheduled the partition 12 s later than the record says, so `minority-finalizes-nothing` reported 417 of 1,089 answers. Those it printed were given 6 s before the partition began. Every other check of answers held. `progress-resumes` broke once and `waits-recover` twice, all at the handover, and `serves-again` 17 times in 224.
+- **The witness at `0fc48bb9`** checked 396,134 deployments. We scheduled the partition 12 s later than the record says, so `minority-finalizes-nothing` reported 417 of 1,089 answers. Those it printed were given 6 s before the partition began. Checked again with the window moved by those 12 s, the same record has none in 563. Every other check of answers held. `progress-resumes` broke once and `waits-recover` twice, all at the handover, and `serves-again` 18 times in 224.
