@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Pattern;
 import tollgate.machine.primitive.Meter;
@@ -82,6 +83,7 @@ final class Arrival {
   private long parkedAt;
   private long firings;
   private long searchTicks;
+  private long searchEndTicks;
   private long loadTicks;
   private boolean isTaken;
 
@@ -214,8 +216,7 @@ final class Arrival {
         return stop;
       }
       Continuation next =
-          state.withLoadsUpTo(
-              loadTicks, () -> channel.firstWaiting(message.key(), from, it -> fits(it, message)));
+          search(() -> channel.firstWaiting(message.key(), from, it -> fits(it, message)));
       // One that came after the message was parked has seen it already.
       if (next == null || (isParked() && next.serial() >= parkedAt)) {
         break;
@@ -297,7 +298,7 @@ final class Arrival {
     return Outcome.PASSED;
   }
 
-  /** Sets the meter for the search for a next match, or says why there is none for now. */
+  /** Sets the limits of the search for a next match, or says why there is none for now. */
   private @Nullable Outcome beginSearch() {
     if (firings >= FIRINGS_MAX) {
       firings = 0;
@@ -305,7 +306,7 @@ final class Arrival {
       return Outcome.QUEUED;
     }
     searchTicks = slice.allowance(SEARCH_TICKS_MAX);
-    meter.allow(searchTicks);
+    searchEndTicks = meter.ticks() + searchTicks;
     loadTicks = slice.allowance(LOAD_TICKS_MAX);
     return slice.hasRoom() ? null : Outcome.PAUSED;
   }
@@ -314,8 +315,11 @@ final class Arrival {
       Continuation continuation, int bind, long fromSerial, List<Message> chosen) {
     Channel channel = state.space().channel(continuation.ports().get(bind));
     Predicate<Message> test = next -> !isChosen(next, chosen) && matches(continuation, bind, next);
-    return state.withLoadsUpTo(
-        loadTicks, () -> channel.firstMessage(continuation.key(bind), fromSerial, test));
+    return search(() -> channel.firstMessage(continuation.key(bind), fromSerial, test));
+  }
+
+  private <T extends @Nullable Term> T search(Supplier<T> forPartner) {
+    return cut.attempt(searchEndTicks, loadTicks, forPartner);
   }
 
   private static boolean isChosen(Message message, List<Message> chosen) {

@@ -1,5 +1,7 @@
 package tollgate.machine;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Primitives;
@@ -87,6 +89,14 @@ final class CutContext {
 
   Precedence precedence() {
     return precedence;
+  }
+
+  /**
+   * Runs something that changes nothing, and so may fault: once the meter passes a mark, or its
+   * loads take so many ticks. These are the only limits on work, and none holds outside of this.
+   */
+  <T extends @Nullable Object> T attempt(long endTicks, long loadTicks, Supplier<T> reading) {
+    return meter.within(endTicks - meter.ticks(), () -> state.withLoadsUpTo(loadTicks, reading));
   }
 
   /** Whatever has a lower serial was there before this cut. */

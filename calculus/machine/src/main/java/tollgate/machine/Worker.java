@@ -205,9 +205,10 @@ final class Worker {
   /** Evaluates and publishes an activation, unless it lacks time or room. */
   private void activate(Task task, Run run) {
     long allowed = slice.allowance(ACTIVATION_TICKS_MAX);
-    meter.allow(allowed);
+    long endTicks = meter.ticks() + allowed;
     Activation activation = Activation.of(task.work(), run, cut);
-    Fault fault = state.withLoadsUpTo(allowed, () -> new Interpreter(activation).run(task.work()));
+    Fault fault =
+        cut.attempt(endTicks, allowed, () -> new Interpreter(activation).run(task.work()));
     if (fault == null) {
       long ticks = 0;
       for (Effect effect : activation.effects()) {

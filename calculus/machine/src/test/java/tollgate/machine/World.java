@@ -52,6 +52,7 @@ final class World {
   private boolean takesDeposits;
   private boolean recounts = true;
   private long height;
+  private Hash company;
 
   private final class CountedRecords implements RecordSource {
     @Override
@@ -127,7 +128,13 @@ final class World {
     Instance instance = program.instantiate(List.of(arguments), purses).instanceOrThrow();
     Hash id = Hash.ofText("deployment " + demands.size());
     return new Accepted(
-        id, instance, imports, List.of(address(signer)), depositFor(instance, imports));
+        id, instance, imports, List.of(address(signer)), company, depositFor(instance, imports));
+  }
+
+  /** From now on signers speak for a joint purse. */
+  World speakingFor(String jointPurse) {
+    company = address(jointPurse);
+    return this;
   }
 
   /** From now on deployments put up deposits, as they do on a ledger. */

@@ -139,6 +139,22 @@ final class ArchitectureTest {
         .check(CODE);
   }
 
+  /** A limit that outlived its attempt would fault while an activation publishes. */
+  @Test
+  void theMachineLimitsWorkOnlyWithinAnAttempt() {
+    Set<String> limits = Set.of("allow", "within", "withLoadsUpTo");
+    noClasses()
+        .that()
+        .resideInAPackage("tollgate.machine..")
+        .and()
+        .haveNameNotMatching(".*\\.(Meter|CutContext)")
+        .should()
+        .callCodeUnitWhere(
+            DescribedPredicate.describe(
+                "sets a limit on work", call -> limits.contains(call.getTarget().getName())))
+        .check(CODE);
+  }
+
   private static String[] packages(Stream<String> modules) {
     return modules.map(module -> "tollgate." + module + "..").toArray(String[]::new);
   }

@@ -1,5 +1,7 @@
 package tollgate.machine.primitive;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Limits;
 import tollgate.machine.value.Fault;
 
@@ -22,7 +24,20 @@ public final class Meter {
     return ticks;
   }
 
-  /** Lets {@link #charge} take so many more ticks. */
+  /**
+   * Runs something whose charges fault past so many more ticks. The limit ends with it, so it never
+   * reaches the work that follows, which no one could take back.
+   */
+  public <T extends @Nullable Object> T within(long moreTicks, Supplier<T> work) {
+    allow(moreTicks);
+    try {
+      return work.get();
+    } finally {
+      limitTicks = Long.MAX_VALUE;
+    }
+  }
+
+  /** Lets {@link #charge} take so many more ticks, until further notice. Only rules 3 do so. */
   public void allow(long moreTicks) {
     limitTicks = ticks + moreTicks;
   }
