@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Primitives;
 import tollgate.machine.state.State;
@@ -41,6 +42,11 @@ final class CutContext {
 
   State state() {
     return state;
+  }
+
+  /** Whether the rules of this cut have a change. */
+  boolean has(Gate gate) {
+    return state.edition().has(gate);
   }
 
   long height() {

@@ -155,7 +155,7 @@ final class Isolation {
 
   /** It touches nothing of the cut's, and returns the group's pairings. */
   private byte[] runGroup(List<Trial> group) {
-    State state = new State(RecordSource.of(Map.of()), 0);
+    State state = new State(cut.state().edition(), RecordSource.of(Map.of()), 0);
     state.begin();
     CutContext own =
         new CutContext(state, cut.height(), cut.timeMs(), group.size(), cut.tariff(), _ -> 1);

@@ -17,6 +17,7 @@ import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Counters;
@@ -50,9 +51,15 @@ public final class Machine {
    * may throw {@link tollgate.codec.MalformedException} if they are not those of one state.
    */
   public Machine(Budget budget, Tariff tariff, RecordSource records, long cacheBytes) {
+    this(Edition.NEWEST, budget, tariff, records, cacheBytes);
+  }
+
+  /** The same under any rules. */
+  public Machine(
+      Edition edition, Budget budget, Tariff tariff, RecordSource records, long cacheBytes) {
     this.tariff = tariff;
     this.budget = budget;
-    this.state = new State(records, cacheBytes);
+    this.state = new State(edition, records, cacheBytes);
   }
 
   /** Has what is read from now on count as the next cut's work. Closing it ends that. */

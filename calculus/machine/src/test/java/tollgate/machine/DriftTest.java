@@ -22,6 +22,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.state.State;
 
@@ -148,7 +149,7 @@ class DriftTest {
         world.deploy("racer " + random.nextInt(9), racer, new Data.Int(random.nextInt(12)), text);
       }
       Hash pairings = world.cut().pairings();
-      new State(RecordSource.of(world.records), 0)
+      new State(Edition.NEWEST, RecordSource.of(world.records), 0)
           .forEachTerm((term, _) -> written.add(term.getClass().getSimpleName()));
       lines.add(world.machine.carried() + " " + pairings + " " + world.stateHash());
     }

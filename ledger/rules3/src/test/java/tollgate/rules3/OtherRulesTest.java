@@ -16,6 +16,7 @@ import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -25,16 +26,17 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
 import tollgate.state.CheckedCut;
+import tollgate.state.GatedRules;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules4;
 import tollgate.state.UnsupportedRulesException;
 
 /** How rules 3 treat what belongs to later rules, or to earlier ones. */
 class OtherRulesTest {
   private static final Domain NETWORK = new Domain(Hash.ofText("test"), 0);
   private static final Genesis GENESIS = Genesis.forDevelopment(8);
-  private static final Rulebook BOTH = Rulebook.of(Rules3.STANDARD, Rules4.STANDARD);
+  private static final Rulebook BOTH =
+      Rulebook.of(Rules3.STANDARD, GatedRules.standard(Edition.RULES_4));
   private static final VerifiedProgram NEWER =
       Checker.check(
               ProgramCodec.encode(

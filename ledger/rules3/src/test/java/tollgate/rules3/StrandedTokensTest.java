@@ -12,6 +12,7 @@ import tollgate.codec.Workers;
 import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
@@ -23,9 +24,9 @@ import tollgate.prover.Options;
 import tollgate.prover.Prover;
 import tollgate.rules3.machine.Budget;
 import tollgate.state.CheckedCut;
+import tollgate.state.GatedRules;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules4;
 
 class StrandedTokensTest {
   private static final Domain DOMAIN = new Domain(Hash.ofText("stranded"), 0);
@@ -35,7 +36,8 @@ class StrandedTokensTest {
 
   private final Ledger ledger =
       Ledger.create(
-          Genesis.forDevelopment(400), Rulebook.of(new Rules3(Budget.DEFAULT, 0), Rules4.STANDARD));
+          Genesis.forDevelopment(400),
+          Rulebook.of(new Rules3(Budget.DEFAULT, 0), GatedRules.standard(Edition.RULES_4)));
 
   @Test
   void whatRules3StrandedGoesHomeAtTheSwitchAndWhatIsInReachStays() {

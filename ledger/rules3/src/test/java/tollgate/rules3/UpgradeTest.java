@@ -15,13 +15,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.machine.Holding;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Receipt;
 import tollgate.state.Applied;
 import tollgate.state.CheckedCut;
+import tollgate.state.GatedRules;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules4;
 
 /**
  * Switches the states that release 0.3.0 made, in the middle of their auctions, escrows, timers,
@@ -78,7 +79,7 @@ class UpgradeTest {
   }
 
   private void runUnderRules3(ReleasedHistory history, int height) {
-    rulebook = Rulebook.of(history.rules(), Rules4.STANDARD);
+    rulebook = Rulebook.of(history.rules(), GatedRules.standard(Edition.RULES_4));
     ledger = Ledger.create(history.genesis(), rulebook);
     history.cuts().subList(0, height).forEach(cut -> note(ledger.apply(cut)));
     assertThat(ledger.checkpoint().rules()).isEqualTo(3);
@@ -94,7 +95,7 @@ class UpgradeTest {
     long returned = 0;
     for (String name : ReleasedHistory.names().toList()) {
       ReleasedHistory history = ReleasedHistory.read(name);
-      rulebook = Rulebook.of(history.rules(), Rules4.STANDARD);
+      rulebook = Rulebook.of(history.rules(), GatedRules.standard(Edition.RULES_4));
       ledger = Ledger.create(history.genesis(), rulebook);
       history.cuts().subList(0, history.cuts().size() / 2).forEach(ledger::apply);
       List<Amount> due =

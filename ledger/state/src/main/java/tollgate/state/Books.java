@@ -11,11 +11,11 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
-import tollgate.machine.Budget;
 import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
@@ -30,6 +30,7 @@ import tollgate.state.store.Store;
  * The parts of the state. Each keeps what it needs at hand, and writes its records to the store.
  */
 record Books(
+    GatedRules rules,
     Store store,
     Machine machine,
     JudgedIds judged,
@@ -55,14 +56,25 @@ record Books(
     }
   }
 
-  static Books open(Commons commons, Budget budget, Tariff tariff) {
+  static Books open(Commons commons, GatedRules rules) {
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
     CarriedRuns carried = new CarriedRuns(store);
     store.records(RecordKind.RUNNING).forEach(carried::restore);
-    Machine machine = new Machine(budget, tariff, new MachineRecords(store), Machine.CACHE_BYTES);
+    Machine machine =
+        new Machine(
+            rules.edition(),
+            rules.budget(),
+            rules.tariff(),
+            new MachineRecords(store),
+            Machine.CACHE_BYTES);
     delayed.restore(store.records(RecordKind.DELAYED), machine);
-    return new Books(store, machine, commons.judged(), delayed, carried, commons.programs());
+    return new Books(rules, store, machine, commons.judged(), delayed, carried, commons.programs());
+  }
+
+  /** Whether the rules in force have a change. */
+  boolean has(Gate gate) {
+    return rules.edition().has(gate);
   }
 
   @Override

@@ -25,6 +25,7 @@ final class Entries {
   private final Books books;
   private final CheckedCut cut;
   private final Pricing pricing;
+  private final List<Dropped> tooNew = new ArrayList<>();
   private final List<CheckedCut.Entry> entries = new ArrayList<>();
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
 
@@ -35,10 +36,10 @@ final class Entries {
 
   Entries(Books books, CheckedCut cut, Pricing pricing) {
     this.books = books;
-    this.cut = cut;
+    this.cut = withoutTooNew(cut);
     this.pricing = pricing;
     int lastIndex = -1;
-    for (CheckedCut.Lane lane : cut.lanes()) {
+    for (CheckedCut.Lane lane : this.cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
       lastIndex = lane.index();
       for (CheckedCut.Entry entry : lane.entries()) {
@@ -53,8 +54,30 @@ final class Entries {
     this.reasons = new Dropped.Reason[entries.size()];
   }
 
+  /**
+   * The release that these rules came with cannot read a newer program, and leaves its entry out of
+   * the cut. So it must weigh nothing here, and lend its program to no other entry.
+   */
+  private CheckedCut withoutTooNew(CheckedCut whole) {
+    List<CheckedCut.Lane> lanes = new ArrayList<>(whole.lanes().size());
+    for (CheckedCut.Lane lane : whole.lanes()) {
+      List<CheckedCut.Entry> kept = new ArrayList<>(lane.entries().size());
+      for (CheckedCut.Entry entry : lane.entries()) {
+        VerifiedProgram program = entry.attached();
+        if (program != null && program.version() > books.rules().programVersionMax()) {
+          tooNew.add(new Dropped(lane.index(), entry.authorized(), Dropped.Reason.INVALID));
+        } else {
+          kept.add(entry);
+        }
+      }
+      lanes.add(new CheckedCut.Lane(lane.index(), kept));
+    }
+    return new CheckedCut(whole.height(), whole.hash(), whole.timeMs(), lanes);
+  }
+
   /** The candidates of each lane that has any. The other entries are added to a list. */
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
+    dropped.addAll(tooNew);
     new EntryLookahead().warm(entries);
     BitSet crowdedOut =
         new Intake(this::program, pricing.imports()).crowdedOut(entries, cut.height());
@@ -134,7 +157,9 @@ final class Entries {
           books.judged().contains(id, window.untilMs()) || books.delayed().contains(id);
       return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
     }
-    if (!(Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(var admitted))) {
+    Verdict<Admitted> verdict =
+        books.rules().admit(program).then(fit -> Admitted.check(authorized, fit));
+    if (!(verdict instanceof Verdict.Valid<Admitted>(var admitted))) {
       return Dropped.Reason.INVALID;
     }
     calls[at] = admitted.call();

@@ -1,7 +1,13 @@
 package tollgate.state;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.codec.Invariant;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 
 /**
  * The rules that a validator can run for one network.
@@ -10,7 +16,7 @@ import tollgate.codec.Invariant;
  */
 public record Rulebook(List<Rules> versions) {
   /** For a network that is founded with this release. */
-  public static final Rulebook CURRENT = of(Rules4.STANDARD);
+  public static final Rulebook CURRENT = from(Edition.NEWEST.version(), Tariff.DEVELOPMENT);
 
   public Rulebook {
     versions = List.copyOf(versions);
@@ -22,6 +28,24 @@ public record Rulebook(List<Rules> versions) {
 
   public static Rulebook of(Rules... versions) {
     return new Rulebook(List.of(versions));
+  }
+
+  /** Those from a version on, which is 4 or later. Throws if this release has none of them. */
+  public static Rulebook from(int version, Tariff tariff) {
+    Rulebook all =
+        new Rulebook(
+            Arrays.stream(Edition.values())
+                .<Rules>map(each -> new GatedRules(each, Budget.DEFAULT, tariff))
+                .toList());
+    return new Rulebook(
+        IntStream.rangeClosed(all.get(version).version(), all.newestVersion())
+            .mapToObj(all::get)
+            .toList());
+  }
+
+  /** The book of a network that was founded with the rules before these. */
+  public Rulebook after(Rules earlier) {
+    return new Rulebook(Stream.concat(Stream.of(earlier), versions.stream()).toList());
   }
 
   public Rules first() {

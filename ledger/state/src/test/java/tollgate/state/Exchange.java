@@ -23,6 +23,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
@@ -80,7 +81,7 @@ final class Exchange {
       balances.add(new Amount(main(user).address(), fuel));
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
-    this.rulebook = Rulebook.of(new Rules4(budget, tariff));
+    this.rulebook = Rulebook.of(new GatedRules(Edition.NEWEST, budget, tariff));
     this.ledger = Ledger.create(Genesis.of(balances), rulebook);
   }
 

@@ -28,6 +28,7 @@ import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
 import tollgate.kernel.Data;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Amount;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -158,7 +159,7 @@ class VectorsTest {
   }
 
   private void addProofs() {
-    Ledger ledger = Ledger.create(GENESIS);
+    Ledger ledger = Ledger.create(GENESIS, Rulebook.of(GatedRules.standard(Edition.RULES_4)));
     Checkpoint genesis = ledger.checkpoint();
     vectors
         .putObject("genesis")

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
 
@@ -21,7 +22,7 @@ public final class Migration {
   /** The records to write, and with no value those to remove. */
   public static Map<Hash, byte @Nullable []> fromRules3(Iterable<byte[]> records) {
     Rules3Records old = new Rules3Records(records);
-    State state = new State(RecordSource.of(Map.of()), 0);
+    State state = new State(Edition.RULES_4, RecordSource.of(Map.of()), 0);
     state.beginAt(old.counters().nextSerial());
     old.terms().forEach(term -> state.load(term, Stack.EMPTY));
     if (old.reserved().tokens() > 0) {

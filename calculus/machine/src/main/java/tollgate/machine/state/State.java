@@ -14,6 +14,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Code;
@@ -27,6 +28,7 @@ import tollgate.machine.value.Stack;
 public final class State {
   private static final Hash COUNTERS_KEY = Records.Family.COUNTERS.key(0);
 
+  private final Edition edition;
   private final Tally tally = new Tally();
   private final Records records;
   private final Pager pager;
@@ -49,7 +51,8 @@ public final class State {
   private long nextSerial;
 
   /** Reads the counters, the journal of held tokens and the open runs, and nothing else. */
-  public State(RecordSource source, long cacheBytes) {
+  public State(Edition edition, RecordSource source, long cacheBytes) {
+    this.edition = edition;
     records = new Records(source);
     pager = new Pager(records, new Cache(cacheBytes), tally);
     terms = new Terms(pager);
@@ -70,6 +73,11 @@ public final class State {
       run.isStored = true;
       agenda.add(run);
     }
+  }
+
+  /** The rules in force. */
+  public Edition edition() {
+    return edition;
   }
 
   public Space space() {

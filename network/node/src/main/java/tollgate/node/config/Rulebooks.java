@@ -6,16 +6,14 @@ import tollgate.node.host.SetupException;
 import tollgate.rules3.Rules3;
 import tollgate.schema.FirstRules;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules4;
 
 /** The rules that this release has for a network, by those that it was founded with. */
 final class Rulebooks {
   private Rulebooks() {}
 
   static Rulebook of(FirstRules first, Tariff tariff, long nowMs) {
-    Rulebook current = Rulebook.of(Rules4.at(tariff));
     if (first.version() > 3) {
-      return Rulebook.of(current.get(first.version()));
+      return Rulebook.from(first.version(), tariff);
     }
     long fromMs = first.reachedRules3Ms().orElse(Long.MAX_VALUE);
     if (fromMs > nowMs) {
@@ -28,6 +26,6 @@ final class Rulebooks {
                       ? "set rules3FromMs in every network file"
                       : "wait for its rules3FromMs (" + Instant.ofEpochMilli(fromMs) + ")"));
     }
-    return Rulebook.of(Rules3.from(fromMs), current.first());
+    return Rulebook.from(4, tariff).after(Rules3.from(fromMs));
   }
 }

@@ -31,7 +31,6 @@ import tollgate.state.Applied;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules4;
 
 /** A ledger in memory with a clock of its own, so that the same files always give the same hash. */
 final class Sandbox {
@@ -58,7 +57,7 @@ final class Sandbox {
 
   Sandbox(List<Hash> purses, long startMs, Tariff tariff) {
     Genesis genesis = Genesis.of(purses.stream().map(it -> new Amount(it, BALANCE)).toList());
-    ledger = Ledger.create(genesis, Rulebook.of(Rules4.at(tariff)));
+    ledger = Ledger.create(genesis, Rulebook.from(Rulebook.CURRENT.newestVersion(), tariff));
     timeMs = startMs;
   }
 

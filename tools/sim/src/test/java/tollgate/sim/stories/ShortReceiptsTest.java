@@ -18,14 +18,15 @@ import tollgate.crypto.Ballot;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.host.fake.FakeLinks;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.ReceiptForm;
 import tollgate.rules3.Rules3;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
+import tollgate.state.GatedRules;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules4;
 import tollgate.validator.Phase;
 import tollgate.validator.Receipts;
 import tollgate.validator.Settings;
@@ -223,7 +224,8 @@ class ShortReceiptsTest {
   @Test
   void theFormComesWithRulesFourAndTheSwitchLosesNoAnswer() {
     Settings old = Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD));
-    Settings upgraded = old.withRulebook(Rulebook.of(Rules3.STANDARD, Rules4.STANDARD));
+    Settings upgraded =
+        old.withRulebook(Rulebook.of(Rules3.STANDARD, GatedRules.standard(Edition.RULES_4)));
     Rig rig = Rig.worldwide(10, 7, old);
     for (int member = 0; member < 6; member++) {
       rig.member(member).restartWith(upgraded);

@@ -18,16 +18,13 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
 import tollgate.rules3.Rules3;
 import tollgate.sim.world.Cluster;
-import tollgate.state.Commons;
-import tollgate.state.Engine;
+import tollgate.state.GatedRules;
 import tollgate.state.Rulebook;
-import tollgate.state.Rules;
-import tollgate.state.Rules4;
-import tollgate.state.store.Store;
 import tollgate.validator.Settings;
 import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
@@ -39,7 +36,7 @@ class SwitchingRulesTest {
   private static final Settings OLD =
       Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD)).withSwitchWaitMs(WAIT_SECONDS * 1000);
   private static final Settings NEW =
-      OLD.withRulebook(Rulebook.of(Rules3.STANDARD, Rules4.STANDARD));
+      OLD.withRulebook(Rulebook.of(Rules3.STANDARD, GatedRules.standard(Edition.RULES_4)));
 
   private Rig rig;
 
@@ -216,7 +213,12 @@ class SwitchingRulesTest {
     assertThat(rig.count(2, Count.SNAPSHOTS_FETCHED)).isPositive();
     assertRules(4, 0, 4);
 
-    Settings later = NEW.withRulebook(Rulebook.of(Rules3.STANDARD, Rules4.STANDARD, new Rules5()));
+    Settings later =
+        NEW.withRulebook(
+            Rulebook.of(
+                Rules3.STANDARD,
+                GatedRules.standard(Edition.RULES_4),
+                GatedRules.standard(Edition.RULES_5)));
     rig.members().forEach(member -> restart(member, later));
     rig.payFor(3);
     assertRules(5, 0, 4);
@@ -268,32 +270,6 @@ class SwitchingRulesTest {
     for (Count trouble : List.of(Count.DRIFTS, Count.LANES_HELD_BACK)) {
       assertThat(rig.members().mapToLong(each -> rig.member(each).countEver(trouble)))
           .containsOnly(0L);
-    }
-  }
-
-  /** The same rules under the next number. */
-  private record Rules5() implements Rules {
-    @Override
-    public long windowMsMax() {
-      return Rules4.STANDARD.windowMsMax();
-    }
-
-    @Override
-    public int version() {
-      return 5;
-    }
-
-    @Override
-    public int programVersionMax() {
-      return Rules4.STANDARD.programVersionMax();
-    }
-
-    @Override
-    public void migrate(Store store) {}
-
-    @Override
-    public Engine open(Commons commons) {
-      return Rules4.STANDARD.open(commons);
     }
   }
 }

@@ -1,0 +1,23 @@
+package tollgate.machine.edition;
+
+/** A version of the rules that this machine can run. One that was released never changes. */
+public enum Edition {
+  RULES_4(4),
+  RULES_5(5);
+
+  public static final Edition NEWEST = RULES_5;
+
+  private final int version;
+
+  Edition(int version) {
+    this.version = version;
+  }
+
+  public int version() {
+    return version;
+  }
+
+  public boolean has(Gate gate) {
+    return version >= gate.firstVersion();
+  }
+}

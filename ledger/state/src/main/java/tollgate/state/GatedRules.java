@@ -1,0 +1,54 @@
+package tollgate.state;
+
+import java.util.List;
+import java.util.Map;
+import tollgate.codec.Workers;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.state.Migration;
+import tollgate.protocol.Window;
+import tollgate.state.store.RecordKind;
+import tollgate.state.store.Store;
+
+/** Rules 4 and later. They share one ledger and one machine, and differ only at gates. */
+public record GatedRules(Edition edition, Budget budget, Tariff tariff) implements Rules {
+  /** At the price of a development network. */
+  public static GatedRules standard(Edition edition) {
+    return new GatedRules(edition, Budget.DEFAULT, Tariff.DEVELOPMENT);
+  }
+
+  @Override
+  public int version() {
+    return edition.version();
+  }
+
+  @Override
+  public int programVersionMax() {
+    return switch (edition) {
+      case RULES_4 -> ProgramCodec.NONLINEAR_VERSION;
+      case RULES_5 -> ProgramCodec.VERSION_MAX;
+    };
+  }
+
+  @Override
+  public long windowMsMax() {
+    return Window.LENGTH_MS_MAX;
+  }
+
+  /** Rules 5 keeps the records of rules 4 as they are. */
+  @Override
+  public void migrate(Store store) {
+    if (edition == Edition.RULES_4) {
+      var changes = List.copyOf(Migration.fromRules3(store.records(RecordKind.MACHINE)).entrySet());
+      store.writeAll(
+          RecordKind.MACHINE, changes, Map.Entry::getKey, Map.Entry::getValue, Workers.NONE);
+    }
+  }
+
+  @Override
+  public Engine open(Commons commons) {
+    return Books.open(commons, this);
+  }
+}
