@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
@@ -22,19 +24,29 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.Genesis;
 import tollgate.rules3.machine.Budget;
 import tollgate.state.CheckedCut;
+import tollgate.state.GatedRules;
+import tollgate.state.Rules;
 
 /**
- * Cuts that release 0.3.0 ran, with the hash of the checkpoint that it made of each. The files in
- * {@code vectors/rules3} must never be written again.
+ * Cuts that a release ran, with the hash of the checkpoint that it made of each. The files in
+ * {@code vectors/rules3} and {@code vectors/rules4} must never be written again.
  */
 record ReleasedHistory(
-    Rules3 rules, Genesis genesis, List<CheckedCut> cuts, List<String> checkpoints) {
+    Rules rules, Genesis genesis, List<CheckedCut> cuts, List<String> checkpoints) {
   static Stream<String> names() {
     return Stream.of("freight", "crowded", "starved", "language", "lodgings");
   }
 
+  static Path vectors(String name) {
+    return Path.of(System.getProperty("tollgate.root"), "vectors", name);
+  }
+
   static ReleasedHistory read(String name) {
-    List<String[]> lines = text(name).lines().map(line -> line.split(" ", -1)).toList();
+    return read(vectors("rules3/" + name + ".txt.gz"));
+  }
+
+  static ReleasedHistory read(Path file) {
+    List<String[]> lines = text(file).lines().map(line -> line.split(" ", -1)).toList();
     List<Amount> balances = new ArrayList<>();
     List<CheckedCut> cuts = new ArrayList<>();
     List<String> checkpoints = new ArrayList<>();
@@ -58,12 +70,10 @@ record ReleasedHistory(
         }
       }
     }
-    return new ReleasedHistory(
-        new Rules3(budget(lines.getFirst()), 0), Genesis.of(balances), cuts, checkpoints);
+    return new ReleasedHistory(rules(lines.getFirst()), Genesis.of(balances), cuts, checkpoints);
   }
 
-  private static String text(String name) {
-    Path file = Path.of(System.getProperty("tollgate.root"), "vectors", "rules3", name + ".txt.gz");
+  private static String text(Path file) {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
@@ -71,9 +81,14 @@ record ReleasedHistory(
     }
   }
 
-  private static Budget budget(String[] words) {
-    int[] n = Stream.of(words).skip(1).mapToInt(Integer::parseInt).toArray();
-    return new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6], n[7]);
+  private static Rules rules(String[] words) {
+    int[] n = Stream.of(words).skip(1).limit(8).mapToInt(Integer::parseInt).toArray();
+    return words[0].equals("rules4")
+        ? new GatedRules(
+            Edition.RULES_4,
+            new tollgate.machine.Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6]),
+            new Tariff(n[7], Long.parseLong(words[9])))
+        : new Rules3(new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6], n[7]), 0);
   }
 
   private static CheckedCut.Entry entry(byte[] bytes) {

@@ -2,9 +2,16 @@ package tollgate.rules3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Workers;
+import tollgate.kernel.Tariff;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
@@ -12,8 +19,9 @@ import tollgate.state.Restorer;
 import tollgate.state.Rulebook;
 
 /**
- * A failure here means that code which rules 3 shares has changed a result, and that this release
- * would leave a network of 0.3.0. Keep the old behaviour for this module.
+ * A failure here means that a result of released rules has changed, and that this release would
+ * leave a network that runs them. Keep the old behaviour: for rules 3 in this module, and for rules
+ * 4 behind a gate.
  */
 class ReplayTest {
   private static final int CUTS_BETWEEN_SNAPSHOTS = 7;
@@ -21,7 +29,47 @@ class ReplayTest {
   @ParameterizedTest
   @MethodSource("tollgate.rules3.ReleasedHistory#names")
   void everyCheckpointIsTheOneThatTheReleaseMade(String name) {
-    ReleasedHistory history = ReleasedHistory.read(name);
+    assertThat(replay(ReleasedHistory.read(name)).checkpoint().receiptCount()).isGreaterThan(50);
+  }
+
+  /** {@code -Dtollgate.tapes=FOLDER} replays others than those committed. */
+  static List<Path> tapes() throws IOException {
+    String folder =
+        System.getProperty("tollgate.tapes", ReleasedHistory.vectors("rules4").toString());
+    try (Stream<Path> files = Files.list(Path.of(folder))) {
+      return files.filter(file -> file.toString().endsWith(".txt.gz")).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("tapes")
+  void soIsEveryOneOfRules4(Path tape) {
+    replay(ReleasedHistory.read(tape));
+  }
+
+  static List<String> switches() throws IOException {
+    return Files.readAllLines(ReleasedHistory.vectors("rules4/switches.txt"));
+  }
+
+  /** A line names a history, the height of its switch, and the last checkpoint that 0.4.0 made. */
+  @ParameterizedTest
+  @MethodSource("switches")
+  void theSwitchFromRules3GoesAsItDidInTheRelease(String line) {
+    String[] words = line.split(" ", -1);
+    ReleasedHistory history = ReleasedHistory.read(words[0]);
+    Rulebook rulebook = Rulebook.from(4, Tariff.DEVELOPMENT).after(history.rules());
+    Ledger ledger = Ledger.create(history.genesis(), rulebook);
+    for (CheckedCut cut : history.cuts()) {
+      if (cut.height() == Long.parseLong(words[1])) {
+        ledger.switchRulesAndApply(cut, Workers.NONE);
+      } else {
+        ledger.apply(cut);
+      }
+    }
+    assertThat(ledger.checkpoint().hash()).hasToString(words[2]);
+  }
+
+  private static Ledger replay(ReleasedHistory history) {
     Rulebook rulebook = Rulebook.of(history.rules());
     Ledger ledger = Ledger.create(history.genesis(), rulebook);
     for (CheckedCut cut : history.cuts()) {
@@ -32,7 +80,7 @@ class ReplayTest {
           .as("the checkpoint at height %d", cut.height())
           .isEqualTo(history.checkpoints().get((int) cut.height() - 1));
     }
-    assertThat(ledger.checkpoint().receiptCount()).isGreaterThan(50);
+    return ledger;
   }
 
   static Ledger restored(Ledger ledger, Rulebook rulebook) {
