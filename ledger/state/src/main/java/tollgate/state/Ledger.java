@@ -118,8 +118,17 @@ public final class Ledger {
     return applyUnder(next, cut, workers);
   }
 
+  /**
+   * Forgets all that the rules keep in memory, and reads it from the store again. A question writes
+   * nothing there, so this undoes one that threw half way.
+   */
+  public void reopen() {
+    engine = null;
+    engine = rules().open(commons);
+  }
+
   private Engine engine() {
-    return Objects.requireNonNull(engine, "a switch of rules failed");
+    return Objects.requireNonNull(engine, "the rules could not be opened");
   }
 
   private Applied applyUnder(Rules rules, CheckedCut cut, Workers workers) {

@@ -31,6 +31,10 @@ final class StateReads {
       new Unavailable(
           Unavailable.Reason.STALE, "the last certified cut is old by this validator's clock");
 
+  private static final Unavailable FAILED =
+      new Unavailable(
+          Unavailable.Reason.BEHIND, "this validator could not read that, and reloads its state");
+
   private final Loop loop;
   private final Executor executor;
   private final Freshness freshness;
@@ -102,12 +106,11 @@ final class StateReads {
     }
 
     void beginIfReached() {
-      Optional<Ledger> ledger = executor.ledger();
-      if (isBegun || ledger.isEmpty() || executor.executedHeight() < minHeight) {
+      if (isBegun || executor.ledger().isEmpty() || executor.executedHeight() < minHeight) {
         return;
       }
       isBegun = true;
-      if (!errands.add(() -> take(ledger.get()), this::onTaken)) {
+      if (!errands.add(executor.question(this::take), this::onTaken)) {
         withhold(Unavailable.BUSY);
       }
     }
@@ -120,8 +123,12 @@ final class StateReads {
           : Optional.empty();
     }
 
-    private void onTaken(Optional<Taken<T>> result) {
-      taken = result.orElse(null);
+    private void onTaken(Optional<Optional<Taken<T>>> result) {
+      if (result.isEmpty()) {
+        withhold(FAILED);
+        return;
+      }
+      taken = result.get().orElse(null);
       freshness.latest().ifPresent(this::answerIfAt);
     }
 

@@ -8,9 +8,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -39,8 +39,11 @@ public final class Executor {
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
 
   /** One ledger's life. Results from an earlier one are thrown away. */
-  private record Run(
-      Ledger ledger, Function<Ledger, Optional<Pin>> pinner, AtomicBoolean isDamaged) {}
+  private record Run(GuardedLedger guarded, Function<Ledger, Optional<Pin>> pinner) {
+    Ledger ledger() {
+      return guarded.ledger();
+    }
+  }
 
   private final Loop loop;
   private final BlockChecks checks;
@@ -84,12 +87,15 @@ public final class Executor {
 
   /** Takes the ledger for the last {@link #restartAt}. Until then, cuts wait. */
   public void install(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {
-    run = new Run(ledger, pinner, new AtomicBoolean());
+    run = new Run(new GuardedLedger(ledger, this::reportLater), pinner);
     executedRules = ledger.checkpoint().rules();
     runChecked();
   }
 
   public void uninstall() {
+    if (run != null) {
+      run.guarded().drop();
+    }
     run = null;
   }
 
@@ -155,9 +161,9 @@ public final class Executor {
           cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
       Optional<Ending> ending = endingIn(cut, blocks);
       closingHeight = ending.isPresent() ? cut.anchor().height() : 0;
-      use(
-          current,
-          _ -> execute(current, cut, blocks, ending),
+      loop.work(
+          Loop.Worker.EXECUTE,
+          () -> current.guarded().change(_ -> execute(current, cut, blocks, ending)),
           result -> result.ifPresent(executed -> finish(current, executed)));
     }
   }
@@ -169,29 +175,26 @@ public final class Executor {
       answer.accept(Optional.empty());
       return;
     }
-    use(current, query, value -> answer.accept(value.filter(_ -> current.equals(run))));
-  }
-
-  /** Runs a job on the worker. There is no result once the ledger has met a damaged disk. */
-  private <T> void use(Run on, Function<Ledger, T> job, Consumer<Optional<T>> done) {
     loop.work(
         Loop.Worker.EXECUTE,
-        () -> {
-          try {
-            return on.isDamaged().get() ? Optional.<T>empty() : Optional.of(job.apply(on.ledger()));
-          } catch (DamagedStateException damage) {
-            on.isDamaged().set(true);
-            loop.after(0, () -> report(on, damage));
-            return Optional.<T>empty();
-          }
-        },
-        done);
+        question(query),
+        value -> answer.accept(value.filter(_ -> current.equals(run))));
   }
 
-  private void report(Run on, DamagedStateException damage) {
-    if (on.equals(run)) {
-      onDamage.accept(damage);
-    }
+  /** The same question, as a job that the caller gives to the execution worker in its own time. */
+  public <T> Supplier<Optional<T>> question(Function<Ledger, T> query) {
+    Run current = run;
+    return () -> current == null ? Optional.empty() : current.guarded().ask(query);
+  }
+
+  private void reportLater(GuardedLedger damaged, DamagedStateException damage) {
+    loop.after(
+        0,
+        () -> {
+          if (run != null && run.guarded().equals(damaged)) {
+            onDamage.accept(damage);
+          }
+        });
   }
 
   private void abandonWaiting() {
