@@ -15,12 +15,6 @@ import tollgate.validator.snapshot.StateSizes;
 
 /** Whatever a client's read meets, the validator goes on, and answers rightly afterwards. */
 class FailingReadsTest {
-  private static final Function<Ledger, Long> ALL_BALANCES =
-      ledger ->
-          IntStream.range(0, Rig.USERS)
-              .mapToLong(i -> ledger.balance(Deployments.address(i)))
-              .sum();
-
   private final Rig rig = new Rig(1, 4, Rig.SETTINGS.withState(new StateSizes(0, 32 << 10)));
 
   @Test
@@ -62,13 +56,19 @@ class FailingReadsTest {
       }
     }
 
-    assertThat(read(ALL_BALANCES)).isInstanceOf(Answer.Withheld.class);
+    assertThat(read(FailingReadsTest::allBalances)).isInstanceOf(Answer.Withheld.class);
     assertThat(rig.count(1, Count.DAMAGED_STATES)).isPositive();
     assertGoesOn();
   }
 
   private Answer<Reading<Long>> read(Function<Ledger, Long> query) {
     return rig.result(answer -> rig.at(1).read(0, query, answer));
+  }
+
+  private static long allBalances(Ledger ledger) {
+    return IntStream.range(0, Rig.USERS)
+        .mapToLong(i -> ledger.balance(Deployments.address(i)))
+        .sum();
   }
 
   private void assertGoesOn() {
@@ -79,7 +79,8 @@ class FailingReadsTest {
   }
 
   private long balancesAt(int member) {
-    Reading<Long> reading = rig.given(answer -> rig.at(member).read(0, ALL_BALANCES, answer));
+    Reading<Long> reading =
+        rig.given(answer -> rig.at(member).read(0, FailingReadsTest::allBalances, answer));
     return reading.value();
   }
 }
