@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.primitive.Patterns;
@@ -31,6 +32,9 @@ import tollgate.machine.value.Value;
  * gathered. Nothing here touches the state, so a fault has nothing to roll back.
  */
 final class Activation implements Patterns.Slots {
+  /** Every {@code Nil} is one object, so it cannot tell where in the code an activation is. */
+  private static final Gate NIL_RETIRES_NOTHING = Gate.since(5);
+
   /** The long texts and byte arrays that one activation may make, since it cannot be sliced. */
   static final int MADE_BYTES_MAX = 512 * 1024;
 
@@ -147,12 +151,13 @@ final class Activation implements Patterns.Slots {
 
   /** Notes the term that is being run. */
   void enter(Proc proc) {
-    term = proc;
+    term = Proc.NIL.equals(proc) && cut.has(NIL_RETIRES_NOTHING) ? term : proc;
   }
 
   /** Whether it would have retired its program, whichever way it had gone on. */
   boolean isBoundToRetire() {
-    return author.code().flow().isBoundToRetire(term);
+    boolean hasNotBegun = Proc.NIL.equals(term) && cut.has(NIL_RETIRES_NOTHING);
+    return !hasNotBegun && author.code().flow().isBoundToRetire(term);
   }
 
   /** Notes a key that was looked up in a map, and what came of it. */

@@ -330,7 +330,7 @@ final class Books {
     Notice notice =
         new Notice(
             kind, why.reason(), why.detail(), program, Position.line(at), Position.column(at));
-    meterReceipt(report, it -> it.note(notice));
+    meterReceipt(report, it -> it.note(notice, state.edition()));
   }
 
   private void meterReceipt(Report report, Consumer<Report> addition) {

@@ -77,7 +77,10 @@ public record Budget(
     return Math.max(sharedWork, sliceWorkMax);
   }
 
-  /** A run may wait for room for days and at no cost, so those that do get few of the places. */
+  /**
+   * A run may wait for room for days and at no cost, so those that do get few of the places in
+   * memory.
+   */
   int shortOfRoomMax() {
     return Math.ceilDiv(Math.min(carriedMax, SLOW_RUNS_MAX), 4);
   }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.flow.Lock;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
@@ -20,7 +21,6 @@ import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
-import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 
 /**
@@ -33,15 +33,17 @@ import tollgate.machine.value.Name;
  * none, the name's terms are dropped, which makes suspects of the names in them.
  */
 final class Collector {
+  /** A name that is examined loses a term however dear that was, and then lets others go first. */
+  private static final Gate ALWAYS_ADVANCES = Gate.since(5);
+
+  /** Receives that wait while their program has work are examined again once it has none. */
+  private static final Gate DEFERS = Gate.since(5);
+
   /** A name counts as reachable if showing otherwise takes more. */
   private static final long SEARCH_TICKS_MAX = 1 << 20;
 
   private static final int VISIT_TICKS = 16;
   private static final int RUN_TICKS = 1024;
-
-  private static final String NEVER_SENT = "nothing can send what this waits for any more";
-
-  private static final String UNREACHABLE = "nothing can receive on this name any more";
 
   /** To send on a name, or to receive on it. */
   private record Ability(References.Key name, Rights right) {}
@@ -56,6 +58,7 @@ final class Collector {
   private final Set<References.Key> lostLocks = new HashSet<>();
   private long endTicks;
   private boolean hasDropped;
+  private boolean mayOverrun;
 
   Collector(CutContext cut, Leftovers leftovers) {
     this.cut = cut;
@@ -68,6 +71,12 @@ final class Collector {
   /** Examines the suspects, the oldest first. Those that it has no time for are stored. */
   void collect(long ticks) {
     endTicks = cut.slice().ticks() + ticks;
+    for (long author : state.agenda().takeRelieved()) {
+      References.Key all = References.Key.deferredOf(author);
+      if (references.hasDeferred(author) && !references.isSuspect(all)) {
+        state.add(new Term.Suspect(state.takeSerial(), all));
+      }
+    }
     do {
       state.indexNames();
       collectRound();
@@ -78,11 +87,7 @@ final class Collector {
   private void collectRound() {
     hasDropped = false;
     List<References.Key> changed = references.takeChanged();
-    for (Term.Suspect oldest = references.oldestSuspect();
-        oldest != null && settle(oldest.name());
-        oldest = references.oldestSuspect()) {
-      state.remove(oldest);
-    }
+    settleStoredSuspects();
     for (References.Key name : changed) {
       if (!references.isSuspect(name) && !settle(name)) {
         state.add(new Term.Suspect(state.takeSerial(), name));
@@ -97,14 +102,45 @@ final class Collector {
     }
   }
 
+  private void settleStoredSuspects() {
+    for (Term.Suspect oldest = references.oldestSuspect();
+        oldest != null && hasTime();
+        oldest = references.oldestSuspect()) {
+      References.Key name = oldest.name();
+      if (name.run() == Term.NO_RUN ? settleDeferred(name.owner()) : settle(name)) {
+        state.remove(oldest);
+        continue;
+      }
+      if (cut.has(ALWAYS_ADVANCES)) {
+        state.remove(oldest);
+        state.add(new Term.Suspect(state.takeSerial(), name));
+      }
+      return;
+    }
+  }
+
+  /** If the owner has work again, its names come up again when that ends. */
+  private boolean settleDeferred(long owner) {
+    for (References.Key name = references.firstDeferred(owner);
+        name != null && !state.agenda().hasWork(owner);
+        name = references.firstDeferred(owner)) {
+      if (!settle(name)) {
+        return false;
+      }
+      references.undefer(name);
+    }
+    return true;
+  }
+
   /** Drops a name's terms if it is out of reach. It returns false if the cut's share ran out. */
   private boolean settle(References.Key name) {
     if (!hasTime()) {
       return false;
     }
+    mayOverrun = cut.has(ALWAYS_ADVANCES);
     while (references.newestWith(name) instanceof Continuation parked
         && waitsForLostState(parked)) {
-      if (!drop(parked)) {
+      if (!drop(parked, true)) {
         return false;
       }
     }
@@ -117,7 +153,7 @@ final class Collector {
       endTicks += hasDropped ? 0 : Math.min(SEARCH_TICKS_MAX, 2 * (cut.slice().ticks() - start));
       for (Iterator<Mention> all = references.termsWith(name); all.hasNext(); ) {
         Mention mention = all.next();
-        if (mention.rights().include(right) && !drop(mention.term())) {
+        if (mention.rights().include(right) && !drop(mention.term(), false)) {
           return false;
         }
       }
@@ -127,13 +163,23 @@ final class Collector {
 
   /** A live contract may hold the name of a program's state, and yet be unable to send it again. */
   private boolean waitsForLostState(Continuation parked) {
-    if (parked.hasDeadline() || state.agenda().hasTasks(parked.author().serial())) {
+    if (parked.hasDeadline()) {
+      return false;
+    }
+    boolean hasWork = state.agenda().hasWork(parked.author().serial());
+    if (hasWork && !cut.has(DEFERS)) {
       return false;
     }
     for (int bind = 0; bind < parked.ports().size(); bind++) {
       Lock lock = parked.site().lockOf(bind);
       Port port = parked.ports().get(bind);
-      if (lock != null && lacksMessage(port) && isLost(lock, port)) {
+      if (lock == null || !lacksMessage(port)) {
+        continue;
+      }
+      References.Key name = References.Key.of(Objects.requireNonNull(port.anchor()));
+      if (hasWork) {
+        references.defer(name);
+      } else if (isLost(lock, name)) {
         return true;
       }
     }
@@ -141,8 +187,7 @@ final class Collector {
   }
 
   /** Whether nothing that is parked could send a lock's missing message. */
-  private boolean isLost(Lock lock, Port port) {
-    References.Key name = References.Key.of(Objects.requireNonNull(port.anchor()));
+  private boolean isLost(Lock lock, References.Key name) {
     if (lock.refillers().isEmpty() || lostLocks.contains(name)) {
       return true;
     }
@@ -238,28 +283,18 @@ final class Collector {
         : List.of(new Ability(name, Rights.SEND), new Ability(name, Rights.RECEIVE));
   }
 
-  /** The deployment that left a term there gets the receipt. Only a lost payment is a bounce. */
-  private boolean drop(Term term) {
-    if (!hasTime()) {
+  /** The deployment that left a term there gets the receipt. */
+  private boolean drop(Term term, boolean lacksState) {
+    if (!hasTime() && !mayOverrun) {
       return false;
     }
+    mayOverrun = false;
     Run run =
         term instanceof Continuation parked
             ? startRun(parked.cause(), parked.author().deployer())
             : startRun(((Message) term).cause(), ((Message) term).sender().deployer());
-    if (term instanceof Message message
-        && message.values().tokens() > 0
-        && message.port().owner() != message.sender().author()) {
-      books.bounced(
-          message,
-          new Fault(Fault.Reason.NO_CONTRACT, UNREACHABLE),
-          message.sender().program(),
-          message.sender().at());
-    }
-    if (term instanceof Continuation parked && parked.values().tokens() > 0) {
-      books.dropped(parked, new Fault(Fault.Reason.NO_CONTRACT, NEVER_SENT));
-    }
-    leftovers.dropUnreachable(term);
+    leftovers.dropUnreachable(
+        term, lacksState ? Losses.Cause.LOST_STATE : Losses.Cause.OUT_OF_REACH);
     leftovers.end(run);
     return true;
   }

@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
@@ -13,6 +14,9 @@ import tollgate.machine.value.Fault;
  * and the disk fills ever more slowly. Payers take equal turns.
  */
 final class Credit {
+  /** Any number of runs may wait, since those past a limit do so on disk. Before, they faulted. */
+  static final Gate SHELVES_RUNS = Gate.since(5);
+
   /** What is lent in a second, while the unpaid state is just past its limit. */
   static final int UNITS_PER_SECOND = 64;
 
@@ -32,7 +36,7 @@ final class Credit {
     this.deposits = cut.deposits();
     this.slowRuns = slowRuns;
     this.units = new Bucket(UNITS_PER_SECOND, 1000, fullAt, cut);
-    this.waitingMax = budget.shortOfRoomMax();
+    this.waitingMax = cut.has(SHELVES_RUNS) ? Integer.MAX_VALUE : budget.shortOfRoomMax();
   }
 
   long fullAt() {
@@ -60,7 +64,9 @@ final class Credit {
   /** Lends what time has made free. Runs that lack nothing more go back among the long ones. */
   void lend() {
     for (int turns = 0; turns < TURNS_IN_A_CUT; turns++) {
-      Run run = agenda.firstShortOfRoom();
+      // Shelved runs must not come back faster than they end, or they would take every place.
+      boolean isCrowded = agenda.shelvedRuns() > 0 && agenda.slowRuns() >= Budget.SLOW_RUNS_MAX / 2;
+      Run run = isCrowded ? null : agenda.firstShortOfRoom();
       if (run == null || (deposits.isRationed() && units.ticks() <= 0)) {
         return;
       }
@@ -77,6 +83,6 @@ final class Credit {
   }
 
   private long nextTurn(Run run, long now) {
-    return now + agenda.backlog(run.payer()).slowRuns();
+    return now + agenda.backlog(run.payer()).slowRuns() + agenda.shelvedRunsOf(run.payer());
   }
 }

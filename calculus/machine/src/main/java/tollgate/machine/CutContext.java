@@ -36,7 +36,7 @@ final class CutContext {
     this.queues = new Queues(state);
     this.books = new Books(state, meter, slice, queues, deployments);
     this.precedence = new Precedence(this);
-    this.deposits = new Deposits(state, books, tariff);
+    this.deposits = new Deposits(state, meter, books, tariff);
     this.placeholders = new Placeholders(state, meter, books, deposits, purses);
   }
 

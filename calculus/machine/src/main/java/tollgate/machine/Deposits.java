@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
+import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
@@ -29,6 +30,7 @@ import tollgate.machine.value.Weight;
 final class Deposits {
   private final State state;
   private final Storage storage;
+  private final Meter meter;
   private final Books books;
   private final Tariff tariff;
   private final Map<Long, DepositPool> pools = new LinkedHashMap<>();
@@ -36,9 +38,10 @@ final class Deposits {
   private long keptUnits;
   private long unpaidUnits;
 
-  Deposits(State state, Books books, Tariff tariff) {
+  Deposits(State state, Meter meter, Books books, Tariff tariff) {
     this.state = state;
     this.storage = state.storage();
+    this.meter = meter;
     this.books = books;
     this.tariff = tariff;
     this.keptUnits = state.counters().usage().keptUnits();
@@ -139,7 +142,7 @@ final class Deposits {
     }
     for (DepositPool pool : pools.values()) {
       state.touch(pool.run());
-      storage.put(pool.run(), pool.takeAll());
+      storage.put(pool.run(), pool.takeToCarry(Long.MAX_VALUE));
     }
     pools.clear();
     last = null;
@@ -168,7 +171,9 @@ final class Deposits {
   /** Fuel that waits brings the deposit for what its steps could add, as a deployment's does. */
   private void charge(Term term, DepositPool pool) {
     long toGrow = Tariff.units(growthOf(term).bytesIn(term.fuel().tokens()));
-    charge(term, pool.take(channelOf(term), tariff.tokensFor(term.units() + toGrow)));
+    long tokens = tariff.tokensFor(term.units() + toGrow);
+    charge(
+        term, term instanceof Task ? pool.takeToCarry(tokens) : pool.take(channelOf(term), tokens));
   }
 
   private void charge(Term term, Stack deposit) {
@@ -195,7 +200,8 @@ final class Deposits {
   }
 
   private DepositPool open(Run run, Stack own) {
-    DepositPool pool = new DepositPool(run, own, tariff.unitsFor(own.tokens()));
+    boolean marks = state.edition().has(DepositPool.MARKS_CHANNELS);
+    DepositPool pool = new DepositPool(run, own, tariff.unitsFor(own.tokens()), meter, marks);
     pools.put(run.serial(), pool);
     last = pool;
     return pool;

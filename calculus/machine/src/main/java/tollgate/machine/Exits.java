@@ -52,7 +52,7 @@ final class Exits {
       Faulted fault = faulted.get(author.serial());
       if (fault != null
           && !state.space().hasExit(author.serial())
-          && !state.agenda().hasTasks(author.serial())
+          && !state.agenda().hasWork(author.serial())
           && !author.code().flow().quotesRetirement()) {
         stranded.add(fault);
       }

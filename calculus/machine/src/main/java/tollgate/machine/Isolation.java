@@ -170,7 +170,7 @@ final class Isolation {
       trial.servedTicks = own.slice().ticks() - start - trial.launchTicks;
       trial.report = state.agenda().run(run.serial()) == null ? report : null;
     }
-    own.placeholders().refundPrograms();
+    own.placeholders().refundProgramsUnless(_ -> false);
     for (Trial trial : group) {
       if (trial.report != null && trial.report.end().charge().held() != 0) {
         trial.report = null;

@@ -156,7 +156,7 @@ final class Leftovers {
       } else if (run.stage() != Run.Stage.MARKED) {
         markNext(run);
       } else {
-        dropUnreachable(Objects.requireNonNull(made.first(run)));
+        dropUnreachable(Objects.requireNonNull(made.first(run)), Losses.Cause.LEFT_OVER);
       }
       cut.deposits().settle(run);
       cut.slice().advance();
@@ -169,7 +169,7 @@ final class Leftovers {
     if (owned == null) {
       run.retiring().removeFirst();
     } else {
-      drop(owned);
+      drop(owned, Losses.Cause.RETIRED);
     }
   }
 
@@ -202,14 +202,15 @@ final class Leftovers {
     }
   }
 
-  void dropUnreachable(Term term) {
+  void dropUnreachable(Term term, Losses.Cause cause) {
     if (term instanceof Continuation continuation) {
       exits.noteLost(continuation);
     }
-    drop(term);
+    drop(term, cause);
   }
 
-  private void drop(Term term) {
+  private void drop(Term term, Losses.Cause cause) {
+    Losses.report(term, cause, cut);
     cut.meter().count(DROP_TICKS);
     state.remove(term);
     term.stacks().forEach(cut.books()::sendHome);

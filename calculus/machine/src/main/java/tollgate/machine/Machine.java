@@ -133,6 +133,7 @@ public final class Machine {
         cut.placeholders().keep(kept);
       }
       scheduler.finish(started);
+      scheduler.collectGarbage(started.size());
       cut.deposits().carry();
       state.commit();
 
@@ -152,10 +153,11 @@ public final class Machine {
     state.begin();
     try {
       CutContext cut = new CutContext(state, height, timeMs, 1, tariff, purses);
-      new Scheduler(cut, budget).runAlone(Launcher.launch(deployment, cut));
-      if (state.hasNoNewTerms()) {
-        cut.placeholders().refundPrograms();
-      }
+      Scheduler scheduler = new Scheduler(cut, budget);
+      scheduler.runAlone(Launcher.launch(deployment, cut));
+      scheduler.collectGarbage(1);
+      cut.placeholders().refundProgramsUnless(state::wouldStore);
+      cut.placeholders().closePurses(this::held);
       return cut.books().progress().getFirst();
     } finally {
       state.undo();
@@ -201,6 +203,12 @@ public final class Machine {
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */
   public boolean hasRetired(Hash deployment) {
     return state.directory().hasRetired(deployment);
+  }
+
+  /** Whether the merge is to take an address with no balance for a purse that is open. */
+  public boolean hasEmptyPurse(Hash address) {
+    return state.edition().has(Placeholders.KNOWS_EMPTY_PURSES)
+        && Placeholders.isOpenWhileEmpty(address, state);
   }
 
   /** Whether it has this {@link KeptId}. */
@@ -253,7 +261,7 @@ public final class Machine {
   public boolean isBehind(Hash payer) {
     Agenda.Backlog backlog = state.agenda().backlog(payer);
     return backlog.promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
-        || (backlog.slowRuns() > 0 && state.agenda().tasks() > budget.carriedMax());
+        || (backlog.slowRuns() > 0 && state.agenda().unshelvedTasks() > budget.carriedMax());
   }
 
   /** When the earliest timer or deadline is due. */
@@ -311,6 +319,9 @@ public final class Machine {
     List<Progress> progress = books.progress();
     Counters counters = books.close(cut.timeMs(), cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
+    if (cut.has(Credit.SHELVES_RUNS)) {
+      state.shelveRunsPast(budget.shortOfRoomMax());
+    }
     Map<Hash, byte @Nullable []> records = state.finish(counters);
     heldByRunning = null;
     isInCut = false;

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.State;
@@ -20,6 +22,9 @@ import tollgate.machine.value.Weight;
  */
 final class Placeholders {
   private record Started(Author author, Stack deposit) {}
+
+  /** A purse whose tokens are all held is open, for the merge as well as here. */
+  static final Gate KNOWS_EMPTY_PURSES = Gate.since(5);
 
   /** A new purse and its placeholder each split leaves of the state's tree. */
   private static final int OPENING_TICKS = 2 * Cost.RECORD_TICKS;
@@ -112,14 +117,21 @@ final class Placeholders {
     books.emptied(purses, held).forEach(purse -> remove(Subject.purse(purse)));
   }
 
-  /** For a dry run that left nothing behind. */
-  void refundPrograms() {
-    started.forEach(each -> deposits.refund(each.deposit()));
+  /** For runs that are never stored: refunds each program but those that would have stayed. */
+  void refundProgramsUnless(Predicate<Author> stays) {
+    started.stream()
+        .filter(each -> !stays.test(each.author()))
+        .forEach(each -> deposits.refund(each.deposit()));
+  }
+
+  /** Whether an address with no balance has a purse all the same. */
+  static boolean isOpenWhileEmpty(Hash address, State state) {
+    return state.directory().placeholder(Subject.purse(address)) != null
+        || (state.edition().has(KNOWS_EMPTY_PURSES) && state.held().tokensOf(address) > 0);
   }
 
   private boolean hasPurse(Hash address) {
-    return purses.balance(address) > 0
-        || state.directory().placeholder(Subject.purse(address)) != null;
+    return purses.balance(address) > 0 || isOpenWhileEmpty(address, state);
   }
 
   private void remove(Subject subject) {

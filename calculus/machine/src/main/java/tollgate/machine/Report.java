@@ -7,14 +7,20 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Account.Fate;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Fault;
 
 /** One deployment's {@link Progress} while the cut runs. */
 final class Report {
   /** The notices of one deployment in one cut. Later ones are left out. */
   static final int NOTICES_MAX = 32;
+
+  /** One more notice then says how many. */
+  static final Gate COUNTS_LEFT_OUT = Gate.since(5);
 
   // What each takes in a receipt, besides its text.
   private static final int LINE_BYTES = 4;
@@ -29,6 +35,7 @@ final class Report {
   private final List<String> errorOutput = new ArrayList<>(0);
   private final List<Progress.Event> events = new ArrayList<>(0);
   private final List<Notice> notices = new ArrayList<>(0);
+  private long noticesLeftOut;
   private long reductions;
   private long bytes;
   private @Nullable Progress ended;
@@ -73,11 +80,32 @@ final class Report {
     events.add(new Progress.Event(topic, text, author.id(), author.deployer(), author.labels()));
   }
 
-  void note(Notice notice) {
+  void note(Notice notice, Edition edition) {
     if (notices.size() < NOTICES_MAX) {
-      bytes += NOTICE_BYTES + notice.detail().length();
-      notices.add(notice);
+      add(notice);
+    } else if (edition.has(COUNTS_LEFT_OUT)) {
+      Notice first = noticesLeftOut++ == 0 ? notice : removeLast();
+      String detail =
+          noticesLeftOut + " more in this cut are left out, of which the first was here";
+      add(
+          new Notice(
+              first.kind(),
+              Fault.Reason.MORE_FAULTS,
+              detail,
+              first.program(),
+              first.line(),
+              first.column()));
     }
+  }
+
+  private void add(Notice notice) {
+    bytes += NOTICE_BYTES + notice.detail().length();
+    notices.add(notice);
+  }
+
+  private Notice removeLast() {
+    bytes -= NOTICE_BYTES + notices.getLast().detail().length();
+    return notices.removeLast();
   }
 
   static int utf8Bytes(String text) {

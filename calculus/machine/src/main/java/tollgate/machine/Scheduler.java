@@ -98,7 +98,6 @@ final class Scheduler {
     // Each kind of carried work may use what the other has left.
     fireTimers(slowWork);
     serveSlow(timerWork);
-    collectGarbage(started.size());
   }
 
   /** Deployments that fill every cut leave long runs out, but not for ever. */
@@ -223,7 +222,7 @@ final class Scheduler {
   }
 
   /** What each deployment changed is looked into at once. Anything more is carried work. */
-  private void collectGarbage(int deployments) {
+  void collectGarbage(int deployments) {
     long ownTicks = (long) COLLECTOR_TICKS * (deployments + COLLECTOR_SHARES_MIN);
     long start = slice.ticks();
     worker.collector().collect(ownTicks + (hasTimeToCarry() ? Math.max(0, timerWork.ticks()) : 0));

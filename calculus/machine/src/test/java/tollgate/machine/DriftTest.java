@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.edition.Edition;
@@ -29,11 +31,11 @@ import tollgate.machine.state.State;
 /**
  * Racy programs give the committed pairings and records, wherever they run. The programs are
  * committed as bytes, so only a change to the kernel's encoding or to the machine moves the
- * vectors. {@code -Dtollgate.update} proves them again and rewrites the vectors.
+ * vectors. Those of rules 4 are the release's. {@code -Dtollgate.update} rewrites the newest
+ * rules'.
  */
 class DriftTest {
   private static final Path FOLDER = ScenarioTest.RESOURCES.resolve("drift");
-  private static final List<String> PROGRAMS = List.of("hub", "racer");
   private static final Budget TIGHT = new Budget(180, 2_700, 2_700, 24_000, 5, 1_000, 20);
   private static final int CUTS = 140;
   private static final int RACING_CUTS = 20;
@@ -41,24 +43,14 @@ class DriftTest {
   @BeforeAll
   static void update() throws IOException {
     if (System.getProperty("tollgate.update") != null) {
-      World world = new World();
-      for (String name : PROGRAMS) {
-        VerifiedProgram program = world.prove(Files.readString(FOLDER.resolve(name + ".rho")));
-        Files.writeString(
-            FOLDER.resolve(name + ".hex"), HexFormat.of().formatHex(program.bytes()) + "\n");
-        if (name.equals("hub")) {
-          world.deploy("hub", program);
-          world.settle();
-        }
-      }
-      Files.writeString(FOLDER.resolve("vectors.txt"), race(new World(TIGHT), new TreeSet<>()));
+      Files.writeString(FOLDER.resolve("vectors5.txt"), race(new World(TIGHT), new TreeSet<>()));
     }
   }
 
   @Test
   void theRaceGivesTheCommittedHashesAndUsesNearlyEveryTypeOfTerm() throws IOException {
     Set<String> written = new TreeSet<>();
-    assertThat(race(new World(TIGHT), written)).isEqualTo(vectors());
+    assertThat(races(world -> world, written)).isEqualTo(vectors());
     assertThat(written)
         .contains(
             "Message",
@@ -75,8 +67,7 @@ class DriftTest {
 
   @Test
   void soDoesARestartAfterEveryCut() throws IOException {
-    assertThat(race(new World(TIGHT).restartingAfterEachCut(), new TreeSet<>()))
-        .isEqualTo(vectors());
+    assertThat(races(World::restartingAfterEachCut, new TreeSet<>())).isEqualTo(vectors());
   }
 
   /**
@@ -133,7 +124,15 @@ class DriftTest {
   }
 
   public static void main(String[] args) throws IOException {
-    System.out.print(race(new World(TIGHT), new TreeSet<>()));
+    System.out.print(races(world -> world, new TreeSet<>()));
+  }
+
+  private static String races(UnaryOperator<World> setUp, Set<String> written) throws IOException {
+    StringBuilder all = new StringBuilder();
+    for (Edition edition : Edition.values()) {
+      all.append(race(setUp.apply(new World(edition, TIGHT, Tariff.DEVELOPMENT)), written));
+    }
+    return all.toString();
   }
 
   /** A line for each cut: the tasks carried, the pairing hash, and the hash of all records. */
@@ -163,6 +162,7 @@ class DriftTest {
   }
 
   private static String vectors() throws IOException {
-    return Files.readString(FOLDER.resolve("vectors.txt"));
+    return Files.readString(FOLDER.resolve("vectors.txt"))
+        + Files.readString(FOLDER.resolve("vectors5.txt"));
   }
 }

@@ -158,7 +158,8 @@ class LimitsTest {
     String calls = "| door!(2, join((), ()))".repeat(Report.NOTICES_MAX + 1);
     Hash caller = world.deploy("caller", "import door\nNil" + calls);
     world.cut();
-    assertThat(world.noticesOf(caller)).hasSize(Report.NOTICES_MAX);
+    assertThat(world.noticesOf(caller)).hasSize(Report.NOTICES_MAX + 1);
+    assertThat(world.noticesOf(caller).getLast().detail()).startsWith("1 more");
     assertThat(world.machine.held(World.address("caller"))).isZero();
   }
 

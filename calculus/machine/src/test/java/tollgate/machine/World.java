@@ -16,6 +16,8 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.state.Migration;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
 import tollgate.prover.Imports;
@@ -44,6 +46,7 @@ final class World {
   long timeMs;
   long reads;
 
+  private Edition edition;
   private final Budget budget;
   private final List<Accepted> pending = new ArrayList<>();
   private final Map<Hash, Long> demands = new HashMap<>();
@@ -67,10 +70,14 @@ final class World {
     }
   }
 
-  World(Budget budget) {
+  World(Edition edition, Budget budget, Tariff tariff) {
+    this.edition = edition;
     this.budget = budget;
-    this.machine =
-        new Machine(budget, Tariff.DEVELOPMENT, new CountedRecords(), Machine.CACHE_BYTES);
+    this.machine = new Machine(edition, budget, tariff, new CountedRecords(), Machine.CACHE_BYTES);
+  }
+
+  World(Budget budget) {
+    this(Edition.NEWEST, budget, Tariff.DEVELOPMENT);
   }
 
   World() {
@@ -193,7 +200,20 @@ final class World {
 
   /** From then on it has a cache of nothing. */
   void restart() {
-    machine = new Machine(budget, Tariff.DEVELOPMENT, new CountedRecords(), 0);
+    machine = new Machine(edition, budget, machine.tariff(), new CountedRecords(), 0);
+  }
+
+  void switchToRules5() {
+    Migration.fromRules4(
+        new CountedRecords(),
+        changes -> changes.forEach((key, value) -> records.compute(key, (_, _) -> value)));
+    edition = Edition.RULES_5;
+    restart();
+  }
+
+  /** The deployments that the next cut will run. */
+  List<Accepted> pending() {
+    return List.copyOf(pending);
   }
 
   Hash stateHash() {

@@ -39,7 +39,7 @@ record Books(
     ProgramTable programs)
     implements Engine {
 
-  private record MachineRecords(Store store) implements RecordSource {
+  record MachineRecords(Store store) implements RecordSource {
     @Override
     public byte @Nullable [] get(Hash key) {
       return store.get(RecordKind.MACHINE, key);
@@ -59,7 +59,7 @@ record Books(
   static Books open(Commons commons, GatedRules rules) {
     Store store = commons.store();
     DelayedQueue delayed = new DelayedQueue(store);
-    CarriedRuns carried = new CarriedRuns(store);
+    CarriedRuns carried = new CarriedRuns(store, rules.edition());
     store.records(RecordKind.RUNNING).forEach(carried::restore);
     Machine machine =
         new Machine(

@@ -2,14 +2,14 @@ package tollgate.state;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Notes;
 import tollgate.protocol.Receipt;
@@ -19,9 +19,13 @@ import tollgate.state.store.Store;
 /**
  * The runs that outlast their first cut, each as its receipt so far. Their output and faults are
  * kept back for the final receipt, which is the one that clients wait for. Output that grows past a
- * limit goes out in a running receipt instead, as events always do.
+ * limit goes out in a running receipt instead, as events always do. The receipts stay in the store,
+ * since there may be any number.
  */
 final class CarriedRuns {
+  /** Faults that are not kept back go out in a running receipt. Before, they were lost. */
+  private static final Gate TELLS_EVERY_FAULT = Gate.since(5);
+
   static final int OUTPUT_CHARS_MAX = 256 * 1024;
   static final int FAULTS_MAX = 256;
 
@@ -36,18 +40,24 @@ final class CarriedRuns {
   private static final int FAULT_BYTES = 512;
 
   private final Store store;
-  private final Map<Hash, Receipt> runs = new HashMap<>();
+  private final boolean tellsEveryFault;
+  private int size;
   private long keptBytes;
 
-  CarriedRuns(Store store) {
+  CarriedRuns(Store store, Edition edition) {
+    this.tellsEveryFault = edition.has(TELLS_EVERY_FAULT);
     this.store = store;
   }
 
   /** What was kept back of a run, followed by a later cut's effects. */
-  static Effects joined(Receipt soFar, Effects later) {
+  static Effects joined(Receipt soFar, Effects later, Edition edition) {
     Effects earlier = soFar.effects();
     List<Effects.Fault> faults = new ArrayList<>(earlier.faults());
-    later.faults().stream().limit(Math.max(0, FAULTS_MAX - faults.size())).forEach(faults::add);
+    int room =
+        edition.has(TELLS_EVERY_FAULT)
+            ? Integer.MAX_VALUE
+            : Math.max(0, FAULTS_MAX - faults.size());
+    later.faults().stream().limit(room).forEach(faults::add);
     boolean hasLines = lines(earlier).findAny().isPresent();
     // Lines that were kept back under rules 3 are not typed, so neither is a receipt with them.
     boolean isTyped = (hasLines ? earlier : later).notes().isTyped();
@@ -61,34 +71,40 @@ final class CarriedRuns {
   }
 
   boolean contains(Hash id) {
-    return runs.containsKey(id);
+    return size > 0 && store.get(RecordKind.RUNNING, id) != null;
   }
 
   int size() {
-    return runs.size();
+    return size;
   }
 
   Receipt soFar(Hash id) {
-    return Objects.requireNonNull(runs.get(id), "the machine runs only what was accepted");
+    byte[] record = store.get(RecordKind.RUNNING, id);
+    Objects.requireNonNull(record, "the machine runs only what was accepted");
+    return Decoder.whole(record, Receipt::decode);
   }
 
   /** Keeps a run that goes on, and returns the receipt to publish for now. */
   Receipt carry(Receipt soFar) {
-    Receipt before = forget(soFar.id());
+    Receipt before = contains(soFar.id()) ? soFar(soFar.id()) : null;
+    if (before != null) {
+      count(before, -1);
+    }
     Effects all = soFar.effects();
     Effects kept =
         new Effects(
             all.stdout(),
             all.stderr(),
             List.of(),
-            all.faults(),
+            all.faults().stream().limit(FAULTS_MAX).toList(),
             (before == null ? all : before.effects()).names(),
             all.notes());
     boolean fits =
         lines(all).mapToLong(line -> LINE_OVERHEAD_CHARS + line.length()).sum() <= OUTPUT_CHARS_MAX
-            && bytesOf(kept) <= Math.max(LITTLE_BYTES, KEPT_BYTES_MAX - keptBytes);
+            && hasRoomFor(kept);
     Receipt stored = with(soFar, fits ? kept : faultsOf(kept, before));
-    remember(stored);
+    count(stored, 1);
+    int faultsWithheld = tellsEveryFault ? stored.effects().faults().size() : all.faults().size();
     store.put(RecordKind.RUNNING, soFar.id(), stored.toBytes());
     return with(
         soFar,
@@ -96,34 +112,38 @@ final class CarriedRuns {
             fits ? List.of() : all.stdout(),
             fits ? List.of() : all.stderr(),
             all.events(),
-            List.of(),
+            all.faults().stream().skip(faultsWithheld).toList(),
             all.names(),
             all.notes()));
   }
 
-  void end(Hash id) {
-    forget(id);
-    store.remove(RecordKind.RUNNING, id);
+  void end(Receipt before) {
+    count(before, -1);
+    store.remove(RecordKind.RUNNING, before.id());
   }
 
   void restore(byte[] record) {
-    remember(Decoder.whole(record, Receipt::decode));
+    count(Decoder.whole(record, Receipt::decode), 1);
   }
 
-  private void remember(Receipt soFar) {
-    runs.put(soFar.id(), soFar);
-    keptBytes += bytesOf(soFar.effects());
+  private void count(Receipt soFar, int sign) {
+    size += sign;
+    keptBytes += sign * bytesOf(soFar.effects());
   }
 
-  private @Nullable Receipt forget(Hash id) {
-    Receipt old = runs.remove(id);
-    keptBytes -= old == null ? 0 : bytesOf(old.effects());
-    return old;
+  private boolean hasRoomFor(Effects kept) {
+    return bytesOf(kept) <= Math.max(LITTLE_BYTES, KEPT_BYTES_MAX - keptBytes);
   }
 
-  /** The faults that were kept already, or the first, which decides the receipt's status. */
-  private static Effects faultsOf(Effects all, @Nullable Receipt before) {
-    int count = Math.max(1, before == null ? 0 : before.effects().faults().size());
+  /** All faults if they fit. Else those kept already, or the first, which decides the status. */
+  private Effects faultsOf(Effects all, @Nullable Receipt before) {
+    Effects every = firstFaults(all, FAULTS_MAX);
+    return tellsEveryFault && hasRoomFor(every)
+        ? every
+        : firstFaults(all, Math.max(1, before == null ? 0 : before.effects().faults().size()));
+  }
+
+  private static Effects firstFaults(Effects all, int count) {
     return new Effects(
         List.of(), List.of(), List.of(), all.faults().stream().limit(count).toList(), all.names());
   }

@@ -1,11 +1,13 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
@@ -14,6 +16,7 @@ import tollgate.machine.KeptId;
 import tollgate.machine.Machine;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
+import tollgate.machine.edition.Gate;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
@@ -22,10 +25,13 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
+import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
+  /** A kept id can be found only by its window, which a call that pins it does not know. */
+  private static final Gate SHELVES_PUBLISHERS = Gate.since(5);
 
   private final Books books;
   private final CheckedCut cut;
@@ -169,6 +175,8 @@ final class CutRun {
   private void markJudged(Candidate candidate) {
     if (candidate.deposit().keptId() == null) {
       books.judged().add(candidate.id(), candidate.untilMs());
+    } else if (books.has(SHELVES_PUBLISHERS) && !candidate.call().instance().labels().isEmpty()) {
+      books.judged().add(candidate.id(), cut.timeMs() + Window.BRIEF_MS_MAX);
     }
     if (candidate.origin() == null) {
       books.delayed().remove(candidate.id());
@@ -176,37 +184,45 @@ final class CutRun {
   }
 
   private List<Receipt> receipts(List<Progress> reported) {
+    @Nullable Receipt[] earlier = new Receipt[reported.size()];
+    Arrays.setAll(earlier, i -> soFar(reported.get(i)));
     Receipt[] drafts = new Receipt[reported.size()];
-    workers.forEachSmall(drafts.length, i -> drafts[i] = receipt(reported.get(i)));
+    workers.forEachSmall(drafts.length, i -> drafts[i] = receipt(reported.get(i), earlier[i]));
     List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
     int unreported = started.size();
-    for (Receipt receipt : drafts) {
+    for (int i = 0; i < drafts.length; i++) {
+      Receipt receipt = drafts[i];
+      Receipt before = earlier[i];
       if (refusedIds.containsKey(receipt.id())) {
         continue;
       }
-      boolean isFirst =
-          receipt.status() != Receipt.Status.FOLLOW_UP && !books.carried().contains(receipt.id());
-      unreported -= isFirst ? 1 : 0;
-      if (receipt.status().isFinal() && !isFirst) {
-        books.carried().end(receipt.id());
+      unreported -= receipt.status() != Receipt.Status.FOLLOW_UP && before == null ? 1 : 0;
+      if (receipt.status().isFinal() && before != null) {
+        books.carried().end(before);
       }
-      receipts.add(
-          receipt.status() == Receipt.Status.RUNNING ? books.carried().carry(receipt) : receipt);
+      boolean goesOn = receipt.status() == Receipt.Status.RUNNING;
+      receipts.add(goesOn ? books.carried().carry(receipt) : receipt);
     }
     Invariant.check(unreported == 0, "every accepted deployment is reported");
     receipts.addAll(refusals);
     return receipts;
   }
 
+  /** What earlier cuts kept of a run, if this is neither its first cut nor a follow-up. */
+  private @Nullable Receipt soFar(Progress progress) {
+    return progress.phase() == Progress.Phase.LATER || started.containsKey(progress.deployment())
+        ? null
+        : books.carried().soFar(progress.deployment());
+  }
+
   /** It changes nothing, so any thread may ask. */
-  private Receipt receipt(Progress progress) {
-    if (progress.phase() == Progress.Phase.LATER) {
-      return writer.followUp(progress);
+  private Receipt receipt(Progress progress, @Nullable Receipt soFar) {
+    if (soFar != null) {
+      return writer.continued(soFar, progress, books.rules().edition());
     }
-    Candidate candidate = started.get(progress.deployment());
-    return candidate != null
-        ? writer.started(candidate, progress)
-        : writer.continued(books.carried().soFar(progress.deployment()), progress);
+    return progress.phase() == Progress.Phase.LATER
+        ? writer.followUp(progress)
+        : writer.started(Objects.requireNonNull(started.get(progress.deployment())), progress);
   }
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */

@@ -2,6 +2,8 @@ package tollgate.state;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Tariff;
@@ -37,14 +39,18 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff) implemen
     return Window.LENGTH_MS_MAX;
   }
 
-  /** Rules 5 keeps the records of rules 4 as they are. */
   @Override
   public void migrate(Store store) {
-    if (edition == Edition.RULES_4) {
-      var changes = List.copyOf(Migration.fromRules3(store.records(RecordKind.MACHINE)).entrySet());
-      store.writeAll(
-          RecordKind.MACHINE, changes, Map.Entry::getKey, Map.Entry::getValue, Workers.NONE);
+    switch (edition) {
+      case RULES_4 -> write(Migration.fromRules3(store.records(RecordKind.MACHINE)), store);
+      case RULES_5 -> Migration.fromRules4(new Books.MachineRecords(store), it -> write(it, store));
     }
+  }
+
+  private static void write(Map<Hash, byte @Nullable []> records, Store store) {
+    var changes = List.copyOf(records.entrySet());
+    store.writeAll(
+        RecordKind.MACHINE, changes, Map.Entry::getKey, Map.Entry::getValue, Workers.NONE);
   }
 
   @Override

@@ -58,7 +58,11 @@ final class Pricing {
         growths.add(found.growth());
       }
     }
-    Deposit deposit = need.deposit(tariff, growths, payee -> balances.balance(payee) == 0);
+    Deposit deposit =
+        need.deposit(
+            tariff,
+            growths,
+            payee -> balances.balance(payee) == 0 && !books.machine().hasEmptyPurse(payee));
     Window window = call.intent().window();
     if (window.takesDepositAt(timeMs)) {
       long tokens = tariff.tokensFor(KeptId.UNITS);

@@ -11,6 +11,7 @@ import tollgate.codec.Hash;
 import tollgate.machine.KeptId;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Fault;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -72,8 +73,9 @@ record Receipts(long height, long timeMs) {
   }
 
   /** For a later cut of the same run. It adds to the output and faults so far. */
-  Receipt continued(Receipt soFar, Progress progress) {
-    Effects effects = CarriedRuns.joined(soFar, effects(progress, soFar.effects().names()));
+  Receipt continued(Receipt soFar, Progress progress, Edition edition) {
+    Effects effects =
+        CarriedRuns.joined(soFar, effects(progress, soFar.effects().names()), edition);
     return new Receipt(
         soFar.id(),
         status(progress, effects),

@@ -129,9 +129,9 @@ class CreditTest {
     assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
   }
 
-  /** With no limit, 131,072 of them took every place for open runs, and nothing was accepted. */
+  /** Ten have places in memory, and the rest wait on disk. */
   @Test
-  void runsThatWaitForRoomTakeAQuarterOfThePlacesAtMost() {
+  void howeverManyRunsWaitForRoomNoneFaultsAndOthersAreServed() {
     Budget fortyPlaces = new Budget(1_000, 16_000, 250_000, 115_000, 1_000, 40, 100);
     exchange = new Exchange(fortyPlaces, RICH, new Tariff(PRICE, CAPACITY_BYTES));
     useUpTheUnpaidEighth();
@@ -142,12 +142,18 @@ class CreditTest {
     exchange.cutOf(List.of(crowd));
     pass(150);
 
-    assertThat(exchange.ledger.sizes().running()).isEqualTo(10);
-    List<Receipt> ended =
-        crowd.stream().filter(exchange::isAnswered).map(exchange::answer).toList();
-    assertThat(ended).hasSize(41).flatMap(Exchange::faults).containsOnly("no-room");
-    assertThat(ended).extracting(receipt -> receipt.charge().held()).containsOnly(0L);
+    assertThat(exchange.ledger.sizes().running()).isEqualTo(51);
+    assertThat(exchange.dryRun(smuggler()).status()).isEqualTo(Receipt.Status.RUNNING);
     assertThat(finish(exchange.auction("lot", 1000)).status()).isEqualTo(Receipt.Status.EXECUTED);
+    long fromMs = exchange.nowMs;
+    finish(exchange.sendTo(4, SMUGGLER, new Data.Text("x".repeat(2_000))));
+    assertThat(exchange.nowMs - fromMs).as("another payer's wait").isLessThan(6_000);
+    while (exchange.ledger.sizes().running() > 0) {
+      assertThat(exchange.nowMs - fromMs).isLessThan(300_000);
+      pass(1_000);
+    }
+    assertThat(crowd).map(exchange::fate).containsOnly("EXECUTED");
+    assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
   }
 
   @Test

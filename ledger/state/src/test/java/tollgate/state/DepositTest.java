@@ -251,6 +251,63 @@ class DepositTest {
     assertThat(exchange.receipts).flatMap(Exchange::faults).isEmpty();
   }
 
+  /** The first wallet is of the genesis, and a payment opens the second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, STRANGER})
+  void aFullLedgerPaysAPurseWhoseTokensAreAllHeld(int user) {
+    exchange = exchangeOf(256 << 10);
+    run(exchange.transfer(2, user, 5));
+    run(
+        exchange.deploy(
+            2,
+            "param to: Address\ndeposit(draw(payer, 100000), to)",
+            Exchange.address(main(user))));
+    run(
+        exchange.deploy(
+            user,
+            "purse wallet\nparam n: Nat\nnew k, t in { k!(draw(wallet, n)) | t!() at now() + 600000 | for (<- t & _ <- k) { Nil } }",
+            new Data.Int(exchange.money(user))));
+    assertThat(exchange.money(user)).isZero();
+    int fresh = 1_000;
+    while (exchange.fate(run(exchange.auction("lot " + fresh++, 600_000))).equals("EXECUTED")) {}
+    while (exchange.fate(run(exchange.transfer(3, fresh++, 1))).equals("EXECUTED")) {}
+
+    Receipt paid = exchange.answer(run(exchange.transfer(2, user, 50)));
+    assertThat(paid.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(paid.surcharge().deposit()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state!(t) | ret!(t.length())", "back!(t, *ret)"})
+  void aReaderWhoseRunSpansCutsLeavesTheStateItsDepositors(String putBack) {
+    exchange = new Exchange(new Budget(100, 400, 0, 700, 9, 200), RICH, new Tariff(PRICE, 1 << 30));
+    String source =
+        """
+        param text: String
+        new read, state, back in {
+          publish read | state!(text) | contract read(ret) = { for (@t <- state) { %s } } |
+          contract back(@t, ret) = { state!(t) | ret!(0) }
+        }"""
+            .formatted(putBack);
+    CheckedCut.Entry board = run(exchange.deploy(0, source, text(2_000)));
+    for (int cut = 0; cut < 5; cut++) {
+      exchange.cut();
+    }
+    long owners = deposits(0);
+    String reads =
+        """
+        new loop in {
+          contract loop(@i) = { if (i > 0) { new ret in { read!(*ret) | for (_ <- ret) { loop!(i - 1) } } } } |
+          loop!(60)
+        }""";
+    Receipt read = exchange.answer(run(call(1, board, "read", reads)));
+    exchange.cut();
+
+    assertThat(read.hasEarlier()).isTrue();
+    assertThat(deposits(1)).isZero();
+    assertThat(deposits(0)).isEqualTo(owners);
+  }
+
   private static Exchange exchangeOf(long capacityBytes) {
     return new Exchange(Budget.DEFAULT, RICH, new Tariff(PRICE, capacityBytes));
   }

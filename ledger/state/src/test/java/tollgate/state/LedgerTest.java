@@ -23,6 +23,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
@@ -144,19 +145,19 @@ class LedgerTest {
   }
 
   @Test
-  void aCarriedRunKeepsOnlySoManyFaults() {
+  void underRules4ACarriedRunKeepsOnlySoManyFaults() {
     var fault = new Effects.Fault(Effects.Fault.Kind.FAULT, "overflow", "", Hash.ZERO, 1, 1);
     List<Effects.Fault> faults = Collections.nCopies(CarriedRuns.FAULTS_MAX / 2, fault);
     Effects half = new Effects(List.of(), List.of(), List.of(), faults, List.of());
-    Effects full = CarriedRuns.joined(running(Hash.ZERO, half), half);
+    Effects full = CarriedRuns.joined(running(Hash.ZERO, half), half, Edition.RULES_4);
     assertThat(full.faults()).hasSize(CarriedRuns.FAULTS_MAX);
-    assertThat(CarriedRuns.joined(running(Hash.ZERO, full), half).faults())
+    assertThat(CarriedRuns.joined(running(Hash.ZERO, full), half, Edition.RULES_4).faults())
         .isEqualTo(full.faults());
   }
 
   @Test
   void allCarriedRunsTogetherKeepOnlySoMuchOutput() {
-    CarriedRuns carried = new CarriedRuns(new Store());
+    CarriedRuns carried = new CarriedRuns(new Store(), Edition.NEWEST);
     String line = "x".repeat(100_000);
     int fits = (int) (CarriedRuns.KEPT_BYTES_MAX / (5 * line.length() + 64));
     for (int i = 0; i < fits + 2; i++) {
@@ -199,12 +200,12 @@ class LedgerTest {
 
   @Test
   void outputThatIsTooLongToKeepBackGoesOutInARunningReceipt() {
-    CarriedRuns carried = new CarriedRuns(new Store());
+    CarriedRuns carried = new CarriedRuns(new Store(), Edition.NEWEST);
     Effects half = printing(List.of("x".repeat(CarriedRuns.OUTPUT_CHARS_MAX / 2 - 8)));
     carried.carry(running(Hash.ZERO, half));
     List<Integer> linesPublished = new ArrayList<>();
     for (int cut = 0; cut < 3; cut++) {
-      Effects all = CarriedRuns.joined(carried.soFar(Hash.ZERO), half);
+      Effects all = CarriedRuns.joined(carried.soFar(Hash.ZERO), half, Edition.NEWEST);
       linesPublished.add(carried.carry(running(Hash.ZERO, all)).effects().output().size());
     }
     assertThat(linesPublished).containsExactly(0, 3, 0);
@@ -215,7 +216,8 @@ class LedgerTest {
   void outputKeptBackUnderRules3IsNotPassedOffAsTyped() {
     String forged = "(\"a\", \"b\")";
     Effects old = new Effects(List.of(forged), List.of(), List.of(), List.of(), List.of());
-    Effects all = CarriedRuns.joined(running(Hash.ZERO, old), printing(List.of("\"\\\"\"")));
+    Effects all =
+        CarriedRuns.joined(running(Hash.ZERO, old), printing(List.of("\"\\\"\"")), Edition.NEWEST);
     assertThat(all.dataOf(forged)).isEmpty();
     assertThat(all.output()).containsExactly(forged, "\"\"\"");
   }

@@ -52,6 +52,19 @@ class LongWindowTest {
   }
 
   @Test
+  void aCallThatPinsOneWhichHasEndedIsRefusedAtOnce() {
+    Exchange rich = new Exchange(Budget.DEFAULT);
+    rich.lifetimeMs = 7 * DAY_MS;
+    CheckedCut.Entry second = rich.auction("lot", DAY_MS);
+    rich.cut(rich.auction("lot", DAY_MS), second);
+    assertThat(Exchange.faults(rich.answer(second))).containsExactly("label-taken");
+    CheckedCut.Entry bid = rich.bid(1, "lot", second, 7);
+    rich.cut(bid);
+
+    assertThat(rich.fate(bid)).isEqualTo("import-retired");
+  }
+
+  @Test
   void oneThatComesInItsLastTenMinutesTakesNoDeposit() {
     CheckedCut.Entry payment = exchange.transfer(1, 2, 5);
     exchange.nowMs += exchange.lifetimeMs - Window.BRIEF_MS_MAX;

@@ -3,15 +3,21 @@ package tollgate.machine.state;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.TableKey.Part;
 
 /**
- * The index of work to do. Open runs are in memory, by their standing. Their tasks are in {@link
- * TaskQueues}.
+ * The index of work to do. Open runs are in memory, by their standing, or else among the {@link
+ * ShelvedRuns}. Asking for one of those brings it back, so only a cut or a dry run may ask. Their
+ * tasks are in {@link TaskQueues}.
  */
 public final class Agenda {
   /** The parts of an author's queue. Each is in order of rank, and then a run's calls in order. */
@@ -46,6 +52,7 @@ public final class Agenda {
       return promptRuns;
     }
 
+    /** Those in memory. */
     public int slowRuns() {
       return slowRuns;
     }
@@ -64,16 +71,28 @@ public final class Agenda {
   private final TreeSet<Run> slow = new TreeSet<>(BY_TURN);
   private final TreeSet<Run> shortOfRoom = new TreeSet<>(BY_TURN);
   private final TaskQueues queues;
+  private final ShelvedRuns shelved;
+  private final Consumer<Run> storeAgain;
   private final Tally tally;
 
-  Agenda(Pager pager, Terms terms, Tally tally) {
-    this.queues = new TaskQueues(pager, terms, tally, runs);
+  Agenda(Edition edition, Pager pager, Terms terms, Tally tally, Consumer<Run> storeAgain) {
+    this.queues = new TaskQueues(edition, pager, terms, tally, this::run);
+    this.shelved = new ShelvedRuns(pager, tally);
+    this.storeAgain = storeAgain;
     this.tally = tally;
   }
 
   /** The run with this serial, unless it has ended. */
   public @Nullable Run run(long serial) {
-    return runs.get(serial);
+    Run run = runs.get(serial);
+    if (run == null) {
+      run = shelved.take(serial);
+      if (run != null) {
+        add(run);
+        storeAgain.accept(run);
+      }
+    }
+    return run;
   }
 
   public Run runOf(Task task) {
@@ -82,10 +101,12 @@ public final class Agenda {
 
   /** The run that accepting a deployment started, unless it has ended. */
   public @Nullable Run firstRun(Hash deployment) {
-    return firstRuns.get(deployment);
+    Run run = firstRuns.get(deployment);
+    long serial = run == null ? shelved.firstRunOf(deployment) : Term.NO_RUN;
+    return serial == Term.NO_RUN ? run : run(serial);
   }
 
-  /** In no particular order. */
+  /** Those in memory, in no particular order. */
   public Collection<Run> firstRuns() {
     return firstRuns.values();
   }
@@ -106,13 +127,16 @@ public final class Agenda {
 
   /** Of the runs that wait to be lent room, the one whose turn is next. */
   public @Nullable Run firstShortOfRoom() {
-    return shortOfRoom.isEmpty() ? null : shortOfRoom.first();
+    Run first = shortOfRoom.isEmpty() ? null : shortOfRoom.first();
+    ShelvedRuns.Turn other = shelved.firstTurn();
+    return other != null && (first == null || other.isBefore(first)) ? run(other.serial()) : first;
   }
 
   public int promptRuns() {
     return prompt.size();
   }
 
+  /** Those in memory. */
   public int slowRuns() {
     return slow.size() + shortOfRoom.size();
   }
@@ -121,8 +145,20 @@ public final class Agenda {
     return shortOfRoom.size();
   }
 
+  public long shelvedRuns() {
+    return tally.shelvedRuns;
+  }
+
+  public long shelvedRunsOf(Hash payer) {
+    return shelved.runsOf(payer);
+  }
+
   public long tasks() {
     return tally.tasks;
+  }
+
+  public long unshelvedTasks() {
+    return tally.tasks - tally.shelvedTasks;
   }
 
   public Backlog backlog(Hash payer) {
@@ -136,6 +172,18 @@ public final class Agenda {
   /** Whether any task waits under an author. */
   public boolean hasTasks(long author) {
     return queues.hasTasks(author);
+  }
+
+  /**
+   * Whether any task, wherever it waits, holds an author's code or a message that it sent itself.
+   */
+  public boolean hasWork(long author) {
+    return queues.hasWork(author);
+  }
+
+  /** The authors that may have run out of work since this was last asked. */
+  public SortedSet<Long> takeRelieved() {
+    return queues.takeRelieved();
   }
 
   public boolean hasDeliveries(long author) {
@@ -183,6 +231,22 @@ public final class Agenda {
     runs.remove(run.serial());
     firstRuns.remove(run.deployment(), run);
     file(run, -1);
+  }
+
+  Run lastShortOfRoom() {
+    return shortOfRoom.last();
+  }
+
+  /** Those in memory, by serial. */
+  List<Run> runs() {
+    return Stream.of(prompt, slow, shortOfRoom)
+        .flatMap(TreeSet::stream)
+        .sorted(Comparator.comparingLong(Run::serial))
+        .toList();
+  }
+
+  ShelvedRuns shelved() {
+    return shelved;
   }
 
   TaskQueues queues() {

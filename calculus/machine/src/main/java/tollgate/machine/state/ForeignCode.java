@@ -56,6 +56,13 @@ public final class ForeignCode {
     return found.ticks;
   }
 
+  /** Whether storing a term would keep a deployment's program. */
+  static boolean refersTo(Term term, Author author) {
+    ForeignCode found = new ForeignCode(Task.NO_AUTHOR);
+    found.visit(term);
+    return found.authors != null && found.authors.contains(author.serial());
+  }
+
   private void visit(Term term) {
     if (term instanceof Task task) {
       visit(task.work());

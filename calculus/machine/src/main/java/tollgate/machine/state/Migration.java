@@ -3,6 +3,7 @@ package tollgate.machine.state;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.edition.Edition;
@@ -54,6 +55,22 @@ public final class Migration {
     old.keys().forEach(key -> changes.put(key, null));
     changes.putAll(state.finish(counters));
     return changes;
+  }
+
+  /**
+   * Adds the index that rules 5 keeps of tasks. It goes a run at a time, so that memory stays
+   * small.
+   *
+   * @param write stores changed records where {@code records} finds them
+   */
+  public static void fromRules4(
+      RecordSource records, Consumer<Map<Hash, byte @Nullable []>> write) {
+    State state = new State(Edition.RULES_5, records, 0);
+    for (Run run : state.agenda().runs()) {
+      state.begin();
+      state.agenda().queues().traceAll(run);
+      write.accept(state.finish(state.counters()));
+    }
   }
 
   private static void count(Stack stack, Map<Hash, Long> byHome) {

@@ -29,6 +29,10 @@ final class Pager {
   static final long SUSPECTS = -4;
   static final long RELEASED = -5;
   static final long KEPT_IDS = -6;
+  static final long SHELVED_RUNS = -7;
+  static final long SHELVED_TURNS = -8;
+  static final long SHELVED_IDS = -9;
+  static final long SHELVED_PAYERS = -10;
 
   static final String TOO_MUCH = "one activation may not read so much of the state";
 

@@ -18,6 +18,11 @@ public final class References {
       return new Key(name.owner().serial(), name.run(), name.index());
     }
 
+    /** As a suspect, this stands for all of an owner's deferred names. No name has run 0. */
+    public static Key deferredOf(long owner) {
+      return new Key(owner, Term.NO_RUN, 0);
+    }
+
     @Override
     public int compareTo(Key other) {
       return run != other.run ? Long.compare(run, other.run) : Long.compare(index, other.index);
@@ -123,6 +128,24 @@ public final class References {
 
   public boolean isSuspect(Key name) {
     return pager.table(name.owner()).get(Part.SUSPECT.at(name.run(), name.index())) != null;
+  }
+
+  /** Sets a name aside until its owner has no work. */
+  public void defer(Key name) {
+    pager.table(name.owner()).put(Part.DEFERRED.at(name.run(), name.index()), 0L);
+  }
+
+  public boolean hasDeferred(long owner) {
+    return firstDeferred(owner) != null;
+  }
+
+  public @Nullable Key firstDeferred(long owner) {
+    Table.Entry first = pager.table(owner).first(Part.DEFERRED.first(), 0);
+    return first == null ? null : new Key(owner, first.key().a(), first.key().b());
+  }
+
+  public void undefer(Key name) {
+    pager.table(name.owner()).remove(Part.DEFERRED.at(name.run(), name.index()));
   }
 
   void forgetChanges() {

@@ -57,7 +57,7 @@ public final class State {
     pager = new Pager(records, new Cache(cacheBytes), tally);
     terms = new Terms(pager);
     space = new Space(pager, terms);
-    agenda = new Agenda(pager, terms, tally);
+    agenda = new Agenda(edition, pager, terms, tally, this::touch);
     directory = new Directory(pager, terms);
     references = new References(pager, terms, tally);
     made = new Made(pager, terms);
@@ -177,14 +177,9 @@ public final class State {
     return tasks;
   }
 
-  /** Whether nothing that came since the last commit could keep a program. */
-  public boolean hasNoNewTerms() {
-    return added.stream()
-        .allMatch(
-            it ->
-                it.isGone
-                    || it.term() instanceof Term.Placeholder
-                    || it.term() instanceof Term.Retired);
+  /** What {@link #isStored} would say after a commit, which a dry run cannot undo. */
+  public boolean wouldStore(Author author) {
+    return added.stream().anyMatch(it -> !it.isGone && ForeignCode.refersTo(it.term(), author));
   }
 
   /** Whether a committed term refers to the code or names of one of this cut's deployments. */
@@ -275,6 +270,15 @@ public final class State {
     }
   }
 
+  /** Leaves in memory only so many of the runs that wait for room: those whose turns come first. */
+  public void shelveRunsPast(int countMax) {
+    while (agenda.runsShortOfRoom() > countMax) {
+      Run run = agenda.lastShortOfRoom();
+      remove(run);
+      agenda.shelved().add(run);
+    }
+  }
+
   /** Files new tasks, and the names in new terms. It is put off, since most are used up at once. */
   public void indexNames() {
     agenda.queues().fileAll();
@@ -320,7 +324,7 @@ public final class State {
     return records.takeChanges();
   }
 
-  /** Ends a dry run, which has committed nothing and touched no older run. */
+  /** Ends a dry run, which has committed nothing and changed no older run. */
   public void undo() {
     touchedRuns.values().forEach(agenda::remove);
     readCounters();

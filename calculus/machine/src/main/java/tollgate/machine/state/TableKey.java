@@ -45,7 +45,11 @@ record TableKey(Part part, long a, long b, long c, long d) {
     SHORT_UNDER_WAY,
     SHORT,
     LONG_UNDER_WAY,
-    LONG;
+    LONG,
+    /** Serial: a task outside the owner's queue that holds its code, or a message of its own. */
+    ELSEWHERE,
+    /** A name's run and index: a suspect that cannot be judged until the owner has no work. */
+    DEFERRED;
 
     private static final Part[] ALL = values();
     private static final TableKey[] FIRSTS =

@@ -19,6 +19,11 @@ final class Tally {
 
   long journalsKept;
 
+  /** The {@link ShelvedRuns} and their tasks. They are stored only if there are any. */
+  long shelvedRuns;
+
+  long shelvedTasks;
+
   // Not stored.
   long ticks;
   long pagesUsed;
@@ -35,14 +40,17 @@ final class Tally {
     tablesWithWork = in.nat();
     nextJournal = in.nat();
     journalsKept = in.nat();
+    shelvedRuns = in.remaining() > 0 ? in.nat() : 0;
+    shelvedTasks = shelvedRuns > 0 ? in.nat() : 0;
   }
 
   Encoder write(Encoder out) {
-    return out.nat(heldTokens)
+    out.nat(heldTokens)
         .nat(tasks)
         .nat(nextRecord)
         .nat(tablesWithWork)
         .nat(nextJournal)
         .nat(journalsKept);
+    return shelvedRuns > 0 ? out.nat(shelvedRuns).nat(shelvedTasks) : out;
   }
 }

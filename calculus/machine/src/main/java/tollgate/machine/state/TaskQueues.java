@@ -4,7 +4,12 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda.Tier;
 import tollgate.machine.state.TableKey.Part;
 
@@ -13,6 +18,9 @@ import tollgate.machine.state.TableKey.Part;
  * are performed as soon as they are made, so the latest few stay in a list until a slice ends.
  */
 final class TaskQueues {
+  /** A program's state may travel in a task that waits for room, or in another's queue. */
+  private static final Gate TRACES_WORK_ELSEWHERE = Gate.since(5);
+
   private static final int UNFILED_MAX = 8;
 
   private record Unfiled(Task task, Run run, Stored stored) {
@@ -25,9 +33,15 @@ final class TaskQueues {
   private final Pager pager;
   private final Terms terms;
   private final Tally tally;
-  private final SerialMap<Run> runs;
+  private final LongFunction<@Nullable Run> runs;
+  private final boolean tracesWork;
 
-  TaskQueues(Pager pager, Terms terms, Tally tally, SerialMap<Run> runs) {
+  /** The authors that a filed task has left in this cut. */
+  private SortedSet<Long> relieved = new TreeSet<>();
+
+  TaskQueues(
+      Edition edition, Pager pager, Terms terms, Tally tally, LongFunction<@Nullable Run> runs) {
+    this.tracesWork = edition.has(TRACES_WORK_ELSEWHERE);
     this.pager = pager;
     this.terms = terms;
     this.tally = tally;
@@ -51,14 +65,34 @@ final class TaskQueues {
     return Objects.requireNonNull(oldest, "the run has no task");
   }
 
-  /** The tiers are the last parts of a table. */
   boolean hasTasks(long author) {
     for (int i = 0; i < unfiled.size(); i++) {
       if (unfiled.get(i).task.author() == author) {
         return true;
       }
     }
-    return firstFiled(author, Part.SHORT_UNDER_WAY.first(), TableKey.ANY_PART) != null;
+    Table.Entry first = firstFiled(author, Part.SHORT_UNDER_WAY.first(), TableKey.ANY_PART);
+    return first != null && first.key().part().compareTo(Part.LONG) <= 0;
+  }
+
+  boolean hasWork(long author) {
+    if (hasTasks(author)) {
+      return true;
+    }
+    return tracesWork
+        && (unfiled.stream().anyMatch(it -> otherAuthorsOf(it.task).contains(author))
+            || firstFiled(author, Part.ELSEWHERE.first(), 0) != null);
+  }
+
+  SortedSet<Long> takeRelieved() {
+    SortedSet<Long> taken = relieved;
+    relieved = new TreeSet<>();
+    return taken;
+  }
+
+  /** Traces the tasks that rules 4 filed for a run. */
+  void traceAll(Run run) {
+    filedTasksOf(run).forEach(task -> trace(task, true));
   }
 
   boolean hasDeliveries(long author) {
@@ -119,11 +153,7 @@ final class TaskQueues {
 
   /** Moves a run's tasks to the tier that some change puts them in. */
   void refile(Run run, Runnable change) {
-    List<Task> tasks = new ArrayList<>();
-    for (Iterator<Table.Entry> all = pager.table(run.serial()).from(Part.TASK.first(), 0);
-        all.hasNext(); ) {
-      tasks.add((Task) ((Stored) all.next().value()).term());
-    }
+    List<Task> tasks = filedTasksOf(run);
     tasks.forEach(task -> queue(task, false));
     change.run();
     tasks.forEach(task -> queue(task, true));
@@ -131,10 +161,20 @@ final class TaskQueues {
 
   void undo() {
     unfiled.clear();
+    relieved.clear();
   }
 
   Run runOf(Task task) {
-    return Objects.requireNonNull(runs.get(task.run()), "a task outlived its run");
+    return Objects.requireNonNull(runs.apply(task.run()), "a task outlived its run");
+  }
+
+  private List<Task> filedTasksOf(Run run) {
+    List<Task> tasks = new ArrayList<>();
+    for (Iterator<Table.Entry> all = pager.table(run.serial()).from(Part.TASK.first(), 0);
+        all.hasNext(); ) {
+      tasks.add((Task) ((Stored) all.next().value()).term());
+    }
+    return tasks;
   }
 
   private Table.@Nullable Entry firstFiled(long table, TableKey from, int numbers) {
@@ -157,7 +197,44 @@ final class TaskQueues {
     tally.tasks += tasks;
   }
 
+  private void trace(Task task, boolean isAdded) {
+    for (long author : otherAuthorsOf(task)) {
+      pager.table(author).file(Part.ELSEWHERE.at(task.serial()), 0, isAdded);
+      if (!isAdded) {
+        relieved.add(author);
+      }
+    }
+    if (!isAdded && task.author() != Task.NO_AUTHOR) {
+      relieved.add(task.author());
+    }
+  }
+
+  /** Those whose code a task holds, or a message that they sent themselves, beside its queue's. */
+  private static SortedSet<Long> otherAuthorsOf(Task task) {
+    SortedSet<Long> authors = new TreeSet<>();
+    switch (task.work()) {
+      case Task.Start start -> authors.add(start.author().serial());
+      case Task.Firing firing -> authors.add(firing.continuation().author().serial());
+      case Task.Delivery delivery -> {
+        for (Term term : delivery.terms()) {
+          if (term instanceof Continuation parked) {
+            authors.add(parked.author().serial());
+          } else if (term instanceof Message sent
+              && sent.port().owner() == sent.sender().author()) {
+            authors.add(sent.port().owner());
+          }
+        }
+      }
+      case Task.Payment _, Task.Chore _ -> {}
+    }
+    authors.remove(task.author());
+    return authors;
+  }
+
   private void queue(Task task, boolean isAdded) {
+    if (tracesWork) {
+      trace(task, isAdded);
+    }
     if (task.author() == Task.NO_AUTHOR) {
       return;
     }

@@ -20,7 +20,9 @@ public final class Fault extends RuntimeException {
     /** A hand ran out, which a checked proof rules out. {@code try} does not catch it. */
     RAN_DRY,
     /** The state has no room for what it would keep, and it cannot wait for any. */
-    NO_ROOM
+    NO_ROOM,
+    /** No activation has this. It stands in a receipt for the faults that it has no place for. */
+    MORE_FAULTS
   }
 
   private final Reason reason;

@@ -1,0 +1,171 @@
+package tollgate.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Hash;
+import tollgate.codec.Workers;
+import tollgate.kernel.Data;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Message;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.RecordSource;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Term;
+
+/**
+ * Random calls to counters that move their state in every way, with room rationed from the first
+ * cut and few places in memory for those who wait. Every call must take effect, unless its receipt
+ * says otherwise, and the collector must agree with a {@link PlainSearch}. {@code
+ * -Dtollgate.seeds=N} searches further.
+ */
+class RationedHistoriesTest {
+  private static final int COUNTERS = 4;
+  private static final int CUTS = 50;
+
+  /** Each takes {@code n} from {@code state}, and should put back one more. */
+  private static final List<String> WAYS =
+      List.of(
+          "state!(n + 1)",
+          "state!(n + 1) | @\"copies\"!(text)",
+          "keep!(n, by)",
+          "relay!(n, by)",
+          "@\"copies\"!(text) | keep!(n, by)",
+          "new a, b in { a!(n) | b!(*a) | for (c <- b) { for (@m: Int <- c) { keep!(m, by) } } }",
+          "for (<- @\"never\") { Nil } until now() + 150 else { state!(n + 1) | @\"copies\"!(text) }",
+          "new x, y in { x!(text) | for (<- y) { for (_ <- x) { Nil } } until now() + 200 else { Nil } } | state!(n + 1)");
+
+  private final Set<Port.Id> lostPorts = new HashSet<>();
+  private Budget budget;
+  private World world;
+  private long height;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyCallTakesEffectOrIsToldAndOnlyWhatIsOutOfReachIsDropped(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    int slice = random.nextBoolean() ? 1_000 : random.nextInt(40, 400);
+    budget = new Budget(slice, 16 * slice, 250 * slice, 115 * slice, 1_000, 8, 100);
+    world = new World(Edition.NEWEST, budget, CollectorTest.SCARCE);
+    if (random.nextBoolean()) {
+      world.restartingAfterEachCut();
+    }
+    world.deploy("hog", CollectorTest.HOG, new Data.Text("x".repeat(9_000)));
+    List<List<Hash>> calls = new ArrayList<>();
+    for (int i = 0; i < COUNTERS; i++) {
+      String source = counter(i, random);
+      world.deploy("owner", source, new Data.Text("x".repeat(random.nextInt(3_000))));
+      calls.add(new ArrayList<>());
+    }
+    finish();
+    // The counters put up nothing, so callers' deposits do not foresee their copies.
+    world.takingDeposits();
+    for (int cut = 0; cut < CUTS; cut++) {
+      for (int left = random.nextInt(3); left > 0; left--) {
+        int i = random.nextInt(COUNTERS);
+        // Only the first counter is ever made to lose its state.
+        int by = i == 0 && random.nextInt(8) == 0 ? 0 : 1;
+        String call = "import add%1$d\nadd%1$d!(%2$b, %3$d)".formatted(i, random.nextBoolean(), by);
+        calls.get(i).add(world.deploy("user " + random.nextInt(5), call));
+      }
+      cut(random.nextInt(10, 200));
+    }
+    finish();
+
+    assertThat(PlainSearch.reachable(termsOf(world.records).values()))
+        .containsAll(termsOf(world.records).keySet());
+    for (int i = 0; i < COUNTERS; i++) {
+      Hash asks = world.deploy("reader", "import size%1$d\nsize%1$d!()".formatted(i));
+      finish();
+      if (i == 0 && world.outputOf(asks).isEmpty()) {
+        assertThat(world.noticesOf(asks)).extracting(Notice::kind).contains(Notice.Kind.DROP);
+      } else {
+        assertThat(calls.get(i)).flatMap(world::noticesOf).isEmpty();
+        assertThat(world.outputOf(asks)).containsExactly("" + calls.get(i).size());
+      }
+    }
+  }
+
+  private static String counter(int number, Random random) {
+    return """
+      param text: String
+      new add%1$d, size%1$d, state, keep, relay, out(`rho:io:stdout`) in {
+        publish add%1$d | publish size%1$d | state!(0) |
+        contract add%1$d(@way: Bool, @by: Int) = { for (@n: Int <- state) { if (way) { %2$s } else { %3$s } } } |
+        contract relay(@n: Int, @by: Int) = { keep!(n, by) | @"copies"!(by) } |
+        contract keep(@n: Int, @by: Int) = { @"copies"!(text) | state!(n + 1 / by) } |
+        contract size%1$d() = { for (@n: Int <- state) { state!(n) | out!(n) } }
+      }"""
+        .formatted(number, oneOf(random), oneOf(random));
+  }
+
+  private static String oneOf(Random random) {
+    return WAYS.get(random.nextInt(WAYS.size()));
+  }
+
+  private void finish() {
+    int cuts = 0;
+    do {
+      assertThat(cuts++).as("cuts that it took for all to end").isLessThan(2_000);
+      cut(1_000);
+    } while (world.machine.carried() > 0 || world.machine.nextTimerMs().isPresent());
+  }
+
+  private void cut(long afterMs) {
+    long timeMs = world.timeMs + afterMs;
+    Map<Long, Term> uncollected = termsWithoutCollecting(++height, timeMs);
+    world.cutAt(timeMs);
+    Map<Long, Term> kept = termsOf(world.records);
+    for (Term term : kept.values()) {
+      assertThat(term instanceof Message it && lostPorts.contains(it.port().id())).isFalse();
+    }
+    // The search takes any holder of a name for a sender. Time must show that this one is none.
+    for (long serial : PlainSearch.reachable(uncollected.values())) {
+      if (!kept.containsKey(serial)) {
+        assertThat(uncollected.get(serial)).isInstanceOf(Continuation.class);
+        lostPorts.add(uncollected.get(serial).ports().getFirst().id());
+      }
+    }
+  }
+
+  /** The next cut on a copy, up to where the collector would begin. */
+  private Map<Long, Term> termsWithoutCollecting(long height, long timeMs) {
+    Map<Hash, byte[]> records = new HashMap<>(world.records);
+    State state = new State(Edition.NEWEST, RecordSource.of(records), 0);
+    state.begin();
+    List<Accepted> accepted = world.pending();
+    Scheduler scheduler =
+        new Scheduler(
+            new CutContext(
+                state, height, timeMs, accepted.size(), CollectorTest.SCARCE, World.PURSES),
+            budget);
+    scheduler.start(accepted, false, Workers.NONE);
+    scheduler.finish(accepted);
+    state.finish(state.counters()).forEach((key, value) -> records.compute(key, (_, _) -> value));
+    return termsOf(records);
+  }
+
+  /** All but the machine's own bookkeeping. */
+  private static Map<Long, Term> termsOf(Map<Hash, byte[]> records) {
+    Map<Long, Term> terms = new TreeMap<>();
+    new State(Edition.NEWEST, RecordSource.of(records), 0)
+        .forEachTerm((term, _) -> terms.put(term.serial(), term));
+    terms.values().removeIf(it -> it instanceof Term.Suspect || it instanceof Term.Placeholder);
+    return terms;
+  }
+}
