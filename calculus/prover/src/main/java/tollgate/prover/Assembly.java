@@ -72,6 +72,10 @@ final class Assembly {
     return new Program(header, over(draft.inputs(), solution.fuel()), body, "");
   }
 
+  private int position(int at) {
+    return draft.places().position(at);
+  }
+
   private String name(int variable) {
     return draft.variables().name(variable);
   }
@@ -175,23 +179,27 @@ final class Assembly {
         case Proc.Send send -> send(send);
         case Proc.Receive receive -> receive(receive);
         case Proc.If it ->
-            new Proc.If(it.at(), expr(it.condition()), proc(it.then()), proc(it.otherwise()));
+            new Proc.If(
+                position(it.at()), expr(it.condition()), proc(it.then()), proc(it.otherwise()));
         case Proc.Match it ->
             new Proc.Match(
-                it.at(),
+                position(it.at()),
                 expr(it.target()),
                 it.cases().stream()
                     .map(
                         each ->
                             scoped(size, new Proc.Case(pattern(each.pattern()), proc(each.body()))))
                     .toList());
-        case Proc.Eval it -> new Proc.Eval(it.at(), expr(it.code()), solution.cost(it));
+        case Proc.Eval it -> new Proc.Eval(position(it.at()), expr(it.code()), solution.cost(it));
         case Proc.Fund fund -> fund(fund);
-        case Proc.Try it -> new Proc.Try(it.at(), proc(it.attempt()), proc(it.otherwise()));
+        case Proc.Try it ->
+            new Proc.Try(position(it.at()), proc(it.attempt()), proc(it.otherwise()));
         case Proc.Split split -> split(split);
-        case Proc.Deposit it -> new Proc.Deposit(it.at(), expr(it.stack()), expr(it.address()));
-        case Proc.Emit it -> new Proc.Emit(it.at(), expr(it.audience()), expr(it.value()));
-        case Proc.Retire retire -> retire;
+        case Proc.Deposit it ->
+            new Proc.Deposit(position(it.at()), expr(it.stack()), expr(it.address()));
+        case Proc.Emit it ->
+            new Proc.Emit(position(it.at()), expr(it.audience()), expr(it.value()));
+        case Proc.Retire it -> new Proc.Retire(position(it.at()));
       };
     }
 
@@ -221,7 +229,7 @@ final class Assembly {
       arguments.addAll(Collections.nCopies(route.padding(), new Expr.Const(Data.NIL)));
       Expr timeMs = send.timeMs() == null ? null : expr(send.timeMs());
       return new Proc.Send(
-          send.at(),
+          position(send.at()),
           expr(send.channel()),
           solution.shape(route),
           arguments,
@@ -243,7 +251,7 @@ final class Assembly {
       }
       Proc.Deadline late = receive.deadline();
       return new Proc.Receive(
-          receive.at(),
+          position(receive.at()),
           binds,
           receive.persistent(),
           over(captures, solution.reserve(receive)),
@@ -257,7 +265,7 @@ final class Assembly {
       List<Integer> captures = captures(List.of(fund.body().proc()), List.of());
       needs.put(fund.stack(), solution.need(fund));
       return new Proc.Fund(
-          fund.at(),
+          position(fund.at()),
           slots.indexOf(fund.stack()),
           over(captures, solution.need(fund)),
           body(captures, new Frame(captures).proc(fund.body().proc())),
@@ -271,7 +279,8 @@ final class Assembly {
       Proc tooFew = proc(split.tooFew());
       bind(split.slot() + 1);
       return scoped(
-          slot, new Proc.Split(split.at(), stack, amount, slot, proc(split.enough()), tooFew));
+          slot,
+          new Proc.Split(position(split.at()), stack, amount, slot, proc(split.enough()), tooFew));
     }
 
     /** The variables of this frame that some inner code mentions. */
@@ -291,12 +300,14 @@ final class Assembly {
         case Expr.Var variable -> new Expr.Var(slot(variable.slot()));
         case Expr.Const constant -> constant;
         case Expr.Apply it ->
-            new Expr.Apply(it.at(), flow.op(it), it.operands().stream().map(this::expr).toList());
-        case Expr.Matches it -> new Expr.Matches(it.at(), expr(it.target()), pattern(it.pattern()));
+            new Expr.Apply(
+                position(it.at()), flow.op(it), it.operands().stream().map(this::expr).toList());
+        case Expr.Matches it ->
+            new Expr.Matches(position(it.at()), expr(it.target()), pattern(it.pattern()));
         case Expr.Quote quote -> {
           List<Integer> captures = captures(List.of(quote.body().proc()), List.of());
           Body body = body(captures, new Frame(captures).proc(quote.body().proc()));
-          yield new Expr.Quote(quote.at(), solution.cost(quote), body);
+          yield new Expr.Quote(position(quote.at()), solution.cost(quote), body);
         }
       };
     }

@@ -1,8 +1,9 @@
 package tollgate.prover;
 
-import tollgate.kernel.Position;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Places;
 import tollgate.syntax.Parser;
+import tollgate.syntax.Source;
 import tollgate.syntax.SyntaxException;
 
 /** Source text to a checked program, or to the reason why not. */
@@ -39,17 +40,26 @@ public final class Prover {
   }
 
   static Attempt attempt(String text, Linker linker) {
+    Source source;
     try {
-      return new Search(Parser.parse(text), text, linker).run();
+      source = Parser.parse(text);
     } catch (SyntaxException e) {
       String message = String.valueOf(e.getMessage());
       return new Unproved("syntax", message, e.position().line(), e.position().column(), "");
+    }
+    Places places = new Places(Parser.places(text));
+    try {
+      return new Search(source, text, places, linker).run();
     } catch (Objection e) {
-      int line = Math.max(1, Position.line(e.at()));
-      int column = Math.max(1, Position.column(e.at()));
-      return new Unproved(e.code(), String.valueOf(e.getMessage()), line, column, e.advice());
+      return unproved(e, places);
     } catch (ArithmeticException _) {
       return new Unproved("overflow", "the bound does not fit 64 bits", 1, 1, "");
     }
+  }
+
+  static Unproved unproved(Objection e, Places places) {
+    int line = Math.max(1, places.line(e.at()));
+    int column = Math.max(1, places.column(e.at()));
+    return new Unproved(e.code(), String.valueOf(e.getMessage()), line, column, e.advice());
   }
 }

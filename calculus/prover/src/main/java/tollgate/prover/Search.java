@@ -25,9 +25,13 @@ import tollgate.kernel.check.Verdict;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Places;
+import tollgate.prover.flow.Balances;
 import tollgate.prover.flow.Boxes;
 import tollgate.prover.flow.CallerFaults;
+import tollgate.prover.flow.CallerFields;
 import tollgate.prover.flow.CertainFaults;
+import tollgate.prover.flow.Declines;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.LostCallers;
 import tollgate.prover.flow.PooledRefunds;
@@ -66,6 +70,7 @@ final class Search {
 
   private final Source source;
   private final String text;
+  private final Places places;
   private final Options options;
   private final Linker linker;
   private Rewrites rewrites = new Rewrites();
@@ -73,24 +78,33 @@ final class Search {
   private boolean usesBoxes;
   private Flow flow;
 
+  /** Of the source as it stands, before the prover has added anything to it. */
+  private final Flow written;
+
   /** Of the last flow whose tolls were sought. */
   private Supplier<Set<Tolls.Field>> vagueFields = Set::of;
 
-  Search(Source source, String text, Linker linker) {
+  Search(Source source, String text, Places places, Linker linker) {
+    this.places = places;
     this.source = source;
     this.text = text;
     this.linker = linker;
     this.options = linker.options;
-    flow = lower();
+    written = asLowered();
+    flow = explicit(written);
     linker.link(flow.draft());
   }
 
   Proof run() {
     Found found = findWithBoxesIfNeeded();
+    Declines.check(found.flow(), found.routes(), options.allowsFaults());
     if (!options.allowsFaults()) {
       Tolls.Solution solution = found.solution();
-      LostCallers.check(found.flow(), found.routes());
-      PooledRefunds.check(found.flow(), found.routes());
+      LostCallers.check(written);
+      PooledRefunds.check(
+          found.flow(),
+          found.routes(),
+          (name, test) -> linker.publisher(name).map(test::test).orElse(true));
       CertainFaults.check(found.flow(), found.routes(), solution::shape);
       CallerFaults.check(found.flow(), found.routes(), solution::shape);
       found.routes().strangers().check(solution::shape, solution::cost);
@@ -197,10 +211,21 @@ final class Search {
     return Optional.ofNullable(best);
   }
 
-  /** Lowers the source, and again while its flow shows more about quotes and {@code ...@rest}. */
+  /** Writes out what the machine would otherwise have to infer. */
+  private static Flow explicit(Flow flow) {
+    return Balances.stated(CallerFields.add(flow));
+  }
+
   private Flow lower() {
+    Flow plain = explicit(asLowered());
+    Flow boxed = usesBoxes ? Boxes.add(plain, linker.types) : plain;
+    return tactics.contains(COUNTDOWNS) ? withCountdowns(boxed) : boxed;
+  }
+
+  /** Lowers the source, and again while its flow shows more about quotes and {@code ...@rest}. */
+  private Flow asLowered() {
     while (true) {
-      Draft draft = Lowering.lower(source, rewrites);
+      Draft draft = Lowering.lower(source, places, rewrites);
       Flow found = Flow.of(draft);
       boolean hasNews = false;
       for (int quote : found.quotesNeverRun()) {
@@ -211,9 +236,11 @@ final class Search {
           hasNews |= rewrites.addArity(entry.getValue().at(), arity);
         }
       }
+      for (int item : usesBoxes ? Boxes.countedItems(found, linker.types) : List.<Integer>of()) {
+        hasNews |= rewrites.treatAsItem(item);
+      }
       if (!hasNews) {
-        Flow boxed = usesBoxes ? Boxes.add(found, linker.types) : found;
-        return tactics.contains(COUNTDOWNS) ? withCountdowns(boxed) : boxed;
+        return found;
       }
     }
   }
@@ -262,12 +289,13 @@ final class Search {
     }
   }
 
-  private static List<Proof.Settled> settled(Routes routes) {
+  private List<Proof.Settled> settled(Routes routes) {
     List<Proof.Settled> settled = new ArrayList<>();
     for (Route route : routes.all()) {
       Shape given = route.given();
       if (given != null && !route.sends().isEmpty()) {
-        settled.add(new Proof.Settled(given, route.name(), route.sends().getFirst().at()));
+        int at = places.position(route.sends().getFirst().at());
+        settled.add(new Proof.Settled(given, route.name(), at));
       }
     }
     return settled;

@@ -24,6 +24,7 @@ final class Lexer {
               .split(" "));
 
   private final String source;
+  private final List<Token> tokens = new ArrayList<>();
   private int offset;
   private int line = 1;
   private int column = 1;
@@ -35,7 +36,7 @@ final class Lexer {
 
   static List<Token> tokens(String source) {
     Lexer lexer = new Lexer(source);
-    List<Token> tokens = new ArrayList<>();
+    List<Token> tokens = lexer.tokens;
     do {
       tokens.add(lexer.token());
     } while (tokens.getLast().kind() != Kind.END);
@@ -161,7 +162,7 @@ final class Lexer {
   }
 
   private Position here() {
-    return new Position(line, column);
+    return new Position(line, column, tokens.size());
   }
 
   private static boolean isDigit(int point) {

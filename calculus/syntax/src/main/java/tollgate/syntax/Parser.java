@@ -27,6 +27,11 @@ public final class Parser {
     return new Parser(new Cursor(Lexer.tokens(text))).source();
   }
 
+  /** Where each token is, in a text that parses. */
+  public static List<Position> places(String text) {
+    return Lexer.tokens(text).stream().map(Token::at).toList();
+  }
+
   private Source source() {
     List<Source.Parameter> parameters = new ArrayList<>();
     List<Proc.Var> purses = new ArrayList<>();

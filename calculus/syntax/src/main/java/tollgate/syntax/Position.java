@@ -1,8 +1,12 @@
 package tollgate.syntax;
 
-/** A place in source text. Both count from 1, and columns count code points. */
-public record Position(int line, int column) {
-  public static final Position START = new Position(1, 1);
+/**
+ * A place in source text. Lines and columns count from 1, and columns count code points.
+ *
+ * @param token how many tokens stand before it
+ */
+public record Position(int line, int column, int token) {
+  public static final Position START = new Position(1, 1, 0);
 
   @Override
   public String toString() {

@@ -62,6 +62,7 @@ public final class Disassembly {
     Proc body = root.proc(verified.program().body());
     draft =
         new Draft(
+            Places.NONE,
             variables,
             parameters,
             formulas,

@@ -12,6 +12,7 @@ import tollgate.kernel.Proc;
  * @param variadic the binds written with {@code ...@rest}, with the number of fields before that
  */
 public record Draft(
+    Places places,
     Variables variables,
     List<Integer> parameters,
     Formulas formulas,
@@ -29,7 +30,16 @@ public record Draft(
 
   public Draft withBody(Proc other) {
     return new Draft(
-        variables, parameters, formulas, purses, imports, publications, draws, variadic, other);
+        places,
+        variables,
+        parameters,
+        formulas,
+        purses,
+        imports,
+        publications,
+        draws,
+        variadic,
+        other);
   }
 
   /** A label, and the index of the parameter that ends it or {@code NO_SUFFIX}. */

@@ -2,9 +2,11 @@ package tollgate.prover.draft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -102,6 +104,104 @@ public final class Terms {
     };
   }
 
+  /** A process with others in place of its {@link #operands}. */
+  public static Proc withOperands(Proc proc, List<Expr> all) {
+    return switch (proc) {
+      case Proc.Send it ->
+          new Proc.Send(
+              it.at(),
+              all.getFirst(),
+              it.shape(),
+              all.subList(1, 1 + it.arguments().size()),
+              it.persistent(),
+              it.timeMs() == null ? null : all.getLast());
+      case Proc.Receive it -> {
+        List<Proc.Bind> binds = new ArrayList<>();
+        it.binds()
+            .forEach(
+                bind ->
+                    binds.add(
+                        new Proc.Bind(
+                            all.get(binds.size()), bind.shape(), bind.patterns(), bind.peek())));
+        Proc.Deadline late =
+            it.deadline() == null
+                ? null
+                : new Proc.Deadline(all.getLast(), it.deadline().otherwise());
+        yield new Proc.Receive(it.at(), binds, it.persistent(), it.reserve(), it.body(), late);
+      }
+      case Proc.If it -> new Proc.If(it.at(), all.getFirst(), it.then(), it.otherwise());
+      case Proc.Match it -> new Proc.Match(it.at(), all.getFirst(), it.cases());
+      case Proc.Eval it -> new Proc.Eval(it.at(), all.getFirst(), it.cost());
+      case Proc.Split it ->
+          new Proc.Split(it.at(), all.get(0), all.get(1), it.slot(), it.enough(), it.tooFew());
+      case Proc.Deposit it -> new Proc.Deposit(it.at(), all.get(0), all.get(1));
+      case Proc.Emit it -> new Proc.Emit(it.at(), all.get(0), all.get(1));
+      case Proc.Fund _, Proc.Par _, Proc.New _, Proc.Try _, Proc.Retire _ -> proc;
+    };
+  }
+
+  /** A receive with other binds and another body. */
+  public static Proc.Receive withBinds(Proc.Receive it, List<Proc.Bind> binds, Proc body) {
+    return new Proc.Receive(
+        it.at(), binds, it.persistent(), it.reserve(), new Body(List.of(), body), it.deadline());
+  }
+
+  /**
+   * Rewrites every process, those in quotes too, the innermost first.
+   *
+   * @param change is given each process as it was, and as it is with its insides rewritten
+   */
+  public static Proc rewrite(Proc proc, BinaryOperator<Proc> change) {
+    List<Expr> operands = operands(proc).stream().map(it -> rewrite(it, change)).toList();
+    List<Proc> children = children(proc).stream().map(it -> rewrite(it, change)).toList();
+    return change.apply(proc, withChildren(withOperands(proc, operands), children));
+  }
+
+  private static Expr rewrite(Expr expr, BinaryOperator<Proc> change) {
+    return switch (expr) {
+      case Expr.Apply it ->
+          new Expr.Apply(
+              it.at(), it.op(), it.operands().stream().map(each -> rewrite(each, change)).toList());
+      case Expr.Matches it -> new Expr.Matches(it.at(), rewrite(it.target(), change), it.pattern());
+      case Expr.Quote it ->
+          new Expr.Quote(
+              it.at(), it.cost(), new Body(List.of(), rewrite(it.body().proc(), change)));
+      case Expr.Var _, Expr.Const _ -> expr;
+    };
+  }
+
+  public static Proc.Match let(int at, Expr value, int variable, Proc body) {
+    return new Proc.Match(at, value, List.of(new Proc.Case(new Pattern.Bind(variable), body)));
+  }
+
+  /** The parts of a process's own operands, in the order in which they are worked out. */
+  public static List<Expr> parts(Proc proc) {
+    List<Expr> parts = new ArrayList<>();
+    operands(proc).forEach(it -> forEachPart(it, parts::add));
+    return parts;
+  }
+
+  /** The variables that a process reads itself, once for each mention. */
+  public static List<Integer> uses(Proc proc) {
+    List<Integer> used = new ArrayList<>();
+    parts(proc).forEach(part -> uses(part, used::add));
+    patterns(proc).forEach(pattern -> forEachUse(pattern, used::add));
+    return used;
+  }
+
+  /** The one value that a pattern matches, if it is a literal or {@code =x}. */
+  public static @Nullable Expr matched(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Same same -> new Expr.Var(same.slot());
+      case Pattern.Literal literal -> new Expr.Const(literal.value());
+      default -> null;
+    };
+  }
+
+  public static boolean isCaller(Expr expr) {
+    return expr instanceof Expr.Apply apply && apply.op() == Op.CALLER;
+  }
+
   /** For a branch that the prover has shown is never taken. Were it wrong, this would fault. */
   public static Proc unreachable(int at) {
     Expr notBoolean = new Expr.Apply(at, Op.NOT, List.of(new Expr.Const(Data.NIL)));
@@ -152,14 +252,7 @@ public final class Terms {
 
   /** Visits each variable that a process or anything inside it reads, once for each mention. */
   public static void forEachUse(Proc root, IntConsumer visitor) {
-    forEachProc(
-        root,
-        proc -> {
-          for (Expr operand : operands(proc)) {
-            forEachPart(operand, part -> uses(part, visitor));
-          }
-          patterns(proc).forEach(pattern -> forEachUse(pattern, visitor));
-        });
+    forEachProc(root, proc -> uses(proc).forEach(visitor::accept));
   }
 
   private static void uses(Expr expr, IntConsumer visitor) {

@@ -15,6 +15,8 @@ public final class Variables {
   private final Map<Integer, Sort> declared = new HashMap<>();
   private final BitSet countdowns = new BitSet();
   private final BitSet boxes = new BitSet();
+  private final BitSet callers = new BitSet();
+  private final BitSet allowances = new BitSet();
   private final Map<Integer, Long> offers = new HashMap<>();
 
   /** A variable that the source does not have, for the turns that a loop has left. */
@@ -27,6 +29,26 @@ public final class Variables {
   public int addBox(int at) {
     boxes.set(count());
     return add("a stack in a collection", at);
+  }
+
+  /** A variable that the source does not have, for the caller that a message brings. */
+  public int addCaller(int at) {
+    callers.set(count());
+    return add("caller()", at);
+  }
+
+  public boolean isCaller(int variable) {
+    return callers.get(variable);
+  }
+
+  /** A variable that the source does not have: a direct debit's name, or what one draw takes. */
+  public int addAllowance(String name, int at) {
+    allowances.set(count());
+    return add(name, at);
+  }
+
+  public boolean isAllowance(int variable) {
+    return allowances.get(variable);
   }
 
   public boolean isBox(int variable) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
@@ -13,37 +14,87 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
 
 /**
  * Finds the splits for which the machine knows whose tokens to take. Their pool lies in one message
- * with a map of balances, whose entries change only as their own party pays in or is paid out. The
- * machine gives away the tokens of the party that the body has looked up.
+ * with a map of balances, whose entries change only as their own party pays in or is paid out.
+ *
+ * <p>The machine takes for the books the first map in which the activation found a balance that
+ * covers the amount, and gives away that party's tokens. So it must be shown that this is the map
+ * beside the pool. Where the amount may be more than the balance, the prover adds a look-up that
+ * does cover it.
  */
-final class Balances {
+@SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+public final class Balances {
+  /** How many look-ups of an activation the machine keeps. */
+  private static final int LOOK_UPS_MAX = 16;
+
+  private static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
+
   /** A variable that holds a field of a message. */
   private record Taken(Proc.Receive receive, Proc.Bind bind, int field) {}
 
+  private final Flow flow;
   private final Routes routes;
   private final Map<Expr, Taken> taken = new HashMap<>();
-  private final Map<Expr, Expr> definitions = new HashMap<>();
+
   private final Map<Expr, Proc.Split> rests = new HashMap<>();
 
-  /** The look-ups that each split's activation has made by then. */
+  /** The look-ups that each split's activation may have made by then, in order. */
   private final IdentityHashMap<Proc.Split, List<Expr.Apply>> lookUps = new IdentityHashMap<>();
 
   Balances(Flow flow, Routes routes) {
+    this.flow = flow;
     this.routes = routes;
-    note(flow.draft.body(), List.of());
+    note(flow.draft.body(), new ArrayList<>());
+  }
+
+  /** The flow of a program whose every split of a kept pool names its books. */
+  public static Flow stated(Flow flow) {
+    if (flow.procs.stream().noneMatch(Proc.Split.class::isInstance)) {
+      return flow;
+    }
+    Balances balances = new Balances(flow, Routes.of(flow, false));
+    return flow.procs.stream().noneMatch(balances::needsStating)
+        ? flow
+        : Flow.of(flow.draft.withBody(Terms.rewrite(flow.draft.body(), balances::state)));
+  }
+
+  private boolean needsStating(Proc proc) {
+    return proc instanceof Proc.Split split
+        && isKeptInStep(split)
+        && !findsTheBooks(split)
+        && looksUpOnlyTheBooks(split, 0);
+  }
+
+  /** {@code let n <- amount in match books.set(who, n).get(who) { _ => split pool at n ... }}. */
+  private Proc state(Proc was, Proc is) {
+    if (!needsStating(was) || !(is instanceof Proc.Split split)) {
+      return is;
+    }
+    int at = split.at();
+    List<Expr> lookUp = Objects.requireNonNull(onlyParty((Proc.Split) was)).operands();
+    int amount = flow.draft.variables().add("the amount", at);
+    Expr books =
+        new Expr.Apply(at, Op.PUT, List.of(lookUp.get(0), lookUp.get(1), new Expr.Var(amount)));
+    Proc rest = Terms.withOperands(split, List.of(split.stack(), new Expr.Var(amount)));
+    Expr found = new Expr.Apply(at, Op.GET, List.of(books, lookUp.get(1)));
+    return Terms.let(
+        at,
+        split.amount(),
+        amount,
+        new Proc.Match(at, found, List.of(new Proc.Case(Pattern.WILDCARD, rest))));
   }
 
   /** The variable that holds a receive's caller, if it asks for that. */
-  static @Nullable Expr callerOf(Proc.Receive receive) {
+  @Nullable Expr callerOf(Proc.Receive receive) {
     List<Expr> found = new ArrayList<>();
     Terms.forEachInActivation(
         receive.body().proc(),
         proc -> {
-          if (proc instanceof Proc.Match match && isCaller(match.target())) {
+          if (proc instanceof Proc.Match match && flow.isCaller(match.target())) {
             Terms.bound(match).forEach(variable -> found.add(new Expr.Var(variable)));
           }
         });
@@ -51,6 +102,64 @@ final class Balances {
   }
 
   boolean tellWhose(Proc.Split split) {
+    return isKeptInStep(split) && findsTheBooks(split);
+  }
+
+  private boolean findsTheBooks(Proc.Split split) {
+    List<Expr.Apply> made = Objects.requireNonNull(lookUps.get(split));
+    boolean isStated =
+        made.getLast().operands().getFirst() instanceof Expr.Apply(_, Op op, List<Expr> entry)
+            && op == Op.PUT
+            && entry.equals(
+                List.of(
+                    made.getFirst().operands().get(0),
+                    made.getFirst().operands().get(1),
+                    split.amount()));
+    if (isStated) {
+      return made.size() <= LOOK_UPS_MAX && looksUpOnlyTheBooks(split, 1);
+    }
+    // Those before the one that covers it may be in branches that were not taken.
+    for (Expr.Apply lookUp : made.subList(0, Math.min(made.size(), LOOK_UPS_MAX))) {
+      if (!lookUp.operands().getFirst().equals(made.getFirst().operands().getFirst())) {
+        return false;
+      }
+      if (covers(lookUp, split)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean looksUpOnlyTheBooks(Proc.Split split, int butTheLast) {
+    List<Expr.Apply> made = Objects.requireNonNull(lookUps.get(split));
+    return made.subList(0, made.size() - butTheLast).stream()
+            .map(it -> it.operands().getFirst())
+            .distinct()
+            .count()
+        == 1;
+  }
+
+  private boolean covers(Expr.Apply balance, Proc.Split split) {
+    Nesting nesting = flow.nesting();
+    return nesting.resolve(split.amount()) == balance
+        || nesting.facts(split).stream()
+            .anyMatch(
+                it ->
+                    ORDERS.contains(it.op())
+                        && nesting.isSame(it.left(), split.amount())
+                        && nesting.resolve(it.right()) == balance);
+  }
+
+  /** The machine gives away the rest, and not the part, if it sees only the rest paid out. */
+  private boolean paysOutRest(Proc.Split split) {
+    return flow.procs.stream()
+        .anyMatch(
+            it ->
+                it instanceof Proc.Deposit paid
+                    && new Expr.Var(split.slot() + 1).equals(variableOf(paid.stack())));
+  }
+
+  private boolean isKeptInStep(Proc.Split split) {
     Taken pool = taken.get(variableOf(split.stack()));
     Expr.Apply lookUp = onlyParty(split);
     Taken books = lookUp == null ? null : taken.get(lookUp.operands().getFirst());
@@ -59,20 +168,22 @@ final class Balances {
     }
     Route route = routes.of(pool.bind());
     return routes.isClosed(route)
+        && !paysOutRest(split)
         && route.sends.stream()
             .allMatch(
                 send ->
                     keepsThemInStep(
                         resolve(send.arguments().get(books.field())),
                         resolve(send.arguments().get(pool.field())),
-                        route));
+                        send));
   }
 
-  private boolean keepsThemInStep(Expr books, Expr pool, Route route) {
+  private boolean keepsThemInStep(Expr books, Expr pool, Proc.Send send) {
+    Route route = routes.of(send);
     if (!(books instanceof Expr.Apply write && (write.op() == Op.PUT || write.op() == Op.DELETE))) {
       boolean isNew = books instanceof Expr.Const(Data.MapOf map) && map.entries().isEmpty();
       // Tokens may come in that are owed to no one, such as a reserve for interest.
-      return isNew || (isFrom(route, books) && (isFrom(route, pool) || isWholeOrJoin(pool)));
+      return isNew || (isFrom(route, books) && (isFrom(route, pool) || isWholeOrJoin(pool, send)));
     }
     Expr party = write.operands().get(1);
     if (!isFrom(route, resolve(write.operands().getFirst()))) {
@@ -95,9 +206,14 @@ final class Balances {
     return field != null && routes.of(field.bind()).equals(route);
   }
 
-  private boolean isWholeOrJoin(Expr pool) {
+  private boolean isWholeOrJoin(Expr pool, Proc.Send send) {
     return pool instanceof Expr.Var(int slot)
-        ? rests.containsKey(new Expr.Var(slot + 1))
+        ? flow.nesting().around(send).stream()
+            .anyMatch(
+                it ->
+                    it.branch() == 1
+                        && it.around() instanceof Proc.Split tooFew
+                        && tooFew.slot() == slot)
         : pool instanceof Expr.Apply join && join.op() == Op.STACK_JOIN;
   }
 
@@ -110,38 +226,41 @@ final class Balances {
   }
 
   private Expr resolve(Expr expr) {
-    return expr instanceof Expr.Var && definitions.containsKey(expr)
-        ? resolve(definitions.get(expr))
-        : expr;
+    return flow.nesting().resolve(expr);
   }
 
   private @Nullable Expr variableOf(Expr expr) {
     return resolve(expr) instanceof Expr.Var variable ? variable : null;
   }
 
-  private void note(Proc proc, List<Expr.Apply> before) {
-    List<Expr.Apply> made = new ArrayList<>(before);
-    for (Expr operand : Terms.operands(proc)) {
-      Terms.forEachPart(
-          operand,
-          part -> {
-            if (part instanceof Expr.Apply get
-                && (get.op() == Op.GET || get.op() == Op.GET_OR_ELSE)
-                && !(get.operands().get(1) instanceof Expr.Const(Data.Text _))) {
-              made.add(get);
-            }
-          });
+  /** Adds the look-ups that a process may make in its own activation. */
+  private void note(Proc proc, List<Expr.Apply> made) {
+    for (Expr part : Terms.parts(proc)) {
+      if (part instanceof Expr.Apply get
+          && (get.op() == Op.GET || get.op() == Op.GET_OR_ELSE)
+          && flow.mayBe(get.operands().get(1), Kind.ADDRESS)) {
+        made.add(get);
+      }
     }
     if (proc instanceof Proc.Split split) {
-      lookUps.put(split, made);
+      lookUps.put(split, List.copyOf(made));
       rests.put(new Expr.Var(split.slot() + 1), split);
-    } else if (proc instanceof Proc.Match match) {
-      Terms.bound(match).forEach(it -> definitions.put(new Expr.Var(it), match.target()));
     } else if (proc instanceof Proc.Receive receive) {
       receive.binds().forEach(bind -> noteFields(receive, bind));
     }
-    boolean runsLater = proc instanceof Proc.Receive || proc instanceof Proc.Fund;
-    Terms.children(proc).forEach(child -> note(child, runsLater ? List.of() : made));
+    List<Proc> children = Terms.children(proc);
+    List<Expr.Apply> before = List.copyOf(made);
+    for (int i = 0; i < children.size(); i++) {
+      if (proc instanceof Proc.Receive || (proc instanceof Proc.Fund && i == 0)) {
+        note(children.get(i), new ArrayList<>());
+      } else if (proc instanceof Proc.Par || proc instanceof Proc.Try) {
+        note(children.get(i), made);
+      } else {
+        List<Expr.Apply> branch = new ArrayList<>(before);
+        note(children.get(i), branch);
+        made.addAll(branch.subList(before.size(), branch.size()));
+      }
+    }
   }
 
   private void noteFields(Proc.Receive receive, Proc.Bind bind) {
@@ -151,9 +270,5 @@ final class Balances {
         taken.put(new Expr.Var(variable), new Taken(receive, bind, field));
       }
     }
-  }
-
-  private static boolean isCaller(Expr expr) {
-    return expr instanceof Expr.Apply apply && apply.op() == Op.CALLER;
   }
 }

@@ -17,6 +17,7 @@ import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Keeping;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.draft.Variables;
@@ -61,6 +62,26 @@ public final class Boxes {
     return flow;
   }
 
+  /** Where the items are bound that a program counts. */
+  public static List<Integer> countedItems(Flow plain, Map<Integer, ChannelType> imports) {
+    Boxes boxes = new Boxes(plain, imports);
+    if (plain.procs.stream().noneMatch(boxes::collectsStack)) {
+      return List.of();
+    }
+    return plain.procs.stream()
+        .flatMap(it -> Terms.parts(it).stream())
+        .filter(boxes::countsItem)
+        .map(it -> (Expr.Var) ((Expr.Apply) it).operands().getFirst())
+        .map(it -> boxes.variables.at(it.slot()))
+        .toList();
+  }
+
+  private boolean countsItem(Expr expr) {
+    return expr instanceof Expr.Apply count
+        && count.op() == Op.STACK_COUNT
+        && !isStack.test(count.operands().getFirst());
+  }
+
   /** A use as a stack declares a variable one, but what a pattern takes out of a value is a box. */
   private void forgetItemsSorts(Proc proc) {
     for (Pattern pattern : Terms.patterns(proc)) {
@@ -72,18 +93,12 @@ public final class Boxes {
   }
 
   private boolean collectsStack(Proc proc) {
-    return parts(proc).stream()
+    return Terms.parts(proc).stream()
         .anyMatch(
             it ->
                 it instanceof Expr.Apply apply
                     && COLLECTING.contains(flow.op(apply))
                     && apply.operands().stream().anyMatch(isStack));
-  }
-
-  private static List<Expr> parts(Proc proc) {
-    List<Expr> parts = new ArrayList<>();
-    Terms.operands(proc).forEach(it -> Terms.forEachPart(it, parts::add));
-    return parts;
   }
 
   private void check(Flow boxed) {
@@ -112,8 +127,7 @@ public final class Boxes {
         Terms.withChildren(proc, Terms.children(proc).stream().map(this::rewrite).toList());
     if (inner instanceof Proc.Match let
         && let.target() instanceof Expr.Apply count
-        && count.op() == Op.STACK_COUNT
-        && !isStack.test(count.operands().getFirst())) {
+        && countsItem(count)) {
       return counted(proc, let, count);
     }
     Operands operands = new Operands(proc);
@@ -150,7 +164,7 @@ public final class Boxes {
         });
   }
 
-  /** Counting a box's tokens puts them back. */
+  /** Counting a box's tokens puts them back, unless the same activation goes on to take them. */
   private Proc counted(Proc original, Proc.Match let, Expr.Apply count) {
     Proc.Case only = let.cases().getFirst();
     return opened(
@@ -158,12 +172,30 @@ public final class Boxes {
         count.at(),
         count.operands().getFirst(),
         (box, stack) -> {
-          Proc body = new Proc.Par(List.of(send(count.at(), box, stack), only.body()));
+          Proc body =
+              new Keeping(
+                      it -> opens(it, count.operands().getFirst()),
+                      it -> alreadyOpen((Proc.Match) it, stack),
+                      () -> send(count.at(), box, stack))
+                  .in(only.body());
           return new Proc.Match(
               let.at(),
               new Expr.Apply(count.at(), Op.STACK_COUNT, List.of(stack)),
               List.of(new Proc.Case(only.pattern(), body)));
         });
+  }
+
+  private boolean opens(Proc proc, Expr item) {
+    return proc instanceof Proc.Match match
+        && match.target().equals(item)
+        && Terms.bound(match).stream().anyMatch(variables::isBox);
+  }
+
+  /** The code of an opening, for a stack that is in hand. */
+  private static Proc alreadyOpen(Proc.Match opening, Expr stack) {
+    Proc.Receive take = (Proc.Receive) opening.cases().getFirst().body();
+    Proc body = Terms.let(take.at(), stack, Terms.bound(take).getFirst(), take.body().proc());
+    return Terms.withChildren(opening, List.of(body));
   }
 
   /** Runs some code on a box and its stack. That is a new activation, so some code may not. */
@@ -189,7 +221,7 @@ public final class Boxes {
 
   static boolean asksForCaller(Proc proc) {
     List<Expr> parts = new ArrayList<>();
-    Terms.forEachInActivation(proc, inner -> parts.addAll(parts(inner)));
+    Terms.forEachInActivation(proc, inner -> parts.addAll(Terms.parts(inner)));
     return parts.stream().anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.CALLER);
   }
 

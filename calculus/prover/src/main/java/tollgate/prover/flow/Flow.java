@@ -25,6 +25,7 @@ import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
@@ -62,6 +63,10 @@ public final class Flow {
 
   /** The places in {@link #procs} of the sends on one channel. */
   private record Senders(SortedSet<Integer> places) {}
+
+  private @Nullable Nesting nesting;
+  private @Nullable Successions successions;
+  private @Nullable Set<Value> givenToAnyone;
 
   private Flow(Draft draft) {
     this.draft = draft;
@@ -284,6 +289,81 @@ public final class Flow {
 
   public Draft draft() {
     return draft;
+  }
+
+  Nesting nesting() {
+    if (nesting == null) {
+      nesting = new Nesting(draft.body());
+    }
+    return nesting;
+  }
+
+  boolean isPublishedName(Expr channel) {
+    return channel instanceof Expr.Var(int variable)
+        && published.contains(new Value.Name(variable));
+  }
+
+  boolean isBox(Value value) {
+    return value instanceof Value.Name(int variable) && draft.variables().isBox(variable);
+  }
+
+  boolean uses(Op op) {
+    return procs.stream()
+        .flatMap(it -> Terms.parts(it).stream())
+        .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == op);
+  }
+
+  /** Whether an expression is a receive's caller, as the machine or a message gave it. */
+  boolean isCaller(Expr expr) {
+    return Terms.isCaller(expr)
+        || (expr instanceof Expr.Var(int variable)
+            && (draft.variables().isCaller(variable) || successions().isCaller(variable)));
+  }
+
+  /** Whether an expression is made of nothing but literals and what the deployment gives. */
+  boolean isFixed(Expr expr) {
+    return switch (nesting().resolve(expr)) {
+      case Expr.Var(int variable) ->
+          draft.inputs().contains(variable) || draft.purses().contains(variable);
+      case Expr.Apply(_, Op op, List<Expr> operands) ->
+          operands.isEmpty()
+              ? op == Op.DEPLOYER || op == Op.SIGNERS
+              : operands.stream()
+                  .allMatch(
+                      it ->
+                          it instanceof Expr.Var
+                              ? !(nesting().resolve(it) instanceof Expr.Apply inner
+                                      && !inner.operands().isEmpty())
+                                  && isFixed(it)
+                              : isFixed(it));
+      case Expr.Const _ -> true;
+      case Expr.Matches _, Expr.Quote _ -> false;
+    };
+  }
+
+  Successions successions() {
+    if (successions == null) {
+      successions = new Successions(this);
+    }
+    return successions;
+  }
+
+  /** What is registered, or sent to any but an import or a name that the program looked up. */
+  Set<Value> givenToAnyone() {
+    if (givenToAnyone == null) {
+      Set<Value> given = new HashSet<>(registered());
+      for (Proc.Send send : sends) {
+        if (values(send.channel()).stream().anyMatch(this::mayBeAnyones)) {
+          send.arguments().forEach(it -> given.addAll(values(it)));
+        }
+      }
+      givenToAnyone = closure(given);
+    }
+    return givenToAnyone;
+  }
+
+  private boolean mayBeAnyones(Value channel) {
+    return channel instanceof Value.Foreign ? isFromCaller(channel) : !hasIdentity(channel);
   }
 
   /** The primitive that an application stands for. */

@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
@@ -38,10 +39,29 @@ public final class Handouts {
 
   private boolean usesForeign;
 
+  /**
+   * Whether a stack that it is sent may be divided, by itself or by one that it passes it on to.
+   */
+  final boolean divides;
+
+  final boolean joins;
+  final boolean retires;
+
   public Handouts(VerifiedProgram program) {
     Disassembly parts = new Disassembly(program);
     Flow flow = Flow.of(parts.draft());
     Routes routes = Routes.of(flow, false);
+    retires = flow.procs.stream().anyMatch(Proc.Retire.class::isInstance);
+    joins = flow.uses(Op.STACK_JOIN);
+    divides =
+        flow.procs.stream()
+            .anyMatch(
+                it ->
+                    it instanceof Proc.Split
+                        || it instanceof Proc.Fund
+                        || (it instanceof Proc.Send send
+                            && send.shape().hasStack()
+                            && !routes.isClosed(routes.of(send))));
     Set<Value> handed = new LinkedHashSet<>(flow.registered());
     Set<Value> returnChannels = new LinkedHashSet<>();
     for (Proc.Send send : flow.sends) {

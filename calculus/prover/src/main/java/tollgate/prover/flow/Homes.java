@@ -3,8 +3,10 @@ package tollgate.prover.flow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -49,17 +51,22 @@ final class Homes {
   /** The routes that pieces are sent on. */
   final Map<Route, Piece> carriers = new LinkedHashMap<>();
 
+  /** The sends of whole pools. */
+  final Set<Proc.Send> passings = new LinkedHashSet<>();
+
   /** A piece that goes home where it stands: under a wildcard, or as a funding slot's change. */
   @Nullable Piece dropped;
 
   private final Flow flow;
   private final Routes routes;
   private final Balances balances;
+  private final PooledRefunds.Publishers publishers;
   private final Map<Integer, Home> variables = new HashMap<>();
   private final Map<Field, Home> fields = new HashMap<>();
   private boolean hasChanged = true;
 
-  Homes(Flow flow, Routes routes) {
+  Homes(Flow flow, Routes routes, PooledRefunds.Publishers publishers) {
+    this.publishers = publishers;
     this.flow = flow;
     this.routes = routes;
     this.balances = new Balances(flow, routes);
@@ -122,6 +129,8 @@ final class Homes {
       }
       if (home instanceof Piece piece) {
         carriers.putIfAbsent(route, piece);
+      } else if (home instanceof Pool) {
+        passings.add(send);
       }
       Home before = fields.getOrDefault(new Field(route, i), EMPTY);
       Home after = either(before, home, new Each());
@@ -138,8 +147,11 @@ final class Homes {
       }
       Pattern pattern = bind.patterns().get(i);
       Home home = fields.getOrDefault(new Field(route, i), EMPTY);
-      if (!routes.isClosed(route) && !(home instanceof Pool || home instanceof Piece)) {
-        Expr caller = Balances.callerOf(receive);
+      Integer keeper = flow.successions().keeperOf(route);
+      if (keeper != null && !(home instanceof Piece) && publishers.mayBe(keeper, it -> it.joins)) {
+        home = new Pool();
+      } else if (!routes.isClosed(route) && !(home instanceof Pool || home instanceof Piece)) {
+        Expr caller = balances.callerOf(receive);
         home = new One(caller == null ? valueOf(pattern) : caller);
       } else if (home instanceof Keyed(int key)
           && !(bind.patterns().get(key) instanceof Pattern.Wildcard)) {

@@ -1,167 +1,134 @@
 package tollgate.prover.flow;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
+import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
-import tollgate.prover.draft.Terms;
 
 /**
- * Objects where {@code caller()} would be the deployer although anyone set the code off, so that a
- * test for the deployer would pass: after a send on the program's own published name, and in a loop
- * that the root started.
+ * Objects wherever {@code caller()} cannot be shown to name the party that set the code off. It
+ * would then be the deployer or an earlier caller, and a test for that party would pass for anyone.
  */
+@SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class LostCallers {
-  private static final Set<Op> TESTS = Set.of(Op.EQUAL, Op.NOT_EQUAL, Op.CONTAINS);
+  private static final String CODE = "caller-lost";
 
+  private final CallerPaths paths;
   private final Flow flow;
-  private final Routes routes;
 
-  private LostCallers(Flow flow, Routes routes) {
+  private LostCallers(Flow flow) {
     this.flow = flow;
-    this.routes = routes;
+    this.paths = new CallerPaths(flow);
   }
 
-  public static void check(Flow flow, Routes routes) {
-    LostCallers callers = new LostCallers(flow, routes);
-    for (Flow.Listener listener : flow.listeners) {
-      if (callers.isPublished(listener.bind().channel()) && !testsItsCaller(listener.receive())) {
-        callers.follow(listener);
-      }
+  /** Checks a program before its {@link CallerFields} are added. */
+  public static void check(Flow flow) {
+    if (flow.uses(Op.CALLER) || !flow.successions().upgraded.isEmpty()) {
+      new LostCallers(flow).check();
     }
-    callers.checkLoops();
   }
 
-  /**
-   * In a private contract that only the root and its own turns call, {@code caller()} is always the
-   * deployer. That misleads inside a {@code for} that takes others' messages.
-   */
-  private void checkLoops() {
-    Set<Proc> forOthers = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (Flow.Listener listener : flow.listeners) {
-      if (!routes.isClosed(routes.of(listener.bind()))
-          && (listener.receive().persistent() || isPublished(listener.bind().channel()))) {
-        reach(listener.receive(), _ -> true).forEach(forOthers::add);
-      }
-    }
-    for (Flow.Listener loop : flow.listeners) {
-      Route calls = routes.of(loop.bind());
-      Expr caller = Balances.callerOf(loop.receive());
-      if (caller instanceof Expr.Var(int variable)
-          && loop.receive().persistent()
-          && routes.isClosed(calls)
-          && loop.receive().binds().size() == 1
-          && !forOthers.contains(loop.receive().body().proc())) {
-        Terms.forEachProc(loop.receive().body().proc(), it -> checkWait(it, variable, forOthers));
+  /** Checks a finished program, which an earlier release may have built. */
+  public static void checkBuilt(Flow flow) {
+    check(flow);
+    CallerPaths paths = new CallerPaths(flow);
+    for (Proc.Receive receive : paths.needed) {
+      if (!paths.isPlain(receive)) {
+        throw new Objection(
+            CODE,
+            receive.at(),
+            "these bytes leave it to the machine to tell who is calling here, and it may be wrong",
+            "An earlier release built them. Build the program again from its source.");
       }
     }
   }
 
-  private void checkWait(Proc proc, int caller, Set<Proc> forOthers) {
-    if (proc instanceof Proc.Receive wait
-        && wait.binds().stream()
-            .map(routes::of)
-            .anyMatch(
-                it -> !routes.isClosed(it) || it.sends.stream().anyMatch(forOthers::contains))) {
-      Terms.forEachUse(
-          wait.body().proc(),
-          used -> {
-            if (used == caller) {
-              throw new Objection(
-                  "caller-lost",
-                  wait.at(),
-                  "`caller()` in this `for` is that of the contract around it, which is always the deployer, whoever sent the message",
-                  "Take the messages with a contract in place of the `for`, or on a published name. If you mean the deployer, write `deployer()`.");
-            }
-          });
+  private void check() {
+    for (Proc.Receive receive : paths.needed) {
+      if (paths.source(receive) instanceof CallerPaths.Unclear(List<Proc.Bind> binds)) {
+        throw unclear(receive, binds);
+      }
+      if (paths.isDeployer(receive)) {
+        paths.usesOf(receive).forEach(use -> requireOwn(use, receive));
+      }
     }
-  }
-
-  private void follow(Flow.Listener entry) {
-    Set<Proc> ownBody = Collections.newSetFromMap(new IdentityHashMap<>());
-    Terms.forEachProc(entry.receive().body().proc(), ownBody::add);
-    for (Proc proc : reach(entry.receive(), it -> !testsItsCaller(it))) {
-      if (proc instanceof Proc.Send send && isPublished(send.channel())) {
-        // A contract that calls itself keeps its caller.
-        boolean isRecursion =
-            ownBody.contains(send) && send.channel().equals(entry.bind().channel());
-        if (!isRecursion && routes.of(send).receives().stream().anyMatch(LostCallers::asks)) {
-          throw objection(send);
-        }
+    for (Route route : paths.carrying) {
+      route.sends.stream()
+          .filter(send -> paths.isDeployer(paths.anchor(send)))
+          .forEach(send -> requireOwn(send, paths.anchor(send)));
+    }
+    Triggers unchecked = new Triggers(flow, paths.routes, this::checksItsCaller);
+    for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
+      if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
+        throw new Objection(
+            CODE,
+            send.at(),
+            "anyone can set this send off, and `%s` would take it for a call by the deployer"
+                .formatted(paths.routes.of(send).name()),
+            "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one. Or send only under `if (caller() == who)`, where `who` is `deployer()`, a parameter or a literal.");
       }
     }
   }
 
-  /** The code that a call runs, through those private contracts that pass a test. */
-  private List<Proc> reach(Proc.Receive entry, Predicate<Proc.Receive> isFollowed) {
-    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Proc> reached = new ArrayList<>();
-    for (Deque<Proc> due = new ArrayDeque<>(List.of(entry.body().proc())); !due.isEmpty(); ) {
-      Proc proc = due.remove();
-      if (!seen.add(proc)) {
-        continue;
-      }
-      reached.add(proc);
-      due.addAll(Terms.children(proc));
-      if (proc instanceof Proc.Send send && !isPublished(send.channel())) {
-        routes.of(send).receives().stream()
-            .filter(it -> it.persistent() && it.binds().size() == 1 && isFollowed.test(it))
-            .forEach(it -> due.add(it.body().proc()));
-      }
+  /** The deployer is the caller of a process only if no one else's message has come since. */
+  private void requireOwn(Proc proc, Proc.@Nullable Receive anchor) {
+    Nesting.Step step = paths.triggers.firstByOthers(proc);
+    boolean isTheCall =
+        step != null
+            && anchor != null
+            && step.taker() == anchor
+            && paths.source(anchor) instanceof CallerPaths.Carried;
+    if (step != null && !isTheCall) {
+      throw new Objection(
+          CODE,
+          step.quote() == null ? ((Proc.Receive) step.around()).at() : step.quote().at(),
+          step.taker() != null && step.taker() != anchor && anchor != null
+              ? "`caller()` in this `for` is that of the contract around it, which is always the deployer, whoever sent the message"
+              : "anyone can set this code off, and `caller()` would be the deployer",
+          "Take the messages with a contract in place of the `for`, or on a published name. If you mean the deployer, write `deployer()`.");
     }
-    return reached;
   }
 
-  private boolean isPublished(Expr channel) {
-    return flow.values(channel).stream().anyMatch(flow.published::contains);
+  /** To its author, the names of the program that an upgrade succeeds are still its own. */
+  private Stream<Proc.Send> callsOnPredecessor() {
+    Set<Expr> names = new HashSet<>();
+    for (Draft.Import upgraded : flow.successions().upgraded) {
+      flow.draft.imports().stream()
+          .filter(
+              it -> it.equals(upgraded) || (it.file() != null && it.file().equals(upgraded.file())))
+          .forEach(it -> names.add(new Expr.Var(it.variable())));
+    }
+    return flow.sends.stream().filter(it -> names.contains(flow.nesting().resolve(it.channel())));
   }
 
-  private static boolean asks(Proc.Receive receive) {
-    return Boxes.asksForCaller(receive.body().proc());
+  /** Whether a branch is taken only for a caller whom the deployment itself has named. */
+  private boolean checksItsCaller(Nesting.Step step) {
+    return flow.nesting().facts(step).stream()
+        .anyMatch(
+            fact ->
+                (fact.op() == Op.EQUAL && isCaller(fact.left()) && flow.isFixed(fact.right()))
+                    || ((fact.op() == Op.EQUAL || fact.op() == Op.CONTAINS)
+                        && isCaller(fact.right())
+                        && flow.isFixed(fact.left())));
   }
 
-  /** A body that compares its caller with someone has decided whom it acts for. */
-  private static boolean testsItsCaller(Proc.Receive receive) {
-    Set<Expr> callers = new HashSet<>();
-    Set<Expr> tested = new HashSet<>();
-    Terms.forEachProc(
-        receive.body().proc(),
-        proc -> {
-          if (proc instanceof Proc.Match(_, Expr.Var matched, _)) {
-            tested.add(matched);
-          } else if (proc instanceof Proc.Match(_, Expr.Apply read, _) && read.op() == Op.CALLER) {
-            Terms.bound(proc).forEach(variable -> callers.add(new Expr.Var(variable)));
-          }
-          for (Expr operand : Terms.operands(proc)) {
-            Terms.forEachPart(
-                operand,
-                part -> {
-                  if (part instanceof Expr.Apply test && TESTS.contains(test.op())) {
-                    test.operands().stream()
-                        .filter(Expr.Var.class::isInstance)
-                        .forEach(tested::add);
-                  }
-                });
-          }
-        });
-    return !Collections.disjoint(callers, tested);
+  private boolean isCaller(Expr expr) {
+    return flow.isCaller(flow.nesting().resolve(expr));
   }
 
-  private Objection objection(Proc.Send send) {
+  private Objection unclear(Proc.Receive join, List<Proc.Bind> binds) {
     return new Objection(
-        "caller-lost",
-        send.at(),
-        "anyone can set this send off, and `%s` would take it for a call by the deployer"
-            .formatted(routes.of(send).name()),
-        "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one.");
+        CODE,
+        join.at(),
+        "`caller()` is needed here, and the call may be the message on `%s` or the one on `%s`"
+            .formatted(paths.routes.of(binds.get(0)).name(), paths.routes.of(binds.get(1)).name()),
+        "Send `caller()` as a field of the message that is the call. Or take that with a contract, and the others with a `for` inside it.");
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
+import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
@@ -18,25 +19,49 @@ import tollgate.prover.draft.Terms;
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class PooledRefunds {
+  /** What is known of the programs that one imports from. */
+  public interface Publishers {
+    /** Whether the publisher of an import's variable may pass a test. */
+    boolean mayBe(int imported, Predicate<Handouts> test);
+  }
+
   private final Flow flow;
+  private final Publishers publishers;
   private final Routes routes;
 
-  private PooledRefunds(Flow flow, Routes routes) {
+  private PooledRefunds(Flow flow, Routes routes, Publishers publishers) {
+    this.publishers = publishers;
     this.flow = flow;
     this.routes = routes;
   }
 
-  public static void check(Flow flow, Routes routes) {
-    if (flow.procs.stream().noneMatch(Proc.Split.class::isInstance)) {
+  public static void check(Flow flow, Routes routes, Publishers publishers) {
+    if (!flow.uses(Op.STACK_JOIN) && flow.procs.stream().noneMatch(Proc.Split.class::isInstance)) {
       return;
     }
-    Homes homes = new Homes(flow, routes);
+    Homes homes = new Homes(flow, routes, publishers);
     if (homes.dropped != null) {
       throw objection(homes.dropped, "is dropped");
     }
-    PooledRefunds refunds = new PooledRefunds(flow, routes);
+    PooledRefunds refunds = new PooledRefunds(flow, routes, publishers);
     homes.holders.forEach(refunds::check);
     homes.carriers.forEach(refunds::check);
+    homes.passings.forEach(refunds::check);
+  }
+
+  /** To another program a pool is one party's payment, and it cannot tell the shares apart. */
+  private void check(Proc.Send passing) {
+    for (Draft.Import each : flow.draft.imports()) {
+      if (isOn(routes.of(passing), each.variable())
+          && publishers.mayBe(each.variable(), it -> it.divides)) {
+        throw new Objection(
+            "pool-refund",
+            passing.at(),
+            "this sends what several parties paid in to `%s`, which may split it and send a piece home: nothing there says whose tokens are in it"
+                .formatted(routes.of(passing).name()),
+            "Give it one owner first, with `rehome(pool, address)`. Or send each party's stack by itself.");
+      }
+    }
   }
 
   private void check(Homes.Holder holder) {
@@ -57,6 +82,10 @@ public final class PooledRefunds {
   }
 
   private void check(Route route, Homes.Piece piece) {
+    Integer keeper = flow.successions().keeperOf(route);
+    if (keeper != null && publishers.mayBe(keeper, it -> it.retires)) {
+      throw objection(piece, "is on `" + route.name() + "` when the first version retires");
+    }
     boolean isOwn = route.channels.stream().allMatch(Value.Name.class::isInstance);
     if (!isOwn || flow.draft.imports().stream().anyMatch(it -> isOn(route, it.variable()))) {
       return;
@@ -189,6 +218,6 @@ public final class PooledRefunds {
         piece.splitAt(),
         "this splits what several parties paid in, and a piece goes home if it %s: nothing says whose tokens are in it"
             .formatted(how),
-        "Pay each piece out with `deposit`, or name its owner with `rehome(rest, address)`. Or keep a stack for each party: `shares!(who, rehome(join(share, money), who))`, and take from that with `for (@=who, @share <- shares)`.");
+        "Pay each piece out with `deposit`, or name its owner with `rehome(rest, address)`. With a map of balances, look up no other map before the split. Or keep a stack for each party: `shares!(who, rehome(join(share, money), who))`, and take from that with `for (@=who, @share <- shares)`.");
   }
 }

@@ -7,14 +7,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import tollgate.kernel.Body;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Keeping;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
@@ -28,6 +31,9 @@ import tollgate.prover.draft.Terms;
  *   else { pot!(left) | emit("...") | the state that P had in hand }
  * }
  * }</pre>
+ *
+ * <p>If the activation has taken state, its own receive takes the pot too, so that a fault in
+ * {@code P} still puts that state back.
  */
 final class Allowances {
   private static final Expr USED_UP = new Expr.Const(new Data.Text("the allowance is used up"));
@@ -52,8 +58,12 @@ final class Allowances {
   Expr draw(int at, Expr amount, IntSupplier total) {
     Pot pot =
         pots.computeIfAbsent(
-            at, _ -> new Pot(at, lowering.variables.add("the allowance", at), total.getAsInt()));
-    int due = stack("the draw", at);
+            at,
+            _ ->
+                new Pot(
+                    at, lowering.variables.addAllowance("the allowance", at), total.getAsInt()));
+    int due = lowering.variables.addAllowance("the draw", at);
+    lowering.variables.declare(due, Sort.Basic.STACK);
     stack("the rest of the allowance", at);
     draws.put(due, new Draw(pot, amount));
     // No plain variable, which a `let` would only give another name.
@@ -78,17 +88,15 @@ final class Allowances {
   private Proc block(Proc block, List<Proc.Bind> held, boolean isTried) {
     List<Proc> statements = new ArrayList<>();
     addStatements(block, statements);
-    List<Proc.Bind> heldInside = new ArrayList<>(held);
+
     List<Integer> used = new ArrayList<>();
     for (Proc statement : statements) {
-      if (statement instanceof Proc.Send send) {
-        heldInside.removeIf(bind -> bind.channel().equals(send.channel()));
-      }
+
       for (Expr operand : Terms.operands(statement)) {
         Terms.forEachPart(operand, part -> noteDraw(part, used));
       }
     }
-    Proc result = inside(block, heldInside, isTried);
+    Proc result = inside(block, held, isTried);
     for (int i = used.size() - 1; i >= 0; i--) {
       int at = drawOf(used.get(i)).pot().at();
       if (isTried) {
@@ -111,13 +119,64 @@ final class Allowances {
       boolean isFirst = children.isEmpty();
       children.add(
           switch (proc) {
-            case Proc.Par _, Proc.New _ -> inside(child, held, isTried);
+            case Proc.Par par -> inside(child, leftBy(par, children.size(), held), isTried);
+            case Proc.New _ -> inside(child, held, isTried);
             case Proc.Receive receive ->
                 block(child, isFirst ? heldIn(receive, held) : held, false);
             default -> block(child, held, isTried || (proc instanceof Proc.Try && isFirst));
           });
     }
-    return Terms.withChildren(proc, children);
+    Proc result = Terms.withChildren(proc, children);
+    return result instanceof Proc.Receive it && !heldIn(it, List.of()).isEmpty()
+        ? joined(it)
+        : result;
+  }
+
+  /**
+   * The state that is left to one part. What another part may send is that one's to put back. If
+   * another pays, the old state could be used to be paid again.
+   */
+  private List<Proc.Bind> leftBy(Proc.Par par, int part, List<Proc.Bind> held) {
+    List<Integer> used = new ArrayList<>();
+    Terms.forEachUse(held.isEmpty() ? Proc.NIL : par.parts().get(part), used::add);
+    List<Proc.Bind> left =
+        new ArrayList<>(used.stream().anyMatch(draws::containsKey) ? held : List.of());
+    for (int other = 0; other < par.parts().size() && !left.isEmpty(); other++) {
+      Terms.forEachProc(
+          other == part ? Proc.NIL : par.parts().get(other),
+          proc ->
+              left.removeIf(
+                  bind ->
+                      proc instanceof Proc.Deposit
+                          || (proc instanceof Proc.Send send
+                              && send.channel().equals(bind.channel()))));
+    }
+    return left;
+  }
+
+  /** The receive, with a bind for each pot that its own activation draws on. */
+  private Proc joined(Proc.Receive receive) {
+    Predicate<Proc> isNew =
+        proc ->
+            proc instanceof Proc.Receive take
+                && take.body().proc() instanceof Proc.Split draw
+                && draws.containsKey(draw.slot())
+                && receive.binds().stream()
+                    .noneMatch(it -> it.channel().equals(take.binds().getFirst().channel()));
+    if (receive.binds().size() == Limits.JOIN_MAX
+        || !(Keeping.find(receive.body().proc(), isNew).orElse(null)
+            instanceof Proc.Receive take)) {
+      return receive;
+    }
+    Proc.Split draw = (Proc.Split) take.body().proc();
+    List<Proc.Bind> binds = new ArrayList<>(receive.binds());
+    binds.add(take.binds().getFirst());
+    Keeping keeping =
+        new Keeping(
+            it -> it instanceof Proc.Receive other && other.binds().equals(take.binds()),
+            it -> ((Proc.Receive) it).body().proc(),
+            () -> put(drawOf(draw.slot()).pot(), draw.stack()));
+    return joined(Terms.withBinds(receive, binds, keeping.in(receive.body().proc())));
   }
 
   private List<Proc.Bind> heldIn(Proc.Receive receive, List<Proc.Bind> outer) {
@@ -194,13 +253,12 @@ final class Allowances {
     if (!Terms.wholeBinders(field).isEmpty()) {
       return new Expr.Var(Terms.wholeBinders(field).getFirst());
     }
-    return switch (field) {
-      case Pattern.Same same -> new Expr.Var(same.slot());
-      case Pattern.Literal literal -> new Expr.Const(literal.value());
-      default ->
-          throw unsupported(
-              at, "the state in hand has a field with no name, so it could not be put back");
-    };
+    Expr matched = Terms.matched(field);
+    if (matched == null) {
+      throw unsupported(
+          at, "the state in hand has a field with no name, so it could not be put back");
+    }
+    return matched;
   }
 
   private static Objection unsupported(int at, String message) {

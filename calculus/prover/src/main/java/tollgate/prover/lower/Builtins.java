@@ -17,6 +17,7 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Terms;
 import tollgate.syntax.Operator;
 import tollgate.syntax.Proc.Binary;
 import tollgate.syntax.Proc.Call;
@@ -85,11 +86,10 @@ final class Builtins {
     return switch (call.name()) {
       case "caller" -> {
         arguments(call, 0);
-        Binding forwarded = scope.find(Upgrades.CALLER);
-        if (forwarded != null) {
-          yield forwarded.value();
-        }
         Scope.Caller caller = scope.caller();
+        if (caller != null && caller.forwarded() != null) {
+          yield caller.forwarded();
+        }
         yield caller == null
             ? apply(at, Op.CALLER)
             : lowering.hoist(caller.variable(), "caller()", apply(at, Op.CALLER));
@@ -133,6 +133,9 @@ final class Builtins {
   private Expr count(Expr stack, int at) {
     if (!(stack instanceof Expr.Var variable)) {
       throw invalid(at, "`count` takes a variable", "Name the stack with `let` first.");
+    }
+    if (lowering.counts.isItem(stack)) {
+      return apply(at, Op.STACK_COUNT, stack);
     }
     String name = "count(" + lowering.variables.name(variable.slot()) + ")";
     return lowering.hoist(variable.slot(), name, apply(at, Op.STACK_COUNT, stack));
@@ -199,7 +202,7 @@ final class Builtins {
       return new Proc.Fund(at, variable.slot(), Linear.ZERO, body, otherwise);
     }
     int held = lowering.variables.add("the funding stack", at);
-    return Lowering.let(at, stack, held, new Proc.Fund(at, held, Linear.ZERO, body, otherwise));
+    return Terms.let(at, stack, held, new Proc.Fund(at, held, Linear.ZERO, body, otherwise));
   }
 
   /** Under {@code a -o b}, the receive's body is a signed term of its own. */

@@ -17,6 +17,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Places;
 import tollgate.syntax.Label;
 import tollgate.syntax.Operator;
 import tollgate.syntax.Proc;
@@ -103,12 +104,13 @@ final class Inputs {
     return scope.with(name, Binding.of(variable), at);
   }
 
-  Draft draft(tollgate.kernel.Proc body) {
+  Draft draft(Places places, tollgate.kernel.Proc body) {
     tollgate.kernel.Proc whole = body;
     for (Draft.Draw draw : draws) {
       whole = lowering.hoisted(draw.variable(), draw.variable() + 1, whole);
     }
     return new Draft(
+        places,
         lowering.variables,
         parameters,
         lowering.formulas,

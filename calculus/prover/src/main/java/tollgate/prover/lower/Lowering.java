@@ -12,11 +12,12 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
-import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Formulas;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Places;
+import tollgate.prover.draft.Terms;
 import tollgate.prover.draft.Variables;
 import tollgate.syntax.Source;
 
@@ -33,6 +34,7 @@ public final class Lowering {
   final Quotes quotes = new Quotes(this);
   final Matches matches = new Matches(this);
   final Allowances allowances = new Allowances(this);
+  final Counts counts = new Counts(this);
   final Builtins builtins = new Builtins(this);
   final IdentityHashMap<Proc.Bind, Draft.Variadic> variadic = new IdentityHashMap<>();
 
@@ -49,17 +51,17 @@ public final class Lowering {
   }
 
   /** Lowers a source, and takes out of {@code rewrites} those that cannot be carried out. */
-  public static Draft lower(Source source, Rewrites rewrites) {
+  public static Draft lower(Source source, Places places, Rewrites rewrites) {
     while (true) {
       try {
-        return attempt(source, rewrites);
+        return attempt(source, places, rewrites);
       } catch (PrivateContract.Unfit unfit) {
         rewrites.abandon(unfit);
       }
     }
   }
 
-  private static Draft attempt(Source source, Rewrites rewrites) {
+  private static Draft attempt(Source source, Places places, Rewrites rewrites) {
     Lowering lowering = new Lowering(rewrites);
     Scope scope = lowering.inputs.declare(source);
     Proc body = lowering.processes.lower(source.body(), scope);
@@ -67,7 +69,7 @@ public final class Lowering {
       lowering.copies.remove().run();
     }
     lowering.finishers.forEach(Runnable::run);
-    return lowering.inputs.draft(lowering.allowances.around(body));
+    return lowering.inputs.draft(places, lowering.allowances.around(lowering.counts.place(body)));
   }
 
   /** Lowers an expression that has no variable in sight. */
@@ -90,7 +92,9 @@ public final class Lowering {
     Proc.Match let =
         hoisted.computeIfAbsent(
             anchor,
-            _ -> let(operation.at(), operation, variables.add(name, operation.at()), Proc.NIL));
+            _ ->
+                Terms.let(
+                    operation.at(), operation, variables.add(name, operation.at()), Proc.NIL));
     return new Expr.Var(boundBy(let));
   }
 
@@ -107,7 +111,7 @@ public final class Lowering {
     for (int anchor = first; anchor < end; anchor++) {
       Proc.Match let = hoisted.get(anchor);
       if (let != null) {
-        result = let(let.at(), let.target(), boundBy(let), result);
+        result = Terms.let(let.at(), let.target(), boundBy(let), result);
       }
     }
     return result;
@@ -115,10 +119,6 @@ public final class Lowering {
 
   private static int boundBy(Proc.Match let) {
     return ((Pattern.Bind) let.cases().getFirst().pattern()).slot();
-  }
-
-  static Proc.Match let(int at, Expr value, int variable, Proc body) {
-    return new Proc.Match(at, value, List.of(new Proc.Case(new Pattern.Bind(variable), body)));
   }
 
   static Proc fresh(int variable, Proc body) {
@@ -130,7 +130,7 @@ public final class Lowering {
   }
 
   static int at(tollgate.syntax.Position position) {
-    return Position.of(position.line(), position.column());
+    return Places.at(position);
   }
 
   static int at(tollgate.syntax.Proc proc) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Pattern;
@@ -32,6 +33,10 @@ final class Patterns {
   /** The pattern of a {@code matches}, whose variables are wildcards. */
   Pattern test(Proc pattern) {
     return lower(pattern, false);
+  }
+
+  @Nullable Integer variable(String name) {
+    return bound.get(name);
   }
 
   /** A scope with the variables bound so far. Those whose values are known stand for them. */

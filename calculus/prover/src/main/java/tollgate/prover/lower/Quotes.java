@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import tollgate.kernel.Body;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
+import tollgate.prover.draft.Terms;
 import tollgate.syntax.Proc.Send;
 
 /**
@@ -63,7 +64,7 @@ final class Quotes {
     Proc result = process.get();
     while (waiting.size() > before) {
       Operand operand = waiting.removeLast();
-      result = Lowering.let(operand.at(), operand.value(), operand.variable(), result);
+      result = Terms.let(operand.at(), operand.value(), operand.variable(), result);
     }
     return result;
   }

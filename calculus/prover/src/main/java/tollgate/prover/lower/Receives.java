@@ -104,11 +104,15 @@ final class Receives {
     }
 
     private Caller caller(List<Proc.Bind> binds, int anchor) {
+      Integer forwarded = patterns.variable(Upgrades.CALLER);
+      if (forwarded != null) {
+        return new Caller(Caller.Rank.PUBLISHED, anchor, new Expr.Var(forwarded));
+      }
       if (binds.stream().map(Proc.Bind::channel).anyMatch(lowering.inputs::isPublished)) {
-        return new Caller(Caller.Rank.PUBLISHED, anchor);
+        return new Caller(Caller.Rank.PUBLISHED, anchor, null);
       }
       boolean persistent = receive.binds().getFirst().arrow() == Arrow.REPEAT;
-      return new Caller(persistent ? Caller.Rank.CONTRACT : Caller.Rank.ONE_SHOT, anchor);
+      return new Caller(persistent ? Caller.Rank.CONTRACT : Caller.Rank.ONE_SHOT, anchor, null);
     }
 
     private Scope specialize(

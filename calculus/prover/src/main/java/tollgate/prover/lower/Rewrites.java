@@ -23,6 +23,7 @@ public final class Rewrites {
   private final Map<Integer, SortedSet<Integer>> arities = new TreeMap<>();
 
   private final Map<Integer, Map<Integer, List<Data>>> spelt = new TreeMap<>();
+  private final Set<Integer> items = new TreeSet<>();
   private boolean growsLiterals;
 
   /**
@@ -89,6 +90,19 @@ public final class Rewrites {
    */
   public boolean treatAsData(int quote) {
     return data.add(quote);
+  }
+
+  /** Notes that a counted variable is an item of a collection. Returns whether this is news. */
+  public boolean treatAsItem(int variable) {
+    return items.add(variable);
+  }
+
+  boolean isItem(int variable) {
+    return items.contains(variable);
+  }
+
+  boolean hasItems() {
+    return !items.isEmpty();
   }
 
   boolean isData(int quote) {

@@ -23,8 +23,12 @@ record Scope(@Nullable Entry innermost, Place place, @Nullable Caller caller, bo
     QUOTED
   }
 
-  /** The receive whose sender {@code caller()} names. An inner one of a lower rank does not. */
-  record Caller(Rank rank, int variable) {
+  /**
+   * The receive whose sender {@code caller()} names. An inner one of a lower rank does not.
+   *
+   * @param forwarded the field that holds it, in an upgrade
+   */
+  record Caller(Rank rank, int variable, @Nullable Expr forwarded) {
     enum Rank {
       ONE_SHOT,
       CONTRACT,

@@ -129,7 +129,7 @@ final class Diagnosis {
   private String cycle() {
     List<String> stops = new ArrayList<>();
     for (Cycles.Edge edge : shortestCycle()) {
-      String line = " (line " + Position.line(edge.at()) + ")";
+      String line = " (line " + billing.draft.places().line(edge.at()) + ")";
       if (edge.to() instanceof Route route) {
         stops.add("send on " + route.name() + line);
       } else if (edge.to() instanceof Activation body) {

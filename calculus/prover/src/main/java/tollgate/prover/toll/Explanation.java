@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Notation;
-import tollgate.kernel.Position;
 
 /** Tells, line by line, what each activation has in hand and what it spends that on. */
 public final class Explanation {
@@ -44,7 +43,7 @@ public final class Explanation {
         String tokens = Notation.of(toll, field -> billing.fieldName(route, field));
         entries.add(
             new Entry(
-                Position.line(activation.at),
+                billing.draft.places().line(activation.at),
                 "each message on " + route.name() + " brings",
                 tokens));
       }
@@ -62,7 +61,8 @@ public final class Explanation {
 
   private void explain(Activation payer, Charge charge) {
     switch (charge) {
-      case Charge.Steps own -> steps.merge(Position.line(own.at()), own.count(), Long::sum);
+      case Charge.Steps own ->
+          steps.merge(billing.draft.places().line(own.at()), own.count(), Long::sum);
       case Charge.All all -> all.parts().forEach(part -> explain(payer, part));
       case Charge.OneOf one -> one.alternatives().forEach(each -> explain(payer, each));
       case Charge.Attempt attempt -> {
@@ -86,7 +86,7 @@ public final class Explanation {
     Linear tokens = form.at(values);
     if (!tokens.isZero()) {
       String text = Notation.of(tokens, input -> billing.inputName(payer, input));
-      entries.add(new Entry(Position.line(at), what, text));
+      entries.add(new Entry(billing.draft.places().line(at), what, text));
     }
   }
 }

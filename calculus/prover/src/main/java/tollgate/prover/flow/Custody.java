@@ -1,0 +1,140 @@
+package tollgate.prover.flow;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Terms;
+
+/**
+ * The state that each process has in hand.
+ *
+ * <p>State is a message taken from a private name that outlives the call. It is held until an
+ * activation sends on that name again, and whatever that activation sets off before then holds it
+ * too. A caller's own message is not state: if its contract faults, it just bounces.
+ */
+final class Custody {
+  /**
+   * What a place in the code answers for.
+   *
+   * @param held the routes of the state, or of the stacks, in hand
+   * @param earlier those of them that an earlier activation took, which a fault does not put back
+   * @param returned those that this activation sends on, whichever way it goes from here
+   * @param local the names made since the call began
+   */
+  record Place(Set<Route> held, Set<Route> earlier, Set<Route> returned, Set<Value> local) {
+    static final Place EMPTY = new Place(Set.of(), Set.of(), Set.of(), Set.of());
+
+    Place inner(Set<Route> taken, Set<Route> handed) {
+      Set<Route> before = stillHeld();
+      before.addAll(handed);
+      Set<Route> all = new LinkedHashSet<>(taken);
+      all.addAll(before);
+      return new Place(all, before, Set.of(), local);
+    }
+
+    Set<Route> stillHeld() {
+      Set<Route> rest = new LinkedHashSet<>(held);
+      rest.removeAll(returned);
+      return rest;
+    }
+  }
+
+  private final Flow flow;
+  private final Routes routes;
+  private final IdentityHashMap<Proc, Place> places = new IdentityHashMap<>();
+
+  /** What the senders on each route may be holding. */
+  private final Map<Route, Set<Route>> handedOn = new HashMap<>();
+
+  /** The routes whose messages outlive a call. */
+  private final Set<Route> state = new HashSet<>();
+
+  private boolean hasGrown = true;
+
+  /** Outside every contract, where a new name outlives all calls. */
+  private boolean isAtRoot = true;
+
+  Custody(Flow flow, Routes routes) {
+    this.flow = flow;
+    this.routes = routes;
+    while (hasGrown) {
+      hasGrown = false;
+      walk(flow.draft.body(), Place.EMPTY);
+    }
+  }
+
+  Place at(Proc proc) {
+    return places.getOrDefault(proc, Place.EMPTY);
+  }
+
+  boolean isState(Route route) {
+    return state.contains(route);
+  }
+
+  private void walk(Proc proc, Place place) {
+    places.put(proc, place);
+    switch (proc) {
+      case Proc.Par par -> {
+        Set<Route> returned = new HashSet<>(place.returned());
+        addSent(par, returned);
+        Place beside = new Place(place.held(), place.earlier(), returned, place.local());
+        par.parts().forEach(part -> walk(part, beside));
+      }
+      case Proc.New fresh -> {
+        Set<Value> local = new HashSet<>(place.local());
+        local.add(new Value.Name(fresh.slot()));
+        walk(fresh.body(), new Place(place.held(), place.earlier(), place.returned(), local));
+      }
+      case Proc.Send send -> hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
+      case Proc.Receive receive -> receive(receive, place);
+      case Proc.Fund fund -> {
+        walk(fund.body().proc(), place.inner(Set.of(), Set.of()));
+        walk(fund.otherwise(), place);
+      }
+      default -> Terms.children(proc).forEach(child -> walk(child, place));
+    }
+  }
+
+  void addSent(Proc proc, Set<Route> sent) {
+    if (proc instanceof Proc.Send send) {
+      sent.add(routes.of(send));
+    } else if (proc instanceof Proc.Par || proc instanceof Proc.New) {
+      Terms.children(proc).forEach(child -> addSent(child, sent));
+    }
+  }
+
+  private Set<Route> handedOn(Route route) {
+    return handedOn.computeIfAbsent(route, _ -> new LinkedHashSet<>());
+  }
+
+  private void receive(Proc.Receive receive, Place place) {
+    Set<Route> taken = new LinkedHashSet<>();
+    Set<Route> handed = new LinkedHashSet<>();
+    for (Proc.Bind bind : receive.binds()) {
+      Route route = routes.of(bind);
+      boolean isPrivate = route.channels.stream().noneMatch(flow.published::contains);
+      boolean isCall = receive.persistent() && receive.binds().size() == 1;
+      boolean isOwnReply = !isAtRoot && place.local().containsAll(route.channels);
+      boolean isState = !isCall && !isOwnReply && !bind.peek() && !route.sends.isEmpty();
+      if (isPrivate && (isState || route.sorts.contains(Sort.Basic.STACK))) {
+        taken.add(route);
+      }
+      if (isPrivate && isState) {
+        state.add(route);
+      }
+      handed.addAll(isState ? Set.of() : handedOn(route));
+    }
+    boolean wasAtRoot = isAtRoot;
+    isAtRoot &= !receive.persistent();
+    walk(receive.body().proc(), (receive.persistent() ? Place.EMPTY : place).inner(taken, handed));
+    isAtRoot = wasAtRoot;
+    if (receive.deadline() != null) {
+      walk(receive.deadline().otherwise(), place.inner(Set.of(), Set.of()));
+    }
+  }
+}

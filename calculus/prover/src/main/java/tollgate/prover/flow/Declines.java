@@ -1,0 +1,137 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tollgate.kernel.Proc;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
+
+/**
+ * Checks what happens when a direct debit's allowance is used up, and its block does not run: all
+ * the state in hand must go back, and exactly once.
+ */
+@SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+public final class Declines {
+  private static final String ADVICE =
+      "Take the state, draw and put the state back in one block. Or put the state back in a block of its own, which does not depend on the draw. Or keep the allowance yourself: `pot!(draw(payer, total))`, and `split` it for each charge.";
+
+  private final Flow flow;
+  private final Routes routes;
+  private final Custody custody;
+
+  private Declines(Flow flow, Routes routes) {
+    this.flow = flow;
+    this.routes = routes;
+    this.custody = new Custody(flow, routes);
+  }
+
+  /** Objects if state could go back twice, and unless faults are allowed, if it could be lost. */
+  public static void check(Flow flow, Routes routes, boolean allowsFaults) {
+    Declines declines = null;
+    for (Proc proc : flow.procs) {
+      if (proc instanceof Proc.Split draw && flow.draft.variables().isAllowance(draw.slot())) {
+        declines = declines == null ? new Declines(flow, routes) : declines;
+        declines.check(draw, allowsFaults);
+      }
+    }
+  }
+
+  private void check(Proc.Split draw, boolean allowsFaults) {
+    Set<Route> putBack = new LinkedHashSet<>();
+    custody.addSent(draw.tooFew(), putBack);
+    for (Route route : putBack) {
+      if (!isAllowance(route) && maySend(beside(draw, route), route, draw)) {
+        throw new Objection(
+            "unsupported",
+            draw.at(),
+            "if this allowance is used up, the message on `%s` goes back, and code beside the draw may send it a second time"
+                .formatted(route.name()),
+            ADVICE);
+      }
+    }
+    for (Route route : allowsFaults ? Set.<Route>of() : custody.at(draw).stillHeld()) {
+      if (!putBack.contains(route) && !isAllowance(route) && isLost(route, draw)) {
+        throw new Objection(
+            "caller-can-fault",
+            draw.at(),
+            "a caller can use this allowance up, and what was taken from `%s` would then be lost"
+                .formatted(route.name()),
+            ADVICE);
+      }
+    }
+  }
+
+  private boolean isAllowance(Route route) {
+    return route.channels.stream()
+        .anyMatch(
+            it -> it instanceof Value.Name(int name) && flow.draft.variables().isAllowance(name));
+  }
+
+  private boolean isLost(Route route, Proc.Split draw) {
+    if (!custody.isState(route)) {
+      return false; // A stack that came in a call goes home, as it does whenever a block is left.
+    }
+    boolean isTakenHere =
+        flow.nesting().takers(draw).stream().anyMatch(it -> !it.persistent() && takes(it, route));
+    return maySend(List.of(draw.enough()), route, draw)
+        || (isTakenHere && !maySend(beside(draw, route), route, draw));
+  }
+
+  /** What has run beside the draw since a message was taken. */
+  private List<Proc> beside(Proc.Split draw, Route taken) {
+    List<Proc> others = new ArrayList<>();
+    for (Nesting.Step step : flow.nesting().around(draw)) {
+      if (step.taker() != null && takes(step.taker(), taken)) {
+        break;
+      }
+      if (step.around() instanceof Proc.Par par) {
+        IntStream.range(0, par.parts().size())
+            .filter(i -> i != step.branch())
+            .forEach(i -> others.add(par.parts().get(i)));
+      }
+    }
+    return others;
+  }
+
+  /** Whether some code, or any that it sets off, sends on a route without first taking from it. */
+  private boolean maySend(List<Proc> code, Route route, Proc.Split draw) {
+    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    seen.addAll(flow.nesting().takers(draw));
+    for (Deque<Proc> due = new ArrayDeque<>(code); !due.isEmpty(); ) {
+      Proc proc = due.remove();
+      if (!seen.add(proc) || (proc instanceof Proc.Receive it && takes(it, route))) {
+        continue;
+      }
+      due.addAll(Terms.children(proc));
+      if (proc instanceof Proc.Eval eval) {
+        flow.quotes(eval.code()).forEach(it -> due.add(it.body().proc()));
+      } else if (proc instanceof Proc.Send send) {
+        Route sent = routes.of(send);
+        if (sent == route) {
+          return true;
+        }
+        // A receive that has taken the route's message itself is not woken on our account.
+        sent.receives().stream()
+            .filter(
+                it ->
+                    flow.nesting().takers(it).stream()
+                        .noneMatch(outer -> takes(outer, route) && !seen.contains(outer)))
+            .filter(_ -> !isAllowance(sent))
+            .forEach(due::add);
+      }
+    }
+    return false;
+  }
+
+  private boolean takes(Proc.Receive receive, Route route) {
+    return receive.binds().stream().anyMatch(it -> !it.peek() && routes.of(it) == route);
+  }
+}

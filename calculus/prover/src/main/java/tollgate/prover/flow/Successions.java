@@ -1,0 +1,71 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Proc;
+import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Terms;
+
+/**
+ * The contracts by which a program succeeds others' upgradable ones. Each is on a name that it
+ * offers in the widest message to an import, and gets each call with the caller as a first field.
+ */
+final class Successions {
+  /** The imports that are upgraded. */
+  final List<Draft.Import> upgraded = new ArrayList<>();
+
+  private final IdentityHashMap<Proc.Receive, Integer> callers = new IdentityHashMap<>();
+
+  /** The names that are handed over, with the import that each is kept by. */
+  private final Map<Value, Integer> kept = new HashMap<>();
+
+  Successions(Flow flow) {
+    for (Proc.Send send : flow.sends) {
+      for (Draft.Import each : flow.draft.imports()) {
+        if (send.arguments().size() == Limits.ARITY_MAX
+            && send.channel().equals(new Expr.Var(each.variable()))) {
+          flow.listeners.stream()
+              .filter(it -> it.bind().channel().equals(send.arguments().getFirst()))
+              .forEach(it -> note(it, each));
+          flow.listeners.stream()
+              .filter(it -> it.bind().channel().equals(send.arguments().get(1)))
+              .flatMap(it -> Terms.bound(it.receive()).stream())
+              .flatMap(it -> flow.values(new Expr.Var(it)).stream())
+              .forEach(it -> kept.put(it, each.variable()));
+        }
+      }
+    }
+  }
+
+  private void note(Flow.Listener listener, Draft.Import imported) {
+    List<Pattern> fields = listener.bind().patterns();
+    if (listener.receive().persistent()
+        && !fields.isEmpty()
+        && fields.getFirst() instanceof Pattern.Bind(int caller)) {
+      upgraded.add(imported);
+      callers.put(listener.receive(), caller);
+    }
+  }
+
+  /** The variable that holds a successor's caller, if the receive is one. */
+  @Nullable Integer callerOf(Proc.Receive receive) {
+    return callers.get(receive);
+  }
+
+  /** The import whose publisher handed over a route's name, if one did. */
+  @Nullable Integer keeperOf(Route route) {
+    return route.channels.stream().map(kept::get).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  boolean isCaller(int variable) {
+    return callers.containsValue(variable);
+  }
+}

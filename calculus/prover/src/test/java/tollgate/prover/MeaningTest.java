@@ -1,0 +1,113 @@
+package tollgate.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+
+/** What a program means does not depend on its layout, nor on how it is spread over deployments. */
+class MeaningTest {
+  private static final String FAR = "/*" + "-".repeat(4200) + "*/ ";
+
+  private static final Map<String, String> FILES =
+      Map.of(
+          "first",
+          """
+          new save, withdraw, close, pot in {
+            publish save | publish withdraw | publish close | pot!(()) |
+            upgradable<60> contract save(@parts: Nat, @money: Stack) keeps pot = {
+              for (@all <- pot) { pot!(join(all, money)) }
+            } |
+            contract withdraw(@to: Address) = {
+              if (caller() == deployer()) for (@all <- pot) { deposit(all, to) | pot!(()) }
+            } |
+            contract close() = { if (caller() == deployer()) retire() }
+          }""",
+          "splits",
+          """
+          new save in { publish save | contract save(@money: Stack) = {
+            split money at 5 into fee, change { deposit(fee, deployer()) } else { Nil } } }""",
+          "keeps",
+          "new save in { publish save | contract save(@money: Stack) = { deposit(money, deployer()) } }");
+
+  private static Attempt prove(String source) {
+    return Prover.prove(
+        source,
+        Options.DEFAULT.withImports(
+            Imports.NONE.withSources(it -> Optional.ofNullable(FILES.get(it)))));
+  }
+
+  private static String verdict(String source) {
+    return prove(source) instanceof Unproved why ? why.code() : "proves";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        purse shipper, carrier
+        new fee, fine in { publish fee | publish fine |
+          contract fee(@to: Address) = { deposit(draw(shipper, 100, 1000), to) } |
+          contract fine(@to: Address) = { deposit(draw(carrier, 700, 5000), to) } }""",
+        """
+        param from: Int, to: Int
+        new loop in { contract loop(@i) = { if (i < to) { loop!(i + 1) } } | loop!(from) }"""
+      })
+  void aSourceOnOneLongLineIsTheSameProgram(String source) {
+    Program lines = prove(source).orThrow().program().program();
+    Program line = prove(FAR + source.replace('\n', ' ')).orThrow().program().program();
+    assertThat(line.header()).isEqualTo(lines.header());
+    assertThat(ProgramCodec.code(line.body())).isEqualTo(ProgramCodec.code(lines.body()));
+  }
+
+  @Test
+  void aRefusalFarAlongALineHasItsTrueColumn() {
+    assertThat(((Unproved) prove(FAR + "out!(1)")).column()).isEqualTo(FAR.length() + 1);
+  }
+
+  @Test
+  void anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger() {
+    String upgrade =
+        """
+        import save from "first"
+        import withdraw from "first"
+        new own in { publish own | contract own() = { emit(caller()) } |
+          upgrade contract save(@parts, @money: Stack) keeps pot = { %s } }""";
+    assertThat(verdict(upgrade.formatted("own!()"))).isEqualTo("caller-lost");
+    assertThat(verdict(upgrade.formatted("withdraw!(caller())"))).isEqualTo("caller-lost");
+    assertThat(verdict(upgrade.formatted("if (caller() == deployer()) withdraw!(caller())")))
+        .isEqualTo("proves");
+  }
+
+  @Test
+  void anUpgradeDoesNotLeaveAPieceOfAKeptPoolToGoHome() {
+    String upgrade =
+        """
+        import save from "first"
+        upgrade contract save(@parts, @money: Stack) keeps pot = {
+          for (@all: Stack <- pot) {
+            split all at 5 into fee, rest { deposit(fee, deployer()) | pot!(%s) } else { pot!(all) }
+          }
+        }""";
+    assertThat(verdict(upgrade.formatted("rest"))).isEqualTo("pool-refund");
+    assertThat(verdict(upgrade.formatted("rehome(rest, deployer())"))).isEqualTo("proves");
+  }
+
+  @Test
+  void aPoolGoesWholeOnlyToAProgramThatCannotSplitIt() {
+    String club =
+        """
+        import save from "%s"
+        new enrol, bank, pot in { publish enrol | publish bank | pot!(()) |
+          contract enrol(@money: Stack) = { for (@all <- pot) { pot!(join(all, money)) } } |
+          contract bank() = { for (@all <- pot) { save!(%s) | pot!(()) } } }""";
+    assertThat(verdict(club.formatted("splits", "all"))).isEqualTo("pool-refund");
+    assertThat(verdict(club.formatted("splits", "rehome(all, deployer())"))).isEqualTo("proves");
+    assertThat(verdict(club.formatted("keeps", "all"))).isEqualTo("proves");
+  }
+}
