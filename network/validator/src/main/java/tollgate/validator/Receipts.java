@@ -3,11 +3,13 @@ package tollgate.validator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,6 +42,9 @@ public final class Receipts {
   /** How long a read waits for the certificate of what had run when it was asked. */
   private static final long HOLD_MICROS = 1_000_000;
 
+  private static final int SEARCHES_MAX = 64;
+  private static final long SEARCH_AGAIN_MICROS = 100_000;
+
   private record Held(long height, Runnable read) {}
 
   private final Loop loop;
@@ -50,6 +55,8 @@ public final class Receipts {
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> fullWaiters = new HashMap<>();
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
   private final Queue<Held> held = new ArrayDeque<>();
+  private final SequencedSet<Hash> unsearched = new LinkedHashSet<>();
+  private int searches;
 
   Receipts(
       Loop loop,
@@ -76,8 +83,12 @@ public final class Receipts {
     if (!isInMempool.test(id)) {
       searchHistoryFor(id);
     }
-    return () ->
-        waiters.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
+    return () -> {
+      waiters.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
+      if (!isAwaited(id)) {
+        unsearched.remove(id);
+      }
+    };
   }
 
   public void find(Hash id, Consumer<Answer<Trail>> answer) {
@@ -140,12 +151,32 @@ public final class Receipts {
    */
   void searchHistoryFor(Hash id) {
     if (isAwaited(id) && !certifier.hasUncertified(id)) {
-      history.ask(
-          lookups -> lookups.receiptsOf(id),
-          found -> {
-            if (found instanceof Answer.Given<List<CertifiedReceipt>>(var receipts)) {
-              receipts.forEach(this::deliverIfFinal);
-            }
+      unsearched.add(id);
+      searchOn();
+    }
+  }
+
+  /** A few at a time, so that none is lost to a full queue, or made for one who has left. */
+  private void searchOn() {
+    while (searches < SEARCHES_MAX && !unsearched.isEmpty()) {
+      Hash id = unsearched.removeFirst();
+      searches++;
+      history.ask(lookups -> lookups.receiptsOf(id), found -> onSearched(id, found));
+    }
+  }
+
+  private void onSearched(Hash id, Answer<List<CertifiedReceipt>> found) {
+    if (found instanceof Answer.Given<List<CertifiedReceipt>>(var receipts)) {
+      receipts.forEach(this::deliverIfFinal);
+      searches--;
+      searchOn();
+    } else {
+      loop.after(
+          SEARCH_AGAIN_MICROS,
+          () -> {
+            searches--;
+            searchHistoryFor(id);
+            searchOn();
           });
     }
   }

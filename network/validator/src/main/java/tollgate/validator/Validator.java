@@ -120,7 +120,9 @@ public final class Validator implements Network.Receiver {
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
-    door = new Door(loop, executor, verdicts, keeper.history, lane, metrics);
+    door =
+        new Door(
+            loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
     receipts = new Receipts(loop, keeper.history, this::phase, lane::isPending, certifier);
     shortReceipts =

@@ -21,7 +21,9 @@ public record Unavailable(Reason reason, String message) {
     /** The program came by its hash alone, and this validator does not have it. */
     PROGRAM_NEEDED,
     /** The validity window has yet to open. */
-    TOO_EARLY
+    TOO_EARLY,
+    /** The rules in force do not take it, and later ones may. */
+    LATER_RULES
   }
 
   /** A name that stays the same across releases. */

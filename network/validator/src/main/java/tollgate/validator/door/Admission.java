@@ -21,6 +21,6 @@ public sealed interface Admission {
   /** The window has closed, and the receipts of all of it show that the deployment never ran. */
   record Expired(Hash id) implements Admission {}
 
-  /** The window has closed, and this validator lacks some of its receipts. It may have run. */
+  /** It cannot run now, and this validator lacks the receipts that would say whether it has. */
   record Unknown(Hash id) implements Admission {}
 }

@@ -30,6 +30,8 @@ final class Bookkeeper {
   /** The payers of what has not run in its own cut. The ledger may only have delayed it. */
   private final Recent<Hash, Hash> notRun = new Recent<>(NOT_RUN_MAX);
 
+  private final Recent<Hash, Boolean> crowdedOut = new Recent<>(NOT_RUN_MAX);
+
   Bookkeeper(Gate gate, int genesisPurses, Executor executor) {
     this.gate = gate;
     this.genesisPurses = Math.max(genesisPurses, PURSES_MIN);
@@ -98,12 +100,18 @@ final class Bookkeeper {
     }
   }
 
-  /** How often each id was dropped for a cause that is not its payer's doing. */
-  private static Map<Hash, Integer> unjudgedIn(Executed cut) {
+  /**
+   * How often each id was dropped for a cause that is not its payer's doing. Being crowded out
+   * counts against a payer only once, since any lane can send the same deployment again.
+   */
+  private Map<Hash, Integer> unjudgedIn(Executed cut) {
     Map<Hash, Integer> counts = new HashMap<>();
     for (Dropped dropped : cut.applied().dropped()) {
-      if (dropped.reason() != Dropped.Reason.CROWDED_OUT) {
-        counts.merge(dropped.entry().id(), 1, Integer::sum);
+      Hash id = dropped.entry().id();
+      if (dropped.reason() == Dropped.Reason.CROWDED_OUT && crowdedOut.get(id) == null) {
+        crowdedOut.put(id, true);
+      } else {
+        counts.merge(id, 1, Integer::sum);
       }
     }
     return counts;

@@ -3,13 +3,14 @@ package tollgate.validator.door;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
-import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Receipt;
@@ -34,7 +35,7 @@ public final class Door {
 
   private static final Unavailable TOO_EARLY =
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
-  private static final Unavailable REBUILDING =
+  static final Unavailable REBUILDING =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is rebuilding its state");
 
   /** Unlike the other answers of a validator that is behind, this takes a search of history. */
@@ -46,6 +47,7 @@ public final class Door {
   private final Verdicts verdicts;
   private final History history;
   private final Lane lane;
+  private final Predicate<Hash> awaitsCertificate;
   private final Metrics metrics;
   private final CheckQueue prompt;
   private final CheckQueue doubtful;
@@ -58,12 +60,14 @@ public final class Door {
       Verdicts verdicts,
       History history,
       Lane lane,
+      Predicate<Hash> awaitsCertificate,
       Metrics metrics) {
     this.loop = loop;
     this.executor = executor;
     this.verdicts = verdicts;
     this.history = history;
     this.lane = lane;
+    this.awaitsCertificate = awaitsCertificate;
     this.metrics = metrics;
     this.connections = lane.gate().connections;
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
@@ -73,7 +77,7 @@ public final class Door {
 
   /**
    * With {@code closed}, only bytes that are no deployment at all get another answer. {@code
-   * withdrawn} hears if an admitted deployment is dropped because its room went during its pause.
+   * withdrawn} hears if an admitted deployment is dropped, and gets no receipt by this door.
    */
   public void submit(
       long source,
@@ -122,7 +126,7 @@ public final class Door {
   private void screen(Submission submission) {
     Deployment deployment = submission.deployment();
     if (deployment.window().untilMs() < executor.executedTimeMs()) {
-      answerFromHistory(submission);
+      answerFromHistory(submission, Door::fateOfLate);
     } else if (deployment.window().fromMs() > executor.executedTimeMs()) {
       submission.turnAway(TOO_EARLY);
     } else if (lane.mempool().isFull()) {
@@ -180,6 +184,10 @@ public final class Door {
         results -> {
           long admittedCost = 0;
           for (Inspection result : results) {
+            if (result instanceof Inspection.Judged(var submission) && mayLackReceipt(submission)) {
+              answerFromHistory(submission, Door::fateOfJudged);
+              continue;
+            }
             Admission admission = conclude(result);
             boolean isNew = admission instanceof Admission.Admitted it && it.isNew();
             admittedCost += isNew ? result.submission().checkCost() : 0;
@@ -193,6 +201,8 @@ public final class Door {
   private Admission conclude(Inspection inspection) {
     return switch (inspection) {
       case Inspection.Answered(_, var admission) -> admission;
+      case Inspection.Judged(var submission) ->
+          new Admission.Admitted(submission.deployment().id(), false);
       case Inspection.Passed(var submission, long balance, var pending) ->
           admit(submission, balance, pending);
       case Inspection.Fresh _ -> throw new IllegalStateException("proofs were not checked");
@@ -216,9 +226,17 @@ public final class Door {
     return new Admission.Admitted(pending.id(), true);
   }
 
-  private void answerFromHistory(Submission submission) {
+  /** The ledger keeps an id for its whole window, which may outlast the id's receipts. */
+  private boolean mayLackReceipt(Submission judged) {
+    return !history.coverage().isWhole()
+        && history.span().fromMs() > judged.deployment().window().fromMs()
+        && !awaitsCertificate.test(judged.deployment().id());
+  }
+
+  private void answerFromHistory(
+      Submission submission, BiFunction<Deployment, Lookups, Admission> fateOf) {
     history.ask(
-        lookups -> fateOf(submission.deployment(), lookups),
+        lookups -> fateOf.apply(submission.deployment(), lookups),
         fate -> {
           switch (fate) {
             case Answer.Given<Admission>(Admission admission) ->
@@ -228,13 +246,24 @@ public final class Door {
         });
   }
 
-  private static Admission fateOf(Deployment late, Lookups history) {
-    List<CertifiedReceipt> receipts = history.receiptsOf(late.id());
-    if (!receipts.isEmpty()) {
-      boolean isAnswerPruned = receipts.getFirst().receipt().status() == Receipt.Status.FOLLOW_UP;
-      return isAnswerPruned
-          ? new Admission.Unknown(late.id())
-          : new Admission.Admitted(late.id(), false);
+  private static Admission fateOfJudged(Deployment judged, Lookups history) {
+    return foundIn(history, judged.id()).orElse(new Admission.Unknown(judged.id()));
+  }
+
+  private static Optional<Admission> foundIn(Lookups history, Hash id) {
+    return history.receiptsOf(id).stream()
+        .findFirst()
+        .map(
+            oldest ->
+                oldest.receipt().status() == Receipt.Status.FOLLOW_UP
+                    ? new Admission.Unknown(id)
+                    : new Admission.Admitted(id, false));
+  }
+
+  private static Admission fateOfLate(Deployment late, Lookups history) {
+    Optional<Admission> found = foundIn(history, late.id());
+    if (found.isPresent()) {
+      return found.get();
     }
     if (history.span().untilMs() <= late.window().untilMs()) {
       return new Admission.NotAdmitted(UNDECIDED);
@@ -254,8 +283,9 @@ public final class Door {
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
         metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
-        if (why.reason() == Unavailable.Reason.SHORT_OF_FUNDS) {
-          metrics.count(Count.DENIED_UNFUNDED);
+        boolean isUnfunded = why.reason() == Unavailable.Reason.SHORT_OF_FUNDS;
+        metrics.count(Count.DENIED_UNFUNDED, isUnfunded ? 1 : 0);
+        if (isUnfunded || why.reason() == Unavailable.Reason.LATER_RULES) {
           connections.onFailed(source);
         }
       }

@@ -9,7 +9,6 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.merge.Merge;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Import;
 import tollgate.protocol.Verdict;
 import tollgate.state.Ledger;
 import tollgate.state.Rules;
@@ -26,6 +25,9 @@ sealed interface Inspection {
   Submission submission();
 
   record Answered(Submission submission, Admission admission) implements Inspection {}
+
+  /** The ledger has judged it, perhaps so long ago that its receipt is no longer kept. */
+  record Judged(Submission submission) implements Inspection {}
 
   /**
    * The ledger has not judged it, and this is what it knows of its payer and program.
@@ -46,7 +48,10 @@ sealed interface Inspection {
   static Inspection against(Ledger ledger, Submission submission) {
     Deployment deployment = submission.deployment();
     Hash id = deployment.id();
-    if (ledger.isJudged(deployment) || ledger.isDelayed(id)) {
+    if (ledger.isJudged(deployment)) {
+      return new Judged(submission);
+    }
+    if (ledger.isDelayed(id)) {
       return new Answered(submission, new Admission.Admitted(id, false));
     }
     if (mustWaitInACrowd(ledger, deployment)) {
@@ -85,6 +90,10 @@ sealed interface Inspection {
   /** Answers what needs no signature checked. */
   private static Inspection screen(Fresh fresh, Predicate<Hash> hasRunLately) {
     Submission submission = fresh.submission();
+    Optional<Unavailable> notYet = LaterRules.neededBy(submission.deployment(), fresh.rules());
+    if (notYet.isPresent()) {
+      return new Answered(submission, new Admission.NotAdmitted(notYet.get()));
+    }
     if (fresh.balance() == 0 && !hasRunLately.test(submission.payer())) {
       return shortOfFunds(submission, 0, "the fuel");
     }
@@ -112,19 +121,21 @@ sealed interface Inspection {
 
   /** Shipping it would cost every validator, only for the merge to drop it. */
   private static boolean mustWaitInACrowd(Ledger ledger, Deployment deployment) {
-    List<Import> imports = deployment.intent().imports();
-    return !imports.isEmpty()
+    return !deployment.intent().imports().isEmpty()
         && ledger.sizes().delayed() >= Merge.DELAYED_MAX / 4
-        && imports.stream()
-            .anyMatch(it -> ledger.published(it.name()).isEmpty() && !ledger.isJudged(it.pin()));
+        && awaitsImport(ledger, deployment);
+  }
+
+  static boolean awaitsImport(Ledger ledger, Deployment deployment) {
+    return deployment.intent().imports().stream()
+        .anyMatch(it -> ledger.published(it.name()).isEmpty() && !ledger.isJudged(it.pin()));
   }
 
   private static Verdict<Pending> price(
       Submission submission, Entry entry, Optional<VerifiedProgram> known, Rules rules) {
     VerifiedProgram program = entry.attached() != null ? entry.attached() : known.orElseThrow();
     return rules
-        .admit(submission.deployment().window())
-        .then(_ -> rules.admit(program))
+        .admit(program)
         .then(_ -> Admitted.check(entry.authorized(), program))
         .then(
             admitted ->

@@ -1,7 +1,9 @@
 package tollgate.validator.door;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
@@ -12,6 +14,8 @@ import tollgate.host.Loop;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.Dropped;
+import tollgate.validator.answer.Unavailable;
+import tollgate.validator.answer.Unavailable.Reason;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
@@ -23,7 +27,8 @@ import tollgate.validator.metrics.Stage;
 
 /** Our own lane: proposes what the door admits, and follows each deployment until it is judged. */
 public final class Lane {
-  static final int PROPOSALS_MAX = 3;
+  /** For a call whose import has yet to be published, and may never be. */
+  static final int TIMES_CROWDED_OUT_MAX = 3;
 
   /**
    * How long another lane's copy, or an import that is late, gets. It is counted in cuts, so that
@@ -33,8 +38,15 @@ public final class Lane {
 
   private static final int SWEEP_HEIGHTS = 64;
 
-  /** The ledger may let a delayed one with a long window go with no receipt. */
   private static final long PENDING_MICROS_MAX = 1_000 * (Window.BRIEF_MS_MAX + 60_000);
+
+  private static final Unavailable OVERDUE =
+      new Unavailable(Reason.BUSY, "no cut judged it in time; send it again to learn its fate");
+  private static final Unavailable UNFUNDED =
+      new Unavailable(
+          Reason.SHORT_OF_FUNDS, "its payer lacked the deposit that its long window takes");
+  private static final Unavailable UNFIT =
+      new Unavailable(Reason.BUSY, "the rules changed while it waited; send it again");
 
   /** Who hears from the lane. */
   public interface Listener {
@@ -107,17 +119,14 @@ public final class Lane {
     for (Receipt receipt : cut.applied().receipts()) {
       ifPending(receipt.id(), pending -> onJudged(pending, cut));
     }
-    for (Dropped dropped : cut.applied().dropped()) {
-      if (dropped.lane() == self) {
-        ifPending(dropped.entry().id(), pending -> onDropped(pending, dropped.reason()));
+    for (CheckedBlock block : cut.blocks()) {
+      if (block.lane() == self) {
+        block.entries().forEach(entry -> ifPending(entry.id(), this::onLanded));
       }
     }
+    ourDropsIn(cut).forEach((id, reason) -> ifPending(id, pending -> onDropped(pending, reason)));
     if (cut.height() % SWEEP_HEIGHTS == 0) {
-      long timeMs = cut.checkpoint().timeMs();
-      mempool.removeIf(
-          pending ->
-              pending.byHash.deployment().window().judgedUntilMs() < timeMs
-                  || loop.nowMicros() - pending.submittedMicros > PENDING_MICROS_MAX);
+      sweep(cut.checkpoint().timeMs());
     }
     mempool.queueDeferred(cut.height());
     offer();
@@ -133,7 +142,7 @@ public final class Lane {
 
   /** Forgets what is pending, whose fate may lie in cuts that we will never run. */
   public void clear() {
-    mempool.removeIf(_ -> true);
+    mempool.select(_ -> true).forEach(pending -> mempool.withdraw(pending, Door.REBUILDING));
     awaitingCertificate.clear();
     gate.clear();
   }
@@ -194,8 +203,7 @@ public final class Lane {
         denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
-      mempool.remove(pending);
-      pending.withdraw(denial.get().answer);
+      mempool.withdraw(pending, denial.get().answer);
     } else {
       enter(claimOf(submission, pending.fuel), pending);
       offer();
@@ -213,27 +221,93 @@ public final class Lane {
   }
 
   private void onJudged(Pending pending, Executed cut) {
-    mempool.remove(pending);
+    mempool.removeJudged(pending);
     awaitingCertificate.add(new Awaited(cut.height(), pending.submittedMicros));
     if (pending.proposals > 0) {
       metrics.time(Stage.ORDER, cut.times().finalMicros() - pending.proposedMicros);
     }
   }
 
+  private void onLanded(Pending pending) {
+    pending.isWithLedger = true;
+    mempool.onLanded(pending);
+  }
+
+  /** A duplicate of a copy that the same cut did not judge shares that copy's fate. */
+  private Map<Hash, Dropped.Reason> ourDropsIn(Executed cut) {
+    Map<Hash, Dropped.Reason> ours = new LinkedHashMap<>();
+    for (Dropped dropped : cut.applied().dropped()) {
+      if (dropped.lane() == self) {
+        ours.put(dropped.entry().id(), dropped.reason());
+      }
+    }
+    for (Dropped dropped : cut.applied().dropped()) {
+      if (dropped.reason() != Dropped.Reason.DUPLICATE) {
+        ours.replace(dropped.entry().id(), Dropped.Reason.DUPLICATE, dropped.reason());
+      }
+    }
+    return ours;
+  }
+
   private void onDropped(Pending pending, Dropped.Reason reason) {
-    if (reason == Dropped.Reason.UNKNOWN_PROGRAM && pending.proposals < PROPOSALS_MAX) {
-      metrics.count(Count.PROPOSED_AGAIN);
-      mempool.queue(pending);
+    pending.isWithLedger = false;
+    switch (reason) {
+      case DUPLICATE -> {
+        mempool.removeJudged(pending);
+        listener.onJudgedEarlier(pending.id());
+      }
+      case UNKNOWN_PROGRAM -> {
+        metrics.count(Count.PROPOSED_AGAIN);
+        pending.needsProgram = true;
+        mempool.queue(pending);
+      }
+      case CROWDED_OUT, EARLY -> onCrowdedOut(pending);
+      case UNFUNDED -> mempool.withdraw(pending, UNFUNDED);
+      case INVALID -> mempool.withdraw(pending, UNFIT);
+      case STALE -> mempool.withdraw(pending, OVERDUE);
+    }
+  }
+
+  /** Cuts are not full for ever, so one that waits only for room keeps trying. */
+  private void onCrowdedOut(Pending pending) {
+    if (++pending.timesCrowdedOut < TIMES_CROWDED_OUT_MAX) {
+      proposeLater(pending);
       return;
     }
-    if (reason == Dropped.Reason.CROWDED_OUT && pending.proposals < PROPOSALS_MAX) {
-      metrics.count(Count.PROPOSED_AGAIN);
-      mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
-      return;
-    }
-    mempool.remove(pending);
-    if (reason == Dropped.Reason.DUPLICATE) {
-      listener.onJudgedEarlier(pending.id());
+    executor.ask(
+        ledger -> Inspection.awaitsImport(ledger, pending.byHash.deployment()),
+        awaitsImport -> {
+          if (awaitsImport.orElse(false)) {
+            mempool.withdraw(pending, Denial.CROWDED.answer);
+          } else {
+            proposeLater(pending);
+          }
+        });
+  }
+
+  private void proposeLater(Pending pending) {
+    metrics.count(Count.PROPOSED_AGAIN);
+    mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
+  }
+
+  /** The ledger may let a delayed one with a long window go with no receipt. */
+  private void sweep(long timeMs) {
+    mempool
+        .select(
+            pending ->
+                pending.byHash.deployment().window().judgedUntilMs() < timeMs
+                    || loop.nowMicros() - pending.submittedMicros > PENDING_MICROS_MAX)
+        .forEach(pending -> mempool.withdraw(pending, OVERDUE));
+    List<Pending> delayed =
+        mempool.select(it -> it.isWithLedger && it.byHash.deployment().window().isLong());
+    if (!delayed.isEmpty()) {
+      executor.ask(
+          ledger ->
+              delayed.stream()
+                  .filter(it -> !ledger.isDelayed(it.id()))
+                  .filter(it -> !ledger.isJudged(it.byHash.deployment()))
+                  .toList(),
+          gone -> gone.orElse(List.of()).forEach(it -> mempool.withdraw(it, UNFUNDED)));
     }
   }
 

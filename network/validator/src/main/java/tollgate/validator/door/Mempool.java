@@ -3,31 +3,45 @@ package tollgate.validator.door;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Payload;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.pace.FairQueue;
 
-/** The admitted deployments, from the door until their first receipt. */
+/**
+ * The admitted deployments, from the door until their first receipt. One leaves only by being
+ * judged, or with a word to its senders.
+ */
 final class Mempool {
   static final int PENDING_MAX = 16_384;
   static final long BYTES_MAX = 16 << 20;
+
+  private static final Unavailable TOO_LARGE_TO_CARRY =
+      new Unavailable(
+          Unavailable.Reason.PROGRAM_NEEDED,
+          "the ledger does not keep its program, and the two are too large to travel together");
 
   /** A payload, and the entries that a check of it would yield. */
   record Proposal(List<byte[]> encoded, List<Entry> entries) {}
 
   /** A deployment that waits to see whether another lane's copy of it is judged, or for room. */
   private record Deferred(Pending pending, long untilHeight) {}
+
+  /** A deployment on its way with its program's bytes, and those that wait to carry them next. */
+  private record Carrier(Hash id, List<Pending> next) {}
 
   private final Loop loop;
   private final Metrics metrics;
@@ -38,8 +52,8 @@ final class Mempool {
   /** For each new program, the pending deployment that has paid for sending it. */
   private final Map<Hash, Hash> sponsors = new HashMap<>();
 
-  /** For each program on its way with its bytes, the deployment that carries them. */
-  private final Map<Hash, Hash> carriers = new HashMap<>();
+  /** A program's bytes are in one block at a time, however many deployments need them. */
+  private final Map<Hash, Carrier> carriers = new HashMap<>();
 
   private long bytes;
 
@@ -82,12 +96,10 @@ final class Mempool {
   }
 
   void queue(Pending pending) {
-    carriers.remove(pending.program.hash(), pending.id());
     waiting.add(pending.byHash.payer(), pending.sizeBytes(), pending);
   }
 
   void defer(Pending pending, long untilHeight) {
-    carriers.remove(pending.program.hash(), pending.id());
     deferred.add(new Deferred(pending, untilHeight));
   }
 
@@ -100,52 +112,80 @@ final class Mempool {
     }
   }
 
-  void remove(Pending pending) {
+  /** A cut has held this deployment, so the program that it may have carried has arrived. */
+  void onLanded(Pending pending) {
+    Carrier carrier = carriers.get(pending.program.hash());
+    if (carrier != null && carrier.id().equals(pending.id())) {
+      carriers.remove(pending.program.hash());
+      carrier.next().forEach(this::queue);
+    }
+  }
+
+  /** Takes out one that has a receipt, or that the ledger knows. */
+  void removeJudged(Pending pending) {
     if (byId.remove(pending.id(), pending)) {
-      Hash program = pending.program.hash();
-      sponsors.remove(program, pending.id());
-      carriers.remove(program, pending.id());
+      sponsors.remove(pending.program.hash(), pending.id());
+      onLanded(pending);
       bytes -= pending.sizeBytes();
     }
   }
 
-  void removeIf(Predicate<Pending> isGone) {
-    byId.values().stream().filter(isGone).toList().forEach(this::remove);
+  void withdraw(Pending pending, Unavailable why) {
+    if (holds(pending)) {
+      removeJudged(pending);
+      pending.withdraw(why);
+    }
   }
 
-  /** The waiting deployments that fit, in their fair order. */
+  List<Pending> select(Predicate<Pending> isWanted) {
+    return byId.values().stream().filter(isWanted).toList();
+  }
+
+  /**
+   * The waiting deployments that fit, in their fair order.
+   *
+   * <p>One goes without its program if another has set out with it, since the ledger will most
+   * likely keep it. If the ledger does not, the second try shares a block with the bytes.
+   */
   Proposal propose(int bytesMax, Predicate<Hash> ledgerHasProgram) {
     Proposal proposal = new Proposal(new ArrayList<>(), new ArrayList<>());
+    Set<Hash> attached = new HashSet<>();
     int room = bytesMax - Payload.OVERHEAD_BYTES_MAX;
     while (!waiting.isEmpty() && proposal.entries().size() < Payload.ENTRIES_MAX) {
       Pending next = waiting.peek();
-      Optional<Pending.Form> form = holds(next) ? formOf(next, ledgerHasProgram) : Optional.empty();
+      Hash program = next.program.hash();
+      Carrier carrier = carriers.get(program);
+      boolean isAtHand = attached.contains(program) || ledgerHasProgram.test(program);
+      if (!holds(next)) {
+        waiting.take();
+        continue;
+      }
+      if (!isAtHand && carrier != null && next.needsProgram) {
+        carrier.next().add(waiting.take());
+        continue;
+      }
+      Optional<Pending.Form> form =
+          isAtHand || carrier != null ? Optional.of(next.withoutProgram()) : next.withProgram();
       if (form.isEmpty()) {
-        remove(waiting.take());
+        withdraw(waiting.take(), TOO_LARGE_TO_CARRY);
         continue;
       }
       room -= form.get().bytes().length() + Payload.OVERHEAD_BYTES_MAX;
       if (room < 0) {
         break;
       }
-      noteProposed(waiting.take(), form.get().entry());
+      if (form.get().entry().attached() != null) {
+        attached.add(program);
+        carriers.put(program, new Carrier(next.id(), new ArrayList<>(0)));
+      }
+      noteProposed(waiting.take());
       proposal.encoded().add(form.get().bytes().array());
       proposal.entries().add(form.get().entry());
     }
     return proposal;
   }
 
-  private Optional<Pending.Form> formOf(Pending pending, Predicate<Hash> ledgerHasProgram) {
-    Hash program = pending.program.hash();
-    return carriers.containsKey(program) || ledgerHasProgram.test(program)
-        ? Optional.of(pending.withoutProgram())
-        : pending.withProgram();
-  }
-
-  private void noteProposed(Pending pending, Entry entry) {
-    if (entry.attached() != null) {
-      carriers.put(pending.program.hash(), pending.id());
-    }
+  private void noteProposed(Pending pending) {
     if (pending.proposals++ == 0) {
       pending.proposedMicros = loop.nowMicros();
       metrics.time(Stage.MEMPOOL, pending.proposedMicros - pending.admittedMicros);

@@ -15,7 +15,7 @@ import tollgate.validator.execution.Entry;
 
 /** An admitted deployment that has no receipt yet. */
 final class Pending {
-  /** Later requests for the same deployment wait out their time if it is withdrawn. */
+  /** Copies are free, so only the first few senders are told. The API tells all who wait. */
   private static final int WATCHERS_MAX = 8;
 
   final Authorized byHash;
@@ -25,6 +25,13 @@ final class Pending {
   long admittedMicros;
   long proposedMicros;
   int proposals;
+  int timesCrowdedOut;
+
+  /** Whether a cut has dropped it for want of its program, which must now be in its own block. */
+  boolean needsProgram;
+
+  /** Whether a cut has taken it in, and delayed it. */
+  boolean isWithLedger;
 
   private final byte[] bytesByHash;
   private final List<Consumer<Unavailable>> watchers = new ArrayList<>(1);

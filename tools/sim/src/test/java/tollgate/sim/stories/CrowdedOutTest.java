@@ -3,6 +3,8 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -13,6 +15,7 @@ import tollgate.protocol.Receipt;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 
@@ -58,6 +61,16 @@ class CrowdedOutTest {
     rig.deploy(1, bell);
     assertThat(rig.submit(0, call)).isEqualTo(new Admission.Admitted(call.id(), true));
     assertThat(rig.receipt(0, call.id()).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  void itsSenderIsToldWhenTheLaneGivesUp() {
+    Import ring = new Import(Deployments.address(2), "ring", bell.id());
+    Deployment call = rig.deployments.call(ringing, 1, ring, rig.window(60_000));
+    List<Unavailable> told = new ArrayList<>();
+    rig.at(0).submit(0, call.toBytes(), _ -> {}, told::add);
+    rig.world.runFor(20 * SECOND);
+    assertThat(told).map(Unavailable::code).containsExactly("busy");
   }
 
   @Test

@@ -168,7 +168,11 @@ class SwitchingRulesTest {
     Deployment deployment = rig.deployments.run(bytes, 0, rig.window(60_000));
     assertThat(rig.submit(0, deployment))
         .isInstanceOfSatisfying(
-            Admission.Rejected.class, it -> assertThat(it.reason().message()).contains("rules 3"));
+            Admission.NotAdmitted.class,
+            it -> {
+              assertThat(it.why().code()).isEqualTo("later-rules");
+              assertThat(it.why().message()).contains("rules 3");
+            });
 
     upgrade(3, 4);
     idle(3);

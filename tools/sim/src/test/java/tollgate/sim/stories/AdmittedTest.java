@@ -1,0 +1,78 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.protocol.Deployment;
+import tollgate.validator.door.Admission;
+import tollgate.validator.history.Retention;
+import tollgate.validator.metrics.Count;
+
+/** What is admitted gets a receipt, and what can still run is never called invalid. */
+class AdmittedTest {
+  @Test
+  void everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt() {
+    Rig rig = Rig.worldwide(1, 4);
+    for (int size = 60_000, user = 500; size > 400; user++) {
+      Bytes filler = Deployments.payProgram(user + " ".repeat(size));
+      rig.deploy(user % 4, rig.deployments.pay(filler, user, Hash.ZERO, 1, rig.window(30_000)));
+      size = user < 534 ? size : size / 2;
+    }
+    Bytes program = Deployments.payProgram("x".repeat(1_000));
+    long bytesBefore = rig.count(1, Count.ENTRY_BYTES);
+    List<Hash> served = new ArrayList<>();
+    for (int user = 0; user < 100; user++) {
+      Deployment call = rig.deployments.pay(program, user, Hash.ZERO, 1, rig.window(30_000));
+      assertThat(rig.submit(0, call)).isEqualTo(new Admission.Admitted(call.id(), true));
+      rig.at(0).receipts().await(call.id(), _ -> served.add(call.id()));
+      rig.world.runFor(SECOND / 100);
+    }
+    rig.world.runFor(10 * SECOND);
+
+    assertThat(rig.count(0, Count.PROPOSED_AGAIN)).isPositive();
+    assertThat(served).hasSize(100);
+    assertThat(rig.count(1, Count.ENTRY_BYTES) - bytesBefore).isLessThan(100L * program.length());
+  }
+
+  @Test
+  void aJudgedIdThatHasOutlivedItsReceiptIsNotCalledPending() {
+    Rig rig = new Rig(2, 4, Rig.SETTINGS.withRetention(new Retention(16_000, 128 << 10)));
+    Deployment ran = rig.deployments.pay(1, Deployments.address(2), 1, rig.window(86_400_000));
+    rig.deploy(0, ran);
+    rig.payFor(50);
+    assertThat(rig.submit(0, ran)).isEqualTo(new Admission.Unknown(ran.id()));
+
+    Deployment late = rig.deployments.pay(1, Deployments.address(2), 1, ran.window());
+    for (int i = 0; i < 100; i++) {
+      assertThat(rig.submit(0, late)).isInstanceOf(Admission.Admitted.class);
+      rig.world.runFor(SECOND / 200);
+    }
+  }
+
+  @Test
+  void aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid() {
+    Rig rig = new Rig(3);
+    byte[] program = Deployments.idleProgram(1).array().clone();
+    program[0] = 100;
+    assertThat(rig.submit(0, rig.deployments.run(Bytes.wrap(program), 1, rig.window(30_000))))
+        .isInstanceOfSatisfying(
+            Admission.NotAdmitted.class,
+            it -> assertThat(it.why().code()).isEqualTo("later-rules"));
+  }
+
+  @Test
+  void aCrowdOfWaitersForOldReceiptsIsServedToTheLast() {
+    Rig rig = new Rig(4);
+    Deployment old = rig.payment();
+    rig.deploy(0, old);
+    for (int i = 0; i < 2_000; i++) {
+      rig.at(0).receipts().await(Hash.ofText("never " + i), _ -> {});
+    }
+    assertThat(rig.receipt(0, old.id()).receipt().id()).isEqualTo(old.id());
+  }
+}
