@@ -52,6 +52,16 @@ public final class Authorized {
     return all.stream().map(each -> each.then(waiting -> waiting.judge(valid))).toList();
   }
 
+  /** Finds the faults that no signatures could mend. */
+  public static Verdict<Deployment> checkUnsigned(Deployment deployment, Domain network) {
+    Intent intent = deployment.intent();
+    Optional<Invalid> fault =
+        intent.domain().equals(network)
+            ? policyFault(intent)
+            : Optional.of(new Invalid.WrongNetwork(intent.domain(), network));
+    return fault.isPresent() ? fault.get().verdict() : new Verdict.Valid<>(deployment);
+  }
+
   public Deployment deployment() {
     return deployment;
   }
@@ -94,12 +104,8 @@ public final class Authorized {
   private static Verdict<Unverified> checkAllButSignatures(
       Deployment deployment, Domain network, List<Signed> toVerify) {
     Intent intent = deployment.intent();
-    if (!intent.domain().equals(network)) {
-      return new Invalid.WrongNetwork(intent.domain(), network).verdict();
-    }
-    Optional<Invalid> fault = policyFault(intent);
-    if (fault.isPresent()) {
-      return fault.get().verdict();
+    if (checkUnsigned(deployment, network) instanceof Verdict.Rejected<Deployment>(Invalid why)) {
+      return why.verdict();
     }
     List<PublicKey> awaited = deployment.awaitedSigners();
     if (!awaited.isEmpty()) {

@@ -111,7 +111,9 @@ public final class ApiServer implements AutoCloseable {
     Watchers watchers = new Watchers(validator);
     new SubmissionRoutes(validator, loop).addTo(router);
     new ReceiptRoutes(validator, watchers).addTo(router);
-    new LedgerRoutes(validator, network.domain()).addTo(router);
+    LedgerReads reads = new LedgerReads(validator, watchers);
+    new LedgerRoutes(reads).addTo(router);
+    new DryRunRoute(reads, network.domain()).addTo(router);
     new HistoryRoutes(validator, watchers).addTo(router);
     new StatusRoutes(validator, network, watchers).addTo(router);
     new MetricsRoute(validator, router, http.crowd()).add();

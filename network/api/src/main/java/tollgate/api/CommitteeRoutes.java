@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
+import tollgate.api.http.Weight;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -20,6 +21,7 @@ import tollgate.validator.Validator;
 /** Takes changes of committee, and shows the handovers. Those are served in every phase. */
 final class CommitteeRoutes {
   private static final int PAGE_HANDOVERS_MAX = 16;
+  static final long SEAT_BYTES = 512;
 
   private final ValidatorProxy validator;
   private final NetworkFile network;
@@ -38,6 +40,7 @@ final class CommitteeRoutes {
   private void handovers(Request request, Exchange exchange) {
     long after = request.number("afterEpoch", 0, Long.MAX_VALUE);
     validator.<Optional<Handover>>ask(
+        exchange,
         (it, reply) -> reply.accept(it.succession().handover()),
         exchange.guard(
             newest -> {
@@ -46,9 +49,11 @@ final class CommitteeRoutes {
                       .filter(handover -> handover.next().epoch() > after)
                       .limit(PAGE_HANDOVERS_MAX)
                       .toList();
-              Replies.replyLarge(
+              long seats = page.stream().mapToLong(it -> it.next().seats().size()).sum();
+              Replies.reply(
                   request,
                   exchange,
+                  Weight.of(SEAT_BYTES * seats, SEAT_BYTES * seats),
                   out -> out.list(page, Handover::encode),
                   () -> Json.object("handovers", NetworkFile.toJson(page)));
             }));
@@ -60,6 +65,7 @@ final class CommitteeRoutes {
     change.check(committee);
     NetworkFile.seatsOf(change.next());
     validator.<Optional<Problem>>ask(
+        exchange,
         (it, reply) -> reply.accept(offer(change, it)),
         exchange.guard(
             problem ->

@@ -98,6 +98,7 @@ final class HistoryReader {
   private void search(Consumer<Batch> then) {
     Cursor from = cursor;
     validator.<Page>lookUp(
+        exchange,
         (kept, reply) -> kept.about(query.subject(), from, query.order(), query.limit(), reply),
         Replies.given(exchange, page -> onPage(page, then)));
   }

@@ -1,12 +1,16 @@
 package tollgate.api;
 
+import java.util.List;
 import java.util.function.Function;
+import tollgate.api.http.Draft;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
+import tollgate.api.http.Weight;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Topics;
 import tollgate.schema.History;
+import tollgate.schema.MediaType;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Subject;
@@ -50,13 +54,14 @@ final class HistoryRoutes {
   }
 
   private void reply(HistoryReader.Batch batch, Request request, Exchange exchange) {
+    List<News.Proved> news = batch.news().stream().map(News::proved).toList();
     History page =
         new History(
-            batch.news().stream().map(News::toItem).toList(),
+            news.stream().map(each -> each.item).toList(),
             Cursors.format(batch.cursor()),
             batch.more(),
             validator.status().history().low());
-    Replies.replyLarge(request, exchange, page::encode, page::toJson);
+    Replies.reply(request, exchange, weigh(news), page::encode, page::toJson);
   }
 
   private void stream(Subject subject, Request request, Exchange exchange) {
@@ -75,13 +80,29 @@ final class HistoryRoutes {
   private static void relay(HistoryReader reader, Exchange exchange, long waitMs) {
     reader.read(
         waitMs,
-        batch -> {
-          EventText events = new EventText();
-          batch.news().forEach(news -> events.add(news.toEvent()));
-          exchange.feed(
-              events.mark(Cursors.format(batch.cursor())).toBytes(),
-              () -> relay(reader, exchange, EventText.heartbeatMs()));
+        batch ->
+            exchange.feed(toEvents(batch), () -> relay(reader, exchange, EventText.heartbeatMs())));
+  }
+
+  private static Draft toEvents(HistoryReader.Batch batch) {
+    List<News.Proved> news = batch.news().stream().map(News::proved).toList();
+    String cursor = Cursors.format(batch.cursor());
+    Weight weight = weigh(news);
+    boolean isShared = news.stream().allMatch(each -> each.isSmall);
+    return new Draft(
+        MediaType.EVENTS,
+        weight,
+        isShared ? EventText.pushMicros(weight.bytes()) : Replies.jsonMicros(weight),
+        out -> {
+          for (News.Proved each : news) {
+            each.writeEvent(out);
+          }
+          EventText.mark(cursor, out);
         });
+  }
+
+  private static Weight weigh(List<News.Proved> news) {
+    return Weight.sum(news.stream().map(each -> each.weight).toList());
   }
 
   private Cursor now() {

@@ -4,66 +4,58 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.api.LedgerReads.Cost;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
+import tollgate.api.http.Weight;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
-import tollgate.crypto.Domain;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
-import tollgate.protocol.Admitted;
 import tollgate.protocol.BalanceProof;
-import tollgate.protocol.Call;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.Checkpoint;
-import tollgate.protocol.Deployment;
-import tollgate.protocol.Invalid;
 import tollgate.protocol.Name;
-import tollgate.protocol.Receipt;
-import tollgate.protocol.Verdict;
 import tollgate.schema.Balances;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Interfaces;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
-import tollgate.schema.MediaType;
-import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
 import tollgate.state.PublishedName;
-import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 
-/**
- * Reads the ledger at a certified height. Queries run between cuts, on the thread that executes
- * them, so each is paid for before it starts, and again if it took longer than that.
- */
+/** Balances, names, programs and contracts' state. */
 final class LedgerRoutes {
   private static final int HOLDINGS_MAX = 100;
   private static final long LOOKUP_MICROS = 10;
-  private static final long STATE_MICROS = 500;
-  private static final long DRY_RUN_MICROS = 5_000;
+  private static final long PROOF_BYTES = 2 << 10;
+  private static final long HOLDING_BYTES = 200;
+  private static final long DECODED_BYTES_PER_MICRO = 10;
+
+  /** Of a program as the checker keeps it. */
+  private static final long PROGRAM_BYTES_PER_BYTE = 8;
+
+  private static final Cost LOOKUP = new Cost(LOOKUP_MICROS, 16 << 10);
+  private static final Cost STATE = new Cost(500, 512 << 10);
 
   private record Purse(BalanceProof proof, long held, List<Holding> holdings) {}
 
-  private record Timed<T>(T value, long micros) {}
+  private final LedgerReads reads;
 
-  private final ValidatorProxy validator;
-  private final Domain network;
-
-  LedgerRoutes(ValidatorProxy validator, Domain network) {
-    this.validator = validator;
-    this.network = network;
+  LedgerRoutes(LedgerReads reads) {
+    this.reads = reads;
   }
 
   static Name name(Request request) {
@@ -78,25 +70,26 @@ final class LedgerRoutes {
         .get("/v1/names/{publisher}/{label}/state", this::state)
         .post("/v1/open-names", (in, out) -> typeOf(in, out, LedgerRoutes::openType))
         .post("/v1/registry", (in, out) -> typeOf(in, out, LedgerRoutes::registeredType))
-        .get("/v1/programs/{hash}", this::program)
-        .post("/v1/dry-runs", this::dryRun);
+        .get("/v1/programs/{hash}", this::program);
   }
 
   private void purse(Request request, Exchange exchange) {
     Hash address = request.address("address");
-    read(
+    reads.read(
         request,
         exchange,
-        LOOKUP_MICROS,
-        ledger ->
-            new Purse(
-                ledger.prove(address),
-                ledger.held(address),
-                ledger.holdings(address, HOLDINGS_MAX)),
+        LOOKUP,
+        () ->
+            ledger ->
+                new Purse(
+                    ledger.prove(address),
+                    ledger.held(address),
+                    ledger.holdings(address, HOLDINGS_MAX)),
         reading -> {
           Purse purse = reading.value();
           CertifiedBalance balance = new CertifiedBalance(purse.proof(), reading.certified());
-          Replies.reply(request, exchange, balance::encode, () -> toJson(balance, purse));
+          Weight weight = Weight.of(PROOF_BYTES + HOLDING_BYTES * purse.holdings().size(), 0);
+          Replies.reply(request, exchange, weight, balance::encode, () -> toJson(balance, purse));
         });
   }
 
@@ -108,7 +101,24 @@ final class LedgerRoutes {
   }
 
   private void balances(Request request, Exchange exchange) {
-    byte[] body = exchange.takeBody();
+    int pursesMax = Math.min(Balances.PURSES_MAX, exchange.body().length / Hash.BYTES);
+    reads.read(
+        request,
+        exchange,
+        new Cost(LOOKUP_MICROS * (1 + pursesMax), PROOF_BYTES * pursesMax),
+        () -> {
+          List<Hash> addresses = addressesIn(request, exchange.body());
+          return ledger -> addresses.stream().map(ledger::prove).toList();
+        },
+        reading -> {
+          Balances balances = new Balances(reading.value(), reading.certified());
+          long bytes = PROOF_BYTES * (1 + balances.proofs().size());
+          Weight weight = Weight.of(bytes, 2 * bytes);
+          Replies.reply(request, exchange, weight, balances::encode, () -> toJson(balances));
+        });
+  }
+
+  private static List<Hash> addressesIn(Request request, byte[] body) {
     List<Hash> addresses =
         request.sendsBinary()
             ? Decoder.whole(body, Balances::decodeRequest)
@@ -116,15 +126,7 @@ final class LedgerRoutes {
     if (addresses.size() > Balances.PURSES_MAX) {
       throw new MalformedException("ask for at most " + Balances.PURSES_MAX + " purses at once");
     }
-    read(
-        request,
-        exchange,
-        LOOKUP_MICROS * (1 + addresses.size()),
-        ledger -> addresses.stream().map(ledger::prove).toList(),
-        reading -> {
-          Balances balances = new Balances(reading.value(), reading.certified());
-          Replies.replyLarge(request, exchange, balances::encode, () -> toJson(balances));
-        });
+    return addresses;
   }
 
   private static Object toJson(Balances balances) {
@@ -138,16 +140,17 @@ final class LedgerRoutes {
 
   private void published(Request request, Exchange exchange) {
     Name name = name(request);
-    read(
+    reads.read(
         request,
         exchange,
-        LOOKUP_MICROS,
-        ledger -> ledger.published(name),
+        LOOKUP,
+        () -> ledger -> ledger.published(name),
         reading ->
             reading
                 .value()
                 .ifPresentOrElse(
-                    found -> exchange.replyJson(toJson(name, found, reading)),
+                    found ->
+                        replyWith(found.program(), exchange, () -> toJson(name, found, reading)),
                     () -> exchange.fail(ErrorCode.UNKNOWN, notPublished(name))));
   }
 
@@ -173,21 +176,24 @@ final class LedgerRoutes {
 
   private void state(Request request, Exchange exchange) {
     Name name = name(request);
-    Contents.Query query = StatePages.query(request);
-    read(
+    reads.read(
         request,
         exchange,
-        STATE_MICROS,
-        ledger -> ledger.contents(name, query),
+        STATE,
+        () -> {
+          Contents.Query query = StatePages.query(request);
+          return ledger -> ledger.contents(name, query);
+        },
         reading -> {
           Checkpoint at = reading.certified().checkpoint();
           reading
               .value()
               .ifPresentOrElse(
                   found ->
-                      exchange.replyOffLoop(
-                          MediaType.JSON,
-                          () -> Json.toBytes(StatePages.of(found, at.height()).toJson())),
+                      exchange.reply(
+                          Replies.json(
+                              StatePages.weigh(found),
+                              () -> StatePages.of(found, at.height()).toJson())),
                   () ->
                       exchange.fail(
                           ErrorCode.UNKNOWN,
@@ -204,18 +210,30 @@ final class LedgerRoutes {
 
   private void typeOf(
       Request request, Exchange exchange, BiFunction<Ledger, Data, Optional<ChannelType>> lookUp) {
-    Data name = Decoder.whole(Replies.bytesIn(request, exchange, "name"), Data::read);
-    read(
+    long bodyBytes = exchange.body().length;
+    reads.read(
         request,
         exchange,
-        LOOKUP_MICROS,
-        ledger -> lookUp.apply(ledger, name),
-        reading ->
-            exchange.replyJson(
-                Json.object(
-                    "height", reading.certified().checkpoint().height(),
-                    "messages", reading.value().map(Interfaces::of),
-                    "type", reading.value().map(LedgerRoutes::base64))));
+        new Cost(
+            LOOKUP_MICROS + bodyBytes / DECODED_BYTES_PER_MICRO,
+            LOOKUP.bytes() + Weights.DECODED_BYTES_PER_BYTE * bodyBytes),
+        () -> {
+          Data name = Decoder.whole(Replies.bytesIn(request, exchange, "name"), Data::read);
+          return ledger -> lookUp.apply(ledger, name);
+        },
+        reading -> {
+          long bytes = reading.value().map(LedgerRoutes::encode).map(it -> it.length).orElse(0);
+          exchange.reply(
+              Replies.json(
+                  Weight.of(
+                      Weights.DECODED_BYTES_PER_BYTE * bytes,
+                      Weights.DECODED_BYTES_PER_BYTE * bytes),
+                  () ->
+                      Json.object(
+                          "height", reading.certified().checkpoint().height(),
+                          "messages", reading.value().map(Interfaces::of),
+                          "type", reading.value().map(LedgerRoutes::base64))));
+        });
   }
 
   private static Optional<ChannelType> openType(Ledger ledger, Data name) {
@@ -229,89 +247,36 @@ final class LedgerRoutes {
   }
 
   private static String base64(ChannelType type) {
+    return Shapes.base64(encode(type));
+  }
+
+  private static byte[] encode(ChannelType type) {
     Encoder out = new Encoder();
     type.write(out);
-    return Shapes.base64(out.toArray());
+    return out.toArray();
   }
 
   private void program(Request request, Exchange exchange) {
     Hash hash = request.hash("hash");
-    read(
+    reads.read(
         request,
         exchange,
-        LOOKUP_MICROS,
-        ledger -> ledger.program(hash),
+        LOOKUP,
+        () -> ledger -> ledger.program(hash),
         reading ->
             reading
                 .value()
                 .ifPresentOrElse(
-                    found -> exchange.replyJson(Interfaces.of(found)),
+                    found -> replyWith(found, exchange, () -> Interfaces.of(found)),
                     () -> exchange.fail(ErrorCode.UNKNOWN, "no such program has run lately")));
   }
 
-  private void dryRun(Request request, Exchange exchange) {
-    switch (Deployment.read(Replies.bytesIn(request, exchange, "deployment"))) {
-      case Verdict.Rejected<Deployment>(Invalid why) -> exchange.fail(Problem.of(why));
-      case Verdict.Valid<Deployment>(Deployment deployment) ->
-          read(
-              request,
-              exchange,
-              DRY_RUN_MICROS,
-              ledger -> tryOut(deployment, ledger),
-              reading -> replyWith(reading.value(), request, exchange));
-    }
-  }
-
-  /** Empty if the program is neither attached nor known. */
-  private Optional<Verdict<Receipt>> tryOut(Deployment deployment, Ledger ledger) {
-    Domain meantFor = deployment.intent().domain();
-    if (!meantFor.equals(network)) {
-      return Optional.of(new Invalid.WrongNetwork(meantFor, network).verdict());
-    }
-    return ledger
-        .program(deployment.programHash())
-        .<Verdict<VerifiedProgram>>map(Verdict.Valid::new)
-        .or(
-            () ->
-                deployment
-                    .programBytes()
-                    .map(_ -> Admitted.program(deployment).then(ledger.rules()::admit)))
-        .map(program -> program.then(code -> Call.of(deployment.intent(), code)))
-        .map(call -> call.then(fits -> new Verdict.Valid<>(ledger.dryRun(fits))));
-  }
-
-  private static void replyWith(
-      Optional<Verdict<Receipt>> outcome, Request request, Exchange exchange) {
-    switch (outcome.orElse(null)) {
-      case null -> exchange.fail(ErrorCode.NEEDS_PROGRAM, "attach the program's bytes");
-      case Verdict.Rejected<Receipt>(Invalid why) -> exchange.fail(Problem.of(why));
-      case Verdict.Valid<Receipt>(Receipt receipt) ->
-          Replies.reply(request, exchange, receipt::encode, () -> Shapes.ofDryRun(receipt));
-    }
-  }
-
-  private <T> void read(
-      Request request,
-      Exchange exchange,
-      long estimateMicros,
-      Function<Ledger, T> query,
-      Consumer<Reading<T>> then) {
-    long minHeight = request.number("minHeight", 0, Long.MAX_VALUE);
-    Function<Ledger, Timed<T>> timed =
-        ledger -> {
-          long startNanos = System.nanoTime();
-          return new Timed<>(query.apply(ledger), (System.nanoTime() - startNanos) / 1000);
-        };
-    Consumer<Answer<Reading<Timed<T>>>> onAnswer =
-        answer -> {
-          if (answer instanceof Answer.Given<Reading<Timed<T>>>(var reading)) {
-            exchange.charge(Math.max(0, reading.value().micros() - estimateMicros));
-          }
-          Replies.given(exchange, then)
-              .accept(answer.map(each -> new Reading<>(each.value().value(), each.certified())));
-        };
-    exchange.afterPaying(
-        estimateMicros,
-        () -> validator.ask((it, reply) -> it.read(minHeight, timed, reply), onAnswer));
+  private static void replyWith(VerifiedProgram program, Exchange exchange, Supplier<Object> json) {
+    long bytes = program.bytes().length;
+    exchange.reply(
+        Replies.json(
+            Weight.of(
+                program, PROGRAM_BYTES_PER_BYTE * bytes, Weights.DECODED_BYTES_PER_BYTE * bytes),
+            json));
   }
 }

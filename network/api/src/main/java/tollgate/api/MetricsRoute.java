@@ -118,6 +118,7 @@ final class MetricsRoute {
     }
     text.counter("http_dropped", "connections closed as slow, or to make room", crowd.dropped());
     text.gauge("http_buffered_bytes", "of bodies and unsent answers", crowd.bufferedBytes());
+    text.gauge("http_held_bytes", "of what answers are yet to be made from", crowd.heldBytes());
   }
 
   private static void addRuntime(Text text) {

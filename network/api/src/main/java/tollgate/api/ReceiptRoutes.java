@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
+import tollgate.api.http.Weight;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -21,6 +22,7 @@ import tollgate.schema.Shapes;
 import tollgate.validator.Phase;
 import tollgate.validator.Trail;
 import tollgate.validator.ValidatorStatus;
+import tollgate.validator.answer.Subscription;
 import tollgate.validator.history.Coverage;
 import tollgate.validator.history.CutRecord;
 
@@ -63,10 +65,27 @@ final class ReceiptRoutes {
             reply.accept(trail);
             return;
           }
-          exchange.setTimer(waitMs, () -> find(id, exchange, reply));
-          Consumer<CertifiedReceipt> onFinal =
-              proof -> runs.reply(proof, List.of(), request, exchange);
-          exchange.onFinish(validator.await(id, ReceiptForm.FULL, exchange.guard(onFinal))::cancel);
+          awaitFinal(id, waitMs, request, exchange, () -> find(id, exchange, reply));
+        });
+  }
+
+  /** Exactly one of the receipt and {@code otherwise} answers. */
+  private void awaitFinal(
+      Hash id, long waitMs, Request request, Exchange exchange, Runnable otherwise) {
+    Consumer<CertifiedReceipt> onFinal =
+        proof -> {
+          exchange.cancelTimer();
+          runs.reply(proof, List.of(), request, exchange);
+        };
+    Subscription wait =
+        validator.await(
+            id, ReceiptForm.FULL, exchange.guard(onFinal), _ -> exchange.setTimer(0, otherwise));
+    exchange.onFinish(wait::cancel);
+    exchange.setTimer(
+        waitMs,
+        () -> {
+          wait.cancel();
+          otherwise.run();
         });
   }
 
@@ -74,7 +93,8 @@ final class ReceiptRoutes {
     exchange.afterPaying(
         LOOKUP_MICROS,
         () ->
-            validator.lookUp((kept, reply) -> kept.find(id, reply), Replies.given(exchange, then)));
+            validator.lookUp(
+                exchange, (kept, reply) -> kept.find(id, reply), Replies.given(exchange, then)));
   }
 
   private static boolean hasFinal(Trail trail) {
@@ -106,7 +126,9 @@ final class ReceiptRoutes {
             ? status.height()
             : request.get("height", text -> Request.parseNumber(text, Long.MAX_VALUE));
     Consumer<CertifiedCheckpoint> reply =
-        proof -> Replies.reply(request, exchange, proof::encode, () -> Shapes.of(proof));
+        proof ->
+            Replies.reply(
+                request, exchange, Weights.of(proof), proof::encode, () -> Shapes.of(proof));
     onceReached(height, exchange, LOOKUP_MICROS, () -> certify(height, exchange, reply));
   }
 
@@ -114,7 +136,9 @@ final class ReceiptRoutes {
     Consumer<Optional<CertifiedCheckpoint>> onFound =
         found -> found.ifPresentOrElse(then, () -> exchange.fail(lacking(height)));
     validator.lookUp(
-        (kept, reply) -> kept.checkpoint(height, reply), Replies.given(exchange, onFound));
+        exchange,
+        (kept, reply) -> kept.checkpoint(height, reply),
+        Replies.given(exchange, onFound));
   }
 
   private void cuts(Request request, Exchange exchange) {
@@ -128,10 +152,7 @@ final class ReceiptRoutes {
           if (records.isEmpty() || records.getFirst().height() != from) {
             exchange.fail(lacking(from));
           } else {
-            certify(
-                records.getLast().height(),
-                exchange,
-                top -> reply(records, top, request, exchange));
+            reply(records, request, exchange);
           }
         };
     onceReached(
@@ -140,7 +161,28 @@ final class ReceiptRoutes {
         PAGE_MICROS,
         () ->
             validator.lookUp(
-                (kept, reply) -> kept.cuts(from, limit, reply), Replies.given(exchange, onFound)));
+                exchange,
+                (kept, reply) -> kept.cuts(from, limit, reply),
+                Replies.given(exchange, onFound)));
+  }
+
+  private void reply(List<CutRecord> records, Request request, Exchange exchange) {
+    Runnable release = exchange.hold(weigh(records));
+    certify(
+        records.getLast().height(),
+        exchange,
+        top -> {
+          release.run();
+          reply(records, top, request, exchange);
+        });
+  }
+
+  /** No other request has these, since each reads its own from the disk. */
+  private static Weight weigh(List<CutRecord> records) {
+    Weight all =
+        Weight.sum(
+            records.stream().flatMap(it -> it.receipts().stream()).map(Weights::of).toList());
+    return Weight.of(all.bytes(), all.scratchBytes());
   }
 
   private static void reply(
@@ -152,20 +194,21 @@ final class ReceiptRoutes {
         new Cuts(
             records.stream().map(CutRecord::receipts).toList(),
             new CertifiedCheckpoint(chain, top.votes()));
-    Replies.replyLarge(
+    Replies.reply(
         request,
         exchange,
+        Weight.sum(List.of(weigh(records), Weights.of(cuts.certified()))),
         cuts::encode,
         () ->
             Json.object(
-                "cuts", records.stream().map(ReceiptRoutes::toJson).toList(),
+                "cuts", Json.each(records, ReceiptRoutes::toJson),
                 "nextHeight", cuts.nextHeight()));
   }
 
   private static Object toJson(CutRecord record) {
     return Json.object(
         "checkpoint", Shapes.of(record.checkpoint()),
-        "receipts", record.receipts().stream().map(Shapes::of).toList());
+        "receipts", Json.each(record.receipts(), Shapes::of));
   }
 
   /** Reads once a height is certified, or once it is plain that it will not be soon. */
@@ -175,15 +218,8 @@ final class ReceiptRoutes {
       exchange.afterPaying(costMicros, read);
       return;
     }
-    Alarm alarm = new Alarm(exchange);
-    alarm.await(CATCH_UP_MS, () -> exchange.afterPaying(costMicros, read));
-    watchers.watchCuts(
-        exchange,
-        cut -> {
-          if (cut.record().height() >= height) {
-            alarm.ring();
-          }
-        });
+    watchers.awaitHeight(
+        exchange, height, CATCH_UP_MS, () -> exchange.afterPaying(costMicros, read));
   }
 
   private Problem lacking(long height) {

@@ -3,8 +3,10 @@ package tollgate.api;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import tollgate.api.http.Draft;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
+import tollgate.api.http.Weight;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.ReceiptForm;
@@ -22,6 +24,11 @@ import tollgate.validator.history.Gap;
 final class Replies {
   static final long WAIT_MS_MAX = 60_000;
 
+  // Of an answer's weight.
+  private static final long BINARY_BYTES_PER_MICRO = 400;
+  private static final long JSON_BYTES_PER_MICRO = 20;
+  private static final long ENCODING_COPIES = 2;
+
   private Replies() {}
 
   static long waitMs(Request request) {
@@ -34,21 +41,42 @@ final class Replies {
 
   /** A binary body, or the same bytes from a field of a JSON one. */
   static byte[] bytesIn(Request request, Exchange exchange, String field) {
-    byte[] body = exchange.takeBody();
+    byte[] body = exchange.body();
     return request.sendsBinary() ? body : JsonValue.parse(body).get(field).base64();
   }
 
-  /** Answers in the binary encoding to a client that asks for it, and otherwise in JSON. */
+  /**
+   * Answers in the binary encoding to a client that asks for it, and otherwise in JSON. What they
+   * are made from must be immutable.
+   */
   static void reply(
-      Request request, Exchange exchange, UnaryOperator<Encoder> binary, Supplier<Object> json) {
-    exchange.replyOk(mediaTypeFor(request), render(request.wantsBinary(), binary, json));
+      Request request,
+      Exchange exchange,
+      Weight weight,
+      UnaryOperator<Encoder> binary,
+      Supplier<Object> json) {
+    exchange.reply(
+        request.wantsBinary()
+            ? binary(weight, () -> binary.apply(new Encoder(1024)).toArray())
+            : json(weight, json));
   }
 
-  /** The same, for an answer that may run to megabytes. Its parts must be immutable. */
-  static void replyLarge(
-      Request request, Exchange exchange, UnaryOperator<Encoder> binary, Supplier<Object> json) {
-    boolean isBinary = request.wantsBinary();
-    exchange.replyOffLoop(mediaTypeFor(request), () -> render(isBinary, binary, json));
+  /** Its bytes are made whole, and then sent in pieces. */
+  static Draft binary(Weight weight, Supplier<byte[]> bytes) {
+    return new Draft(
+        MediaType.BINARY,
+        new Weight(weight.parts(), ENCODING_COPIES * weight.bytes()),
+        1 + weight.bytes() / BINARY_BYTES_PER_MICRO,
+        out -> out.write(bytes.get()));
+  }
+
+  static Draft json(Weight weight, Supplier<Object> json) {
+    return new Draft(
+        MediaType.JSON, weight, jsonMicros(weight), out -> Json.write(json.get(), out));
+  }
+
+  static long jsonMicros(Weight weight) {
+    return 1 + weight.bytes() / JSON_BYTES_PER_MICRO;
   }
 
   /** A callback that goes on with what the validator gives, and reports what it withholds. */
@@ -57,10 +85,13 @@ final class Replies {
         answer -> {
           switch (answer) {
             case Answer.Given<T>(T value) -> proceed.accept(value);
-            case Answer.Withheld<T>(Unavailable why) ->
-                exchange.fail(problemOf(why, ErrorCode.BUSY));
+            case Answer.Withheld<T>(Unavailable why) -> withhold(exchange, why);
           }
         });
+  }
+
+  static void withhold(Exchange exchange, Unavailable why) {
+    exchange.fail(problemOf(why, ErrorCode.BUSY));
   }
 
   static Problem problemOf(Unavailable why, ErrorCode otherwise) {
@@ -98,14 +129,5 @@ final class Replies {
       case "short" -> ReceiptForm.SHORT;
       default -> throw new MalformedException("it must be full or short");
     };
-  }
-
-  private static String mediaTypeFor(Request request) {
-    return request.wantsBinary() ? MediaType.BINARY : MediaType.JSON;
-  }
-
-  private static byte[] render(
-      boolean isBinary, UnaryOperator<Encoder> binary, Supplier<Object> json) {
-    return isBinary ? binary.apply(new Encoder(1024)).toArray() : Json.toBytes(json.get());
   }
 }

@@ -7,10 +7,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
+import tollgate.api.http.Weight;
+import tollgate.codec.Encoder;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Receipt;
 import tollgate.schema.History;
+import tollgate.schema.Json;
 import tollgate.schema.Shapes;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.history.Cursor;
@@ -32,10 +35,18 @@ final class RunReplies {
   void reply(
       CertifiedReceipt last, List<CertifiedReceipt> followUps, Request request, Exchange exchange) {
     Receipt receipt = last.receipt();
-    if (request.wantsBinary() || !receipt.hasEarlier()) {
-      Replies.reply(request, exchange, last::encode, () -> with(followUps, Shapes.of(last)));
-      return;
+    if (request.wantsBinary()) {
+      exchange.reply(Replies.binary(Weights.of(last), () -> last.encode(new Encoder()).toArray()));
+    } else if (receipt.hasEarlier()) {
+      findEarlier(last, followUps, exchange);
+    } else {
+      replyInJson(List.of(last), followUps, exchange);
     }
+  }
+
+  private void findEarlier(
+      CertifiedReceipt last, List<CertifiedReceipt> followUps, Exchange exchange) {
+    Runnable release = exchange.hold(Weight.sum(List.of(Weights.of(last), Weights.of(followUps))));
     Consumer<Answer<Page>> onPage =
         answer -> {
           List<CertifiedReceipt> parts = new ArrayList<>();
@@ -43,28 +54,37 @@ final class RunReplies {
             page.items().reversed().forEach(item -> parts.add(item.receipt()));
           }
           parts.add(last);
-          Replies.replyLarge(
-              request,
-              exchange,
-              last::encode,
-              () ->
-                  with(
-                      followUps,
-                      CertifiedRun.of(parts).map(Shapes::of).orElseGet(() -> Shapes.of(last))));
+          release.run();
+          replyInJson(
+              CertifiedRun.of(parts).map(CertifiedRun::parts).orElse(List.of(last)),
+              followUps,
+              exchange);
         };
-    Subject run = Subject.deployment(receipt.id());
-    Cursor below = new Cursor(receipt.height(), 0);
+    Subject run = Subject.deployment(last.receipt().id());
+    Cursor below = new Cursor(last.receipt().height(), 0);
     exchange.afterPaying(
         SEARCH_MICROS,
         () ->
             validator.lookUp(
+                exchange,
                 (kept, reply) ->
                     kept.about(run, below, Order.NEWEST_FIRST, History.ITEMS_MAX, reply),
                 exchange.guard(onPage)));
   }
 
-  private static Object with(List<CertifiedReceipt> followUps, Map<String, @Nullable Object> json) {
-    json.put("followUps", followUps.isEmpty() ? null : followUps.stream().map(Shapes::of).toList());
-    return json;
+  /** {@code parts} is a whole run, or one receipt. */
+  private static void replyInJson(
+      List<CertifiedReceipt> parts, List<CertifiedReceipt> followUps, Exchange exchange) {
+    exchange.reply(
+        Replies.json(
+            Weight.sum(List.of(Weights.of(parts), Weights.of(followUps))),
+            () -> {
+              Map<String, @Nullable Object> json =
+                  parts.size() == 1
+                      ? Shapes.of(parts.getFirst())
+                      : Shapes.of(new CertifiedRun(parts));
+              json.put("followUps", followUps.isEmpty() ? null : Json.each(followUps, Shapes::of));
+              return json;
+            }));
   }
 }

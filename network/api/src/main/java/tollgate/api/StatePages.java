@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import tollgate.api.http.Request;
+import tollgate.api.http.Weight;
 import tollgate.machine.Contents;
 import tollgate.protocol.ValueText;
 import tollgate.schema.ContractState;
@@ -14,6 +15,7 @@ import tollgate.schema.JsonValue;
 /** Between the API's terms for a contract's state and the machine's. */
 final class StatePages {
   private static final int MESSAGES_USUAL = 50;
+  private static final int FIELD_BYTES = 32;
 
   private StatePages() {}
 
@@ -23,6 +25,18 @@ final class StatePages {
         request.find("key", text -> DataJson.parse(JsonValue.parse(text))),
         request.number("cursor", 0, Long.MAX_VALUE),
         (int) Math.max(1, request.number("limit", MESSAGES_USUAL, ContractState.MESSAGES_MAX)));
+  }
+
+  /** The page's values are all parsed before it is written. */
+  static Weight weigh(Contents contents) {
+    long bytes = 0;
+    for (Contents.Row row : contents.rows()) {
+      for (Contents.Field field : row.fields()) {
+        bytes +=
+            FIELD_BYTES + (field instanceof Contents.Field.Printed it ? it.text().length() : 0);
+      }
+    }
+    return Weight.of(2 * bytes, Weights.DECODED_BYTES_PER_BYTE * bytes);
   }
 
   static ContractState of(Contents contents, long height) {

@@ -2,11 +2,10 @@ package tollgate.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Router;
+import tollgate.api.http.Weight;
 import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
 import tollgate.schema.ErrorCode;
@@ -15,7 +14,6 @@ import tollgate.schema.MediaType;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Status;
 import tollgate.state.StorageUse;
-import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
 
@@ -25,12 +23,12 @@ final class StatusRoutes {
 
   private final ValidatorProxy validator;
   private final NetworkFile network;
-  private final Watchers watchers;
+  private final LiveCuts live;
 
   StatusRoutes(ValidatorProxy validator, NetworkFile network, Watchers watchers) {
     this.validator = validator;
     this.network = network;
-    this.watchers = watchers;
+    this.live = new LiveCuts(validator, watchers);
   }
 
   void addTo(Router router) {
@@ -38,8 +36,14 @@ final class StatusRoutes {
         .get("/v1/health", (_, exchange) -> exchange.asProbe().replyJson(Json.object("ok", true)))
         .get("/v1/ready", (_, exchange) -> ready(exchange.asProbe()))
         .get("/v1/status", (_, exchange) -> status(exchange.asProbe()))
-        .get("/v1/network", (_, exchange) -> exchange.replyJson(network.toJson()))
-        .get("/v1/live", (_, exchange) -> new Feed(exchange).start());
+        .get("/v1/network", (_, exchange) -> describe(exchange))
+        .get("/v1/live", (_, exchange) -> live.follow(exchange));
+  }
+
+  private void describe(Exchange exchange) {
+    long bytes =
+        CommitteeRoutes.SEAT_BYTES * network.validators().size() * (1 + network.handovers().size());
+    exchange.reply(Replies.json(Weight.of(network, bytes, bytes), network::toJson));
   }
 
   private void ready(Exchange exchange) {
@@ -118,56 +122,5 @@ final class StatusRoutes {
           new Status.Warning("clock", "these validators' clocks differ from this one's", clocks));
     }
     return all;
-  }
-
-  /** Cuts as they are certified. A client that is slower than they come misses some. */
-  private final class Feed {
-    private static final int BACKLOG_MAX = 100;
-
-    private final Exchange exchange;
-    private final Alarm alarm;
-    private EventText backlog = new EventText();
-    private int backlogSize;
-
-    Feed(Exchange exchange) {
-      this.exchange = exchange;
-      this.alarm = new Alarm(exchange);
-    }
-
-    void start() {
-      if (exchange.becomeStream()) {
-        watchers.watchCuts(exchange, this::onCut);
-        flush();
-      }
-    }
-
-    private void onCut(CertifiedCut cut) {
-      if (backlogSize++ < BACKLOG_MAX) {
-        backlog.add(EventText.event("cut", toJson(cut), Long.toString(cut.record().height())));
-      }
-      alarm.ring();
-    }
-
-    private void flush() {
-      byte[] piece = backlog.mark(Long.toString(validator.status().height())).toBytes();
-      backlog = new EventText();
-      backlogSize = 0;
-      alarm.reset();
-      exchange.feed(piece, () -> alarm.await(EventText.heartbeatMs(), this::flush));
-    }
-
-    private Object toJson(CertifiedCut cut) {
-      Checkpoint checkpoint = cut.record().checkpoint();
-      Map<String, Integer> receipts = new TreeMap<>();
-      cut.record().receipts().forEach(r -> receipts.merge(Json.word(r.status()), 1, Integer::sum));
-      return Json.object(
-          "height", checkpoint.height(),
-          "timeMs", checkpoint.timeMs(),
-          "ageMs", System.currentTimeMillis() - checkpoint.timeMs(),
-          "stateHash", checkpoint.stateRoot(),
-          "supply", checkpoint.supply(),
-          "receipts", receipts,
-          "lanes", cut.lanes());
-    }
   }
 }

@@ -1,8 +1,9 @@
 package tollgate.api;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import tollgate.api.Submissions.Reports;
+import tollgate.api.http.Draft;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
@@ -38,15 +39,12 @@ final class SubmissionRoutes {
         request,
         exchange,
         List.of(Replies.bytesIn(request, exchange, "deployment")),
-        progress -> {
-          if (progress.isOver()) {
-            replyWith(progress.latest().getFirst(), progress, request, exchange);
-          }
-        });
+        Reports.AT_THE_END,
+        progress -> replyWith(progress.answers().getFirst(), progress, request, exchange));
   }
 
   private void submitMany(Request request, Exchange exchange) {
-    byte[] body = exchange.takeBody();
+    byte[] body = exchange.body();
     List<byte[]> deployments =
         request.sendsBinary()
             ? Batch.decodeRequest(body)
@@ -54,28 +52,26 @@ final class SubmissionRoutes {
     if (deployments.isEmpty() || deployments.size() > Batch.DEPLOYMENTS_MAX) {
       throw new MalformedException("a batch has 1 to " + Batch.DEPLOYMENTS_MAX + " deployments");
     }
-    boolean streams = request.wantsBinary();
-    submissions.start(
-        request,
-        exchange,
-        deployments,
-        progress -> {
-          if (streams) {
-            stream(progress, exchange);
-          } else if (progress.isOver()) {
-            List<Object> answers = new ArrayList<>();
-            progress.latest().forEach(answer -> answers.add(toJson(answer, progress)));
-            exchange.replyJson(Json.object("answers", answers));
-          }
-        });
+    if (request.wantsBinary()) {
+      submissions.start(
+          request, exchange, deployments, Reports.AS_THEY_COME, it -> stream(it, exchange));
+    } else {
+      submissions.start(
+          request, exchange, deployments, Reports.AT_THE_END, it -> replyWithAll(it, exchange));
+    }
+  }
+
+  private static void replyWithAll(Submissions.Progress progress, Exchange exchange) {
+    List<?> answers = Json.each(progress.answers(), answer -> toJson(answer, progress));
+    exchange.reply(Replies.json(progress.weight(), () -> Json.object("answers", answers)));
   }
 
   private static void stream(Submissions.Progress progress, Exchange exchange) {
-    byte[] frame = Batch.encodeFrame(progress.news());
+    Draft frame = Replies.binary(progress.weight(), () -> Batch.encodeFrame(progress.answers()));
     if (progress.isOver()) {
-      exchange.end(MediaType.BINARY, frame);
+      exchange.end(frame);
     } else {
-      exchange.send(MediaType.BINARY, frame, () -> {});
+      exchange.send(frame, progress.next());
     }
   }
 

@@ -3,13 +3,21 @@ package tollgate.api;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import tollgate.api.http.Exchange;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
 import tollgate.protocol.CertifiedReceipt;
@@ -38,6 +46,11 @@ final class ValidatorProxy {
 
   private static final long CROSSING_BYTES_MAX = 16 << 20;
 
+  /** The objects that follow one deployment, however short it is. */
+  private static final long SUBMISSION_BYTES = 512;
+
+  private static final int UNSHOWN_CUTS_MAX = 256;
+
   private record Copy(ValidatorStatus status, long takenNanos) {}
 
   private final Validator validator;
@@ -45,7 +58,13 @@ final class ValidatorProxy {
   private final Executor apiLoop;
   private final AtomicLong crossingBytes = new AtomicLong();
   private final ScheduledFuture<?> refresher;
+  private final Crossing crossing;
+  private final Semaphore unshownCuts = new Semaphore(UNSHOWN_CUTS_MAX);
   private volatile Copy copy;
+
+  // Only the API's loop uses these. An exchange asks one question at a time.
+  private final Map<Exchange, Runnable> questions = new HashMap<>();
+  private final Map<Hash, Set<Wait>> waits = new HashMap<>();
 
   // Only the validator's loop uses these.
   private List<Runnable> outbox = new ArrayList<>();
@@ -56,6 +75,7 @@ final class ValidatorProxy {
     this.validator = validator;
     this.validatorLoop = validatorLoop;
     this.apiLoop = apiLoop;
+    this.crossing = new Crossing(validatorLoop);
     this.copy = new Copy(validator.status(), System.nanoTime());
     this.refresher =
         validatorLoop.scheduleWithFixedDelay(
@@ -82,47 +102,82 @@ final class ValidatorProxy {
     return validator.metrics();
   }
 
-  /** Runs a question on the validator's loop, and whatever it answers on the API's. */
-  <T> void ask(BiConsumer<Validator, Consumer<T>> question, Consumer<T> answer) {
-    validatorLoop.execute(() -> question.accept(validator, onApiLoop(answer)));
+  /**
+   * Runs a question on the validator's loop, unless the exchange finishes first, and whatever it
+   * answers on the API's.
+   */
+  <T> void ask(Exchange exchange, BiConsumer<Validator, Consumer<T>> question, Consumer<T> answer) {
+    Runnable task = () -> question.accept(validator, onApiLoop(answer));
+    crossing.add(task);
+    if (questions.put(exchange, task) == null) {
+      exchange.onFinish(() -> crossing.remove(Objects.requireNonNull(questions.remove(exchange))));
+    }
   }
 
   /** The same, for the receipts and checkpoints that it keeps. */
-  <T> void lookUp(BiConsumer<Receipts, Consumer<Answer<T>>> question, Consumer<Answer<T>> answer) {
-    ask((it, reply) -> question.accept(it.receipts(), reply), answer);
+  <T> void lookUp(
+      Exchange exchange,
+      BiConsumer<Receipts, Consumer<Answer<T>>> question,
+      Consumer<Answer<T>> answer) {
+    ask(exchange, (it, reply) -> question.accept(it.receipts(), reply), answer);
   }
 
-  /** See {@link Validator#submit}. */
-  void submit(
-      long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
+  /** See {@link Validator#submit}. Each answer comes with its deployment's position. */
+  void submit(long source, List<byte[]> deployments, ObjIntConsumer<Admission> answer) {
+    long bytes = deployments.stream().mapToLong(each -> each.length + SUBMISSION_BYTES).sum();
     if (crossingBytes.get() > CROSSING_BYTES_MAX) {
-      answer.accept(new Admission.NotAdmitted(Unavailable.BUSY));
+      for (int i = 0; i < deployments.size(); i++) {
+        answer.accept(new Admission.NotAdmitted(Unavailable.BUSY), i);
+      }
       return;
     }
-    crossingBytes.addAndGet(deployment.length);
-    validatorLoop.execute(
+    crossingBytes.addAndGet(bytes);
+    crossing.add(
         () -> {
-          crossingBytes.addAndGet(-deployment.length);
-          validator.submit(source, deployment, onApiLoop(answer), onApiLoop(withdrawn));
+          crossingBytes.addAndGet(-bytes);
+          for (int i = 0; i < deployments.size(); i++) {
+            int index = i;
+            submitNow(source, deployments.get(i), admission -> answer.accept(admission, index));
+          }
         });
   }
 
-  /** See {@link Receipts#await}. */
-  Subscription await(Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter) {
-    Wait wait = new Wait(waiter);
-    validatorLoop.execute(
+  /**
+   * See {@link Receipts#await}. {@code withdrawn} hears instead if this validator had admitted the
+   * deployment, and drops it.
+   */
+  Subscription await(
+      Hash id,
+      ReceiptForm form,
+      Consumer<CertifiedReceipt> waiter,
+      Consumer<Unavailable> withdrawn) {
+    Wait wait = new Wait(id, waiter, withdrawn);
+    waits.computeIfAbsent(id, _ -> LinkedHashSet.newLinkedHashSet(1)).add(wait);
+    crossing.add(
         () -> wait.subscription = validator.receipts().await(id, form, onApiLoop(wait::deliver)));
     return wait;
   }
 
   /**
    * Shows each certified cut to the one listener, until it is closed. Any thread may ask {@code
-   * isUrgent}.
+   * isUrgent}. A listener that is far behind misses some.
    */
   void subscribe(Consumer<CertifiedCut> listener, BooleanSupplier isUrgent) {
     validatorLoop.execute(
         () -> {
-          cuts = validator.subscribe(onApiLoop(listener));
+          Consumer<CertifiedCut> show =
+              onApiLoop(
+                  cut -> {
+                    unshownCuts.release();
+                    listener.accept(cut);
+                  });
+          cuts =
+              validator.subscribe(
+                  cut -> {
+                    if (unshownCuts.tryAcquire()) {
+                      show.accept(cut);
+                    }
+                  });
           validator.publishAtOnceWhile(isUrgent);
         });
   }
@@ -130,6 +185,26 @@ final class ValidatorProxy {
   void close() {
     refresher.cancel(false);
     validatorLoop.execute(() -> cuts.cancel());
+  }
+
+  /** What the door keeps for a withdrawal holds nothing of the request. */
+  private void submitNow(long source, byte[] deployment, Consumer<Admission> answer) {
+    Hash[] id = {Hash.ZERO};
+    Consumer<Admission> noting =
+        admission -> {
+          if (admission instanceof Admission.Admitted admitted) {
+            id[0] = admitted.id();
+          }
+          answer.accept(admission);
+        };
+    validator.submit(
+        source, deployment, onApiLoop(noting), onApiLoop(why -> onWithdrawn(id[0], why)));
+  }
+
+  private void onWithdrawn(Hash id, Unavailable why) {
+    for (Wait wait : List.copyOf(waits.getOrDefault(id, Set.of()))) {
+      wait.withdraw(why);
+    }
   }
 
   private <T> Consumer<T> onApiLoop(Consumer<T> callback) {
@@ -156,29 +231,49 @@ final class ValidatorProxy {
 
   /** A wait for a receipt, which may already be crossing when it is cancelled. */
   private final class Wait implements Subscription {
+    private final Hash id;
     private final Consumer<CertifiedReceipt> waiter;
-    private boolean isOver;
+    private final Consumer<Unavailable> withdrawn;
 
     /** Only the validator's loop uses it. */
     private Subscription subscription = () -> {};
 
-    Wait(Consumer<CertifiedReceipt> waiter) {
+    Wait(Hash id, Consumer<CertifiedReceipt> waiter, Consumer<Unavailable> withdrawn) {
+      this.id = id;
       this.waiter = waiter;
+      this.withdrawn = withdrawn;
     }
 
     void deliver(CertifiedReceipt proof) {
-      if (!isOver) {
-        isOver = true;
+      if (end()) {
         waiter.accept(proof);
+      }
+    }
+
+    void withdraw(Unavailable why) {
+      if (end()) {
+        crossing.add(() -> subscription.cancel());
+        withdrawn.accept(why);
       }
     }
 
     @Override
     public void cancel() {
-      if (!isOver) {
-        isOver = true;
-        validatorLoop.execute(() -> subscription.cancel());
+      if (end()) {
+        crossing.add(() -> subscription.cancel());
       }
+    }
+
+    /** Returns false if it had ended before. */
+    private boolean end() {
+      Set<Wait> peers = waits.get(id);
+      if (peers == null || !peers.remove(this)) {
+        return false;
+      }
+      if (peers.isEmpty()) {
+        waits.remove(id);
+      }
+      return true;
     }
   }
 }

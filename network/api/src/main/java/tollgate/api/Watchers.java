@@ -40,6 +40,19 @@ final class Watchers {
     exchange.onFinish(() -> ofCuts.remove(watcher));
   }
 
+  /** Runs a task once: when a height has been certified, or after a time. */
+  void awaitHeight(Exchange exchange, long height, long timeoutMs, Runnable task) {
+    Alarm alarm = new Alarm(exchange);
+    alarm.await(timeoutMs, task);
+    watchCuts(
+        exchange,
+        cut -> {
+          if (cut.record().height() >= height) {
+            alarm.ring();
+          }
+        });
+  }
+
   /**
    * Calls back for each cut that has a receipt about the subject, until the exchange finishes, and
    * for a cut that follows heights which were never shown.

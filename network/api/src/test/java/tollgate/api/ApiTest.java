@@ -2,9 +2,11 @@ package tollgate.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.api.Calls.answersIn;
+import static tollgate.api.Calls.body;
+import static tollgate.api.Calls.purse;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -29,18 +31,13 @@ import tollgate.crypto.Committee;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Sort;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Handover;
-import tollgate.protocol.Intent;
 import tollgate.protocol.Lineup;
-import tollgate.protocol.Window;
-import tollgate.prover.Prover;
-import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
@@ -61,7 +58,6 @@ class ApiTest {
   private static LoneValidator validator;
   private static Committee committee;
   private static Contract api;
-  private static long nonce;
 
   @BeforeAll
   static void start() throws IOException, InterruptedException {
@@ -414,40 +410,11 @@ class ApiTest {
         .isSubsetOf(api.exercised);
   }
 
-  private static List<Answer> answersIn(Reply stream) {
-    ByteBuffer frames = ByteBuffer.wrap(stream.body());
-    List<Answer> answers = new ArrayList<>();
-    while (frames.hasRemaining()) {
-      byte[] frame = new byte[frames.getInt()];
-      frames.get(frame);
-      answers.addAll(Batch.decodeFrame(frame));
-    }
-    return answers;
-  }
-
   private static List<Hash> idsIn(JsonValue history) {
     return history.get("receipts").list(each -> each.get("id").hash());
   }
 
-  private static Hash purse(int user) {
-    return DevelopmentPurses.purse(user, 0).address();
-  }
-
-  private static Object body(Deployment deployment) {
-    return Map.of("deployment", Shapes.base64(deployment.toBytes()));
-  }
-
   private static Deployment call(int user, String source, String argument) {
-    VerifiedProgram program = Prover.prove(source).orThrow().program();
-    Window window = Window.starting(System.currentTimeMillis(), 120_000);
-    Intent intent =
-        Intent.builder(validator.network.domain(), program.hash(), window, nonce++)
-            .signer(DevelopmentPurses.key(user).publicKey())
-            .purse(DevelopmentPurses.purse(user, 0))
-            .arguments(List.of(new Data.Text(argument)))
-            .build();
-    return Deployment.unsigned(intent)
-        .withProgram(Bytes.wrap(program.bytes()))
-        .signedBy(DevelopmentPurses.key(user));
+    return Calls.of(validator, user, source, argument);
   }
 }

@@ -83,6 +83,9 @@ public final class Batch {
     CertifiedCheckpoint last = null;
     Finality finality = null;
     while (in.remaining() > 0) {
+      if (answers.size() == 2 * DEPLOYMENTS_MAX) {
+        throw new MalformedException("a frame has at most two answers for each deployment");
+      }
       int index = in.natUpTo(DEPLOYMENTS_MAX - 1);
       int kind = in.u8();
       if (kind == CERTIFIED || kind == CERTIFIED_SHORT) {

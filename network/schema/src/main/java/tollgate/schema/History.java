@@ -47,7 +47,7 @@ public record History(List<Item> items, String cursor, boolean more, long retain
 
   public Object toJson() {
     return Json.object(
-        "receipts", items.stream().map(Item::toJson).toList(),
+        "receipts", Json.each(items, Item::toJson),
         "cursor", cursor,
         "more", more,
         "retainedFromHeight", retainedFromHeight);

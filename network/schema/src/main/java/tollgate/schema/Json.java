@@ -8,12 +8,16 @@ import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +52,22 @@ public final class Json {
     return object;
   }
 
+  /** A list whose items are made as they are written, so that only one is in memory at a time. */
+  public static <T> List<@Nullable Object> each(
+      List<T> items, Function<T, ? extends @Nullable Object> toJson) {
+    return new AbstractList<@Nullable Object>() {
+      @Override
+      public @Nullable Object get(int index) {
+        return toJson.apply(items.get(index));
+      }
+
+      @Override
+      public int size() {
+        return items.size();
+      }
+    };
+  }
+
   /** One line of UTF-8. */
   public static byte[] toBytes(Object value) {
     return render(value, false);
@@ -68,17 +88,30 @@ public final class Json {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  /** One line of UTF-8, as it is made. The stream is left open. */
+  public static void write(Object value, OutputStream to) throws IOException {
+    write(value, false, to);
+  }
+
   private static byte[] render(@Nullable Object value, boolean indented) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
-    try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
+    try {
+      write(value, indented, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void write(@Nullable Object value, boolean indented, OutputStream to)
+      throws IOException {
+    try (JsonGenerator out = FACTORY.createGenerator(to)) {
+      out.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
       if (indented) {
         out.setPrettyPrinter(
             new DefaultPrettyPrinter().withArrayIndenter(new DefaultIndenter("  ", "\n")));
       }
       new JsonWriter(out).writeDocument(value);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
   }
 }

@@ -76,16 +76,16 @@ public final class Shapes {
 
   /** A run's last receipt, and if it has earlier ones, those and what they all add up to. */
   public static Map<String, @Nullable Object> of(WholeRun run) {
-    return withRun(run, run.parts().stream().map(Shapes::of).toList());
+    return withRun(run, run.parts(), Shapes::of);
   }
 
   public static Map<String, @Nullable Object> of(CertifiedRun run) {
-    return withRun(run.whole(), run.parts().stream().map(Shapes::of).toList());
+    return withRun(run.whole(), run.parts(), Shapes::of);
   }
 
-  private static Map<String, @Nullable Object> withRun(
-      WholeRun run, List<Map<String, @Nullable Object>> parts) {
-    Map<String, @Nullable Object> json = parts.getLast();
+  private static <T> Map<String, @Nullable Object> withRun(
+      WholeRun run, List<T> parts, Function<T, Map<String, @Nullable Object>> shape) {
+    Map<String, @Nullable Object> json = shape.apply(parts.getLast());
     if (parts.size() > 1) {
       List<Effects> effects = run.effects();
       Map<String, @Nullable Object> whole =
@@ -95,7 +95,7 @@ public final class Shapes {
               "output", effects.stream().flatMap(each -> each.output().stream()).toList(),
               "errorOutput", effects.stream().flatMap(each -> each.errorOutput().stream()).toList(),
               "events", effects.stream().flatMap(each -> each.events().stream()).toList());
-      withData(whole, effects).put("earlier", parts.subList(0, parts.size() - 1));
+      withData(whole, effects).put("earlier", Json.each(parts.subList(0, parts.size() - 1), shape));
       json.put("wholeRun", whole);
     }
     return json;
@@ -172,11 +172,12 @@ public final class Shapes {
 
   private static List<@Nullable Object> dataOf(
       List<Effects> parts, Function<Effects, List<String>> texts) {
-    List<@Nullable Object> values = new ArrayList<>();
+    record Value(Effects part, String text) {}
+    List<Value> values = new ArrayList<>();
     for (Effects part : parts) {
-      texts.apply(part).forEach(text -> values.add(DataJson.of(part.dataOf(text), text)));
+      texts.apply(part).forEach(text -> values.add(new Value(part, text)));
     }
-    return values;
+    return Json.each(values, it -> DataJson.of(it.part().dataOf(it.text()), it.text()));
   }
 
   private static Map<String, @Nullable Object> of(Refusal refusal) {

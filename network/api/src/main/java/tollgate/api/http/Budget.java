@@ -67,7 +67,11 @@ final class Budget {
 
   private void tick() {
     ticking = false;
-    while (!waiting.isEmpty() && microsUntilPaidUp() == 0) {
+    // The bucket refills meanwhile, so turns that overrun could otherwise keep the thread.
+    long untilMicros = clockMicros.getAsLong() + 2 * TICK_MICROS;
+    while (!waiting.isEmpty()
+        && microsUntilPaidUp() == 0
+        && clockMicros.getAsLong() < untilMicros) {
       Turn turn = waiting.removeFirst();
       lastDue = turn.due();
       take(turn.costMicros());

@@ -15,10 +15,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.ErrorCode;
@@ -35,7 +35,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Crowd crowd;
   private final Router router;
-  private final Executor renderer;
   private final ConnectionScore account;
   private final long number;
   private RequestReader requests;
@@ -45,14 +44,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Runnable giveUpTurn;
   private long bufferedBytes;
   private long readerBytes;
+  private long tlsBytes;
   private Budget reads;
   private boolean isSkippingBody;
   private boolean isEndless;
   private boolean reading;
   private boolean closed;
 
-  Connection(Channel channel, Crowd crowd, Router router, Executor renderer) {
-    this.renderer = renderer;
+  Connection(Channel channel, Crowd crowd, Router router) {
     this.channel = channel;
     this.crowd = crowd;
     this.router = router;
@@ -63,6 +62,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void start() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      channel.pipeline().addFirst(new TlsMeter(tls, this::onTlsHeld));
+    }
     channel.pipeline().addLast(new ResponseEncoder(), this);
   }
 
@@ -103,7 +106,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** The part of those that is a heavy head, or has yet to be parsed. */
   long readerBytes() {
-    return readerBytes;
+    return readerBytes + (isClientsTurn() ? 0 : tlsBytes);
   }
 
   void buffer(long changeBytes) {
@@ -131,8 +134,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     pay(reads, costMicros, proceed);
   }
 
-  void payForPush(long costMicros, Runnable proceed) {
-    pay(crowd.pushes(), costMicros, proceed);
+  /** A connection whose deployments have been admitted lately need not wait. */
+  void payForScreening(long costMicros, Runnable proceed) {
+    pay(crowd.screening(), account.covers(costMicros) ? 0 : costMicros, proceed);
   }
 
   /** Pays for this exchange from the budget that no other kind of request can use up. */
@@ -153,10 +157,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     crowd.reads().take(costMicros);
   }
 
-  Executor renderer() {
-    return renderer;
-  }
-
   /** The response has been written, so the next request may be read. */
   void onAnswered(boolean keepAlive) {
     exchange = null;
@@ -166,6 +166,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
       readOn();
     } else {
       close();
+    }
+  }
+
+  /** Makes room for others, and says so unless a response has begun. */
+  void drop() {
+    if (!closed && exchange != null && !exchange.hasWritten()) {
+      channel.writeAndFlush(exchange.lastWords());
+    }
+    cutOff();
+  }
+
+  /** Closes, and frees every buffer at once. */
+  void cutOff() {
+    close();
+    // TLS would first wait for all that is unsent, and this goes past it.
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
     }
   }
 
@@ -185,7 +203,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  private void leaveQueue() {
+  void leaveQueue() {
     if (giveUpTurn != null) {
       giveUpTurn.run();
       giveUpTurn = null;
@@ -193,7 +211,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** An answer can come while a read waits for its turn, and then takes that read's place. */
-  private void pay(Budget budget, long costMicros, Runnable proceed) {
+  void pay(Budget budget, long costMicros, Runnable proceed) {
     leaveQueue();
     if (costMicros == 0 || budget.tryTake(costMicros)) {
       proceed.run();
@@ -208,6 +226,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 enter(before);
                 proceed.run();
               });
+    }
+  }
+
+  private void onTlsHeld(long bytes) {
+    long changeBytes = bytes - tlsBytes;
+    tlsBytes = bytes;
+    buffer(changeBytes);
+    timeRequest();
+  }
+
+  /** A request's time runs from its first byte. */
+  private void timeRequest() {
+    boolean hasBegun = exchange != null || tlsBytes > 0 || requests.isInHead();
+    if (phase == (hasBegun ? Phase.IDLE : Phase.RECEIVING)) {
+      enter(hasBegun ? Phase.RECEIVING : Phase.IDLE);
     }
   }
 
@@ -229,6 +262,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       isEndless = false;
       requests = new RequestReader(crowd.limits().bodyBytesMax());
     }
+    timeRequest();
     long before = readerBytes;
     readerBytes = requests.heldBytes();
     buffer(readerBytes - before);
@@ -249,7 +283,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void read(HttpObject part) {
     if (part instanceof HttpRequest head) {
       exchange = new Exchange(this, head);
-      enter(Phase.RECEIVING);
+      timeRequest();
     }
     Exchange current = exchange;
     if (current == null) {

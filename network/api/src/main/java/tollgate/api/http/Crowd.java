@@ -29,6 +29,9 @@ public final class Crowd {
 
   private static final int PUSH_PERCENT = 50;
   private static final int PROBE_PERCENT = 5;
+  private static final int SCREENING_PERCENT = 10;
+  private static final long HELD_BYTES_MAX = 32 << 20;
+  private static final long SCRATCH_BYTES_MAX = 32 << 20;
 
   private final Limits limits;
   private final EventExecutor loop;
@@ -38,6 +41,9 @@ public final class Crowd {
   private final Budget probes;
   private final Budget gifts;
   private final Budget arrivals;
+  private final Budget screening;
+  private final Holdings holdings = new Holdings(HELD_BYTES_MAX);
+  private final Workshop workshop = new Workshop(SCRATCH_BYTES_MAX);
 
   /** For each phase, its connections and when they entered it, oldest first. */
   private final Map<Phase, SequencedMap<Connection, Long>> phases = new EnumMap<>(Phase.class);
@@ -57,6 +63,7 @@ public final class Crowd {
     this.probes = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
+    this.screening = new Budget(SCREENING_PERCENT, loop, this::nowMicros);
     for (Phase phase : Phase.values()) {
       phases.put(phase, new LinkedHashMap<>());
     }
@@ -73,6 +80,23 @@ public final class Crowd {
 
   public long bufferedBytes() {
     return bufferedBytes;
+  }
+
+  /** The heap that answers hold until they are made. */
+  public long heldBytes() {
+    return holdings.bytes();
+  }
+
+  Holdings holdings() {
+    return holdings;
+  }
+
+  Workshop workshop() {
+    return workshop;
+  }
+
+  Budget screening() {
+    return screening;
   }
 
   Limits limits() {
@@ -153,6 +177,12 @@ public final class Crowd {
     dropOlderThan(Phase.RECEIVING, limits.transferMsMax());
     dropOlderThan(Phase.SENDING, limits.transferMsMax());
     dropOlderThan(Phase.IDLE, limits.idleMsMax());
+    workshop.dropTheSlow();
+  }
+
+  void drop(Connection connection) {
+    dropped++;
+    connection.drop();
   }
 
   List<Connection> all() {
@@ -189,13 +219,9 @@ public final class Crowd {
     SequencedMap<Connection, Long> connections = in(phase);
     long oldest = nowMicros() - TimeUnit.MILLISECONDS.toMicros(ageMs);
     while (!connections.isEmpty() && connections.firstEntry().getValue() <= oldest) {
-      drop(connections.firstEntry().getKey());
+      dropped++;
+      connections.firstEntry().getKey().cutOff();
     }
-  }
-
-  private void drop(Connection connection) {
-    dropped++;
-    connection.close();
   }
 
   private SequencedMap<Connection, Long> in(Phase phase) {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -21,10 +22,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.codec.MalformedException;
@@ -41,26 +41,30 @@ public final class Exchange {
   private static final System.Logger LOG = System.getLogger(Exchange.class.getName());
   private static final byte[] EMPTY = new byte[0];
 
-  /**
-   * One system call, since a stream's piece needs no parsing and its events are written already.
-   */
-  private static final long PUSH_MICROS = 15;
+  /** The door's first look at one deployment, on the validator's loop, and its answer. */
+  private static final long SCREENING_MICROS = 10;
 
-  private static final long PUSH_BYTES_PER_MICRO = 500;
+  private static final long SCREENED_BYTES_PER_MICRO = 200;
+
+  private static final Problem NO_ROOM =
+      new Problem(ErrorCode.BUSY, "this validator has no room for this request now; try another");
 
   private final Connection connection;
   private final HttpRequest head;
   private final List<Runnable> cleanups = new ArrayList<>(2);
   private Map<String, String> extraHeaders = Map.of();
   private @Nullable ScheduledFuture<?> timer;
+  private @Nullable Rendering rendering;
   private byte[] body = EMPTY;
   private int bodyBytes;
   private long usefulMicros;
   private long wastedMicros;
   private long shutOutMicros;
+  private long renderedMicros;
   private boolean keepAlive;
   private boolean streaming;
-  private boolean finished;
+  private boolean hasWritten;
+  private volatile boolean finished;
 
   Exchange(Connection connection, HttpRequest head) {
     this.connection = connection;
@@ -68,12 +72,38 @@ public final class Exchange {
     this.keepAlive = HttpUtil.isKeepAlive(head);
   }
 
-  /** Hands over the body, which the exchange then forgets. */
-  public byte[] takeBody() {
-    byte[] taken = body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes);
+  /** It counts against the memory limit until the exchange ends, or it is forgotten. */
+  public byte[] body() {
+    if (body.length > bodyBytes) {
+      connection.buffer(bodyBytes - body.length);
+      body = Arrays.copyOf(body, bodyBytes);
+    }
+    return body;
+  }
+
+  /** Nothing that was decoded from the body may be kept after this. */
+  public void forgetBody() {
     connection.buffer(-body.length);
     body = EMPTY;
-    return taken;
+  }
+
+  /**
+   * Books heap that the exchange is about to keep, and returns what gives it back. If there is no
+   * room, now or later, the client is told so.
+   */
+  public Runnable hold(Weight weight) {
+    if (finished) {
+      return () -> {};
+    }
+    Optional<Runnable> release = connection.crowd().holdings().hold(weight, this::turnAway);
+    release.ifPresentOrElse(this::onFinish, this::turnAway);
+    return release.orElse(() -> {});
+  }
+
+  /** Hands submissions to the validator once their turn has come. Leaving gives up the turn. */
+  public void afterScreening(int deployments, Runnable submit) {
+    connection.payForScreening(
+        deployments * SCREENING_MICROS + bodyBytes / SCREENED_BYTES_PER_MICRO, () -> run(submit));
   }
 
   /** Books a submission as useful or as wasted. An exchange that books none is a read. */
@@ -115,8 +145,12 @@ public final class Exchange {
     return this;
   }
 
-  /** Takes a place among the streams, or else refuses the request and returns false. */
+  /** Takes a place among the streams, or else answers the request and returns false. */
   public boolean becomeStream() {
+    if (head.method().equals(HttpMethod.HEAD)) {
+      replyOk(MediaType.EVENTS, EMPTY);
+      return false;
+    }
     Crowd crowd = connection.crowd();
     if (!crowd.tryAddStream()) {
       int max = crowd.limits().streamsMax();
@@ -129,6 +163,7 @@ public final class Exchange {
     return true;
   }
 
+  /** Any thread may ask. */
   public boolean isFinished() {
     return finished;
   }
@@ -151,6 +186,12 @@ public final class Exchange {
     }
   }
 
+  public void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
   /** Wraps a callback, so that a failure in it fails this request and not the validator. */
   public <T> Consumer<T> guard(Consumer<T> callback) {
     return value -> run(() -> callback.accept(value));
@@ -165,20 +206,8 @@ public final class Exchange {
     replyOk(MediaType.JSON, Json.toBytes(json));
   }
 
-  /** Answers with a body that could take too long to make on the loop, and charges its time. */
-  public void replyOffLoop(String mediaType, Supplier<byte[]> render) {
-    EventLoop loop = connection.channel().eventLoop();
-    Supplier<byte[]> charged =
-        () -> {
-          long startNanos = System.nanoTime();
-          byte[] bytes = render.get();
-          long costMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
-          loop.execute(() -> charge(costMicros));
-          return bytes;
-        };
-    CompletableFuture<byte[]> job = CompletableFuture.supplyAsync(charged, connection.renderer());
-    onFinish(() -> job.cancel(false));
-    job.whenCompleteAsync((_, _) -> run(() -> replyOk(mediaType, job.join())), loop);
+  public void reply(Draft draft) {
+    render(draft, connection.crowd().reads(), piece -> end(draft.mediaType(), piece));
   }
 
   public void replyOk(String mediaType, byte[] bytes) {
@@ -190,8 +219,11 @@ public final class Exchange {
   }
 
   public void fail(Problem problem) {
+    if (finished) {
+      return;
+    }
     if (streaming) {
-      connection.close();
+      connection.cutOff();
       return;
     }
     // Asking after something that is not there yet is no fault, but a bad request is.
@@ -202,17 +234,25 @@ public final class Exchange {
   }
 
   public void reply(int status, String mediaType, byte[] bytes) {
-    HttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(status),
-            Unpooled.wrappedBuffer(bytes));
-    response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
-    conclude(describe(response, mediaType), bytes.length);
+    conclude(whole(status, mediaType, bytes), bytes.length);
   }
 
   /** Sends a piece of the response. {@code written} runs once the socket has taken all of it. */
-  public void send(String mediaType, byte[] piece, Runnable written) {
+  public void send(Draft draft, Runnable written) {
+    render(draft, connection.crowd().reads(), piece -> send(draft.mediaType(), piece, written));
+  }
+
+  /** The same for an endless response. {@code next} runs in a task of its own. */
+  public void feed(Draft draft, Runnable next) {
+    Runnable follow =
+        () -> {
+          connection.enter(Phase.FOLLOWING);
+          connection.channel().eventLoop().execute(() -> run(next));
+        };
+    render(draft, connection.crowd().pushes(), piece -> send(draft.mediaType(), piece, follow));
+  }
+
+  void send(String mediaType, byte[] piece, Runnable written) {
     if (finished) {
       return;
     }
@@ -222,38 +262,82 @@ public final class Exchange {
           new DefaultHttpResponse(head.protocolVersion(), HttpResponseStatus.OK);
       keepAlive &= head.protocolVersion().equals(HttpVersion.HTTP_1_1);
       HttpUtil.setTransferEncodingChunked(response, keepAlive);
+      hasWritten = true;
       connection.channel().write(describe(response, mediaType));
     }
-    connection.buffer(piece.length);
-    write(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)), piece.length, () -> run(written));
-  }
-
-  /**
-   * Sends a piece of an endless response. {@code next} runs once it is written and paid for, in a
-   * task of its own, so that the other streams that await the same news get it first.
-   */
-  public void feed(byte[] piece, Runnable next) {
     connection.enter(Phase.SENDING);
-    long costMicros = PUSH_MICROS + piece.length / PUSH_BYTES_PER_MICRO;
-    Runnable follow =
+    connection.buffer(piece.length);
+    Runnable goOn =
         () -> {
-          connection.enter(Phase.FOLLOWING);
-          connection.payForPush(costMicros, () -> run(next));
+          connection.enter(Phase.SERVED);
+          written.run();
         };
-    send(
-        MediaType.EVENTS, piece, () -> connection.channel().eventLoop().execute(() -> run(follow)));
+    write(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)), piece.length, () -> run(goOn));
   }
 
-  /** Ends the response with its last piece, which may be its first, and is never held back. */
-  public void end(String mediaType, byte[] piece) {
+  /** Ends a response in pieces. Its last, which may be its first, is not held back for waste. */
+  public void end(Draft draft) {
+    render(draft, connection.crowd().reads(), piece -> endPromptly(draft.mediaType(), piece));
+  }
+
+  private void endPromptly(String mediaType, byte[] piece) {
     if (wastedMicros + shutOutMicros > 0) {
       send(mediaType, piece, () -> {});
       conclude(LastHttpContent.EMPTY_LAST_CONTENT, 0);
-    } else if (streaming) {
+    } else {
+      end(mediaType, piece);
+    }
+  }
+
+  private void end(String mediaType, byte[] piece) {
+    if (streaming) {
       conclude(new DefaultLastHttpContent(Unpooled.wrappedBuffer(piece)), piece.length);
     } else {
       replyOk(mediaType, piece);
     }
+  }
+
+  /** Submissions pay for a brief answer with what they are charged, and so wait for no reader. */
+  private void render(Draft draft, Budget budget, Consumer<byte[]> onLastPiece) {
+    if (finished) {
+      return;
+    }
+    stopRendering();
+    long coveredMicros = Math.clamp(bookedMicros() - renderedMicros, 0, draft.micros());
+    renderedMicros += draft.isBrief() ? draft.micros() : 0;
+    Rendering begun =
+        new Rendering(
+            connection,
+            this,
+            budget,
+            draft,
+            piece -> {
+              rendering = null;
+              onLastPiece.accept(piece);
+            });
+    rendering = begun;
+    begun.start(draft.micros() - coveredMicros);
+  }
+
+  private void stopRendering() {
+    if (rendering != null) {
+      rendering.stop();
+      rendering = null;
+    }
+  }
+
+  void turnAway() {
+    fail(NO_ROOM);
+  }
+
+  boolean hasWritten() {
+    return hasWritten;
+  }
+
+  /** The response for a connection that is about to be dropped. */
+  HttpResponse lastWords() {
+    keepAlive = false;
+    return whole(NO_ROOM.code().httpStatus(), MediaType.JSON, Json.toBytes(NO_ROOM.toJson()));
   }
 
   HttpRequest head() {
@@ -295,14 +379,21 @@ public final class Exchange {
     } catch (MalformedException e) {
       fail(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
-      LOG.log(Level.ERROR, "a request failed", e);
-      fail(ErrorCode.INTERNAL, "the validator has a bug; its log says more");
+      onBug(e);
     }
+  }
+
+  void onBug(Throwable cause) {
+    LOG.log(Level.ERROR, "a request failed", cause);
+    fail(ErrorCode.INTERNAL, "the validator has a bug; its log says more");
   }
 
   /** The client has gone. Leaving early does not excuse it from what it has wasted. */
   void abandon() {
     if (!finished) {
+      if (isRead() && bodyBytes > ConnectionScore.TRUSTED_BYTES) {
+        book(bodyBytes, false);
+      }
       finish();
       settle(() -> {});
     }
@@ -311,21 +402,20 @@ public final class Exchange {
   private void finish() {
     if (!finished) {
       finished = true;
-      connection.buffer(-body.length);
-      body = EMPTY;
+      forgetBody();
       cancelTimer();
+      stopRendering();
       cleanups.forEach(Runnable::run);
-    }
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel(false);
+      cleanups.clear();
     }
   }
 
   private boolean isRead() {
-    return usefulMicros + wastedMicros + shutOutMicros == 0;
+    return bookedMicros() == 0;
+  }
+
+  private long bookedMicros() {
+    return usefulMicros + wastedMicros + shutOutMicros;
   }
 
   /** The end of the response is what waits for a budget, so a client knows when to go on. */
@@ -338,7 +428,8 @@ public final class Exchange {
     connection.buffer(bytes);
     Runnable proceed = () -> write(last, bytes, () -> connection.onAnswered(keepAlive));
     if (isRead()) {
-      connection.payForRead(ConnectionScore.costMicros((long) bodyBytes + bytes), proceed);
+      long costMicros = ConnectionScore.costMicros((long) bodyBytes + bytes);
+      connection.payForRead(Math.max(0, costMicros - renderedMicros), proceed);
     } else {
       settle(proceed);
     }
@@ -350,6 +441,7 @@ public final class Exchange {
   }
 
   private void write(Object message, int bytes, Runnable written) {
+    hasWritten = true;
     ChannelFuture future = connection.channel().writeAndFlush(message);
     future.addListener(
         _ -> {
@@ -360,6 +452,16 @@ public final class Exchange {
             connection.close();
           }
         });
+  }
+
+  private HttpResponse whole(int status, String mediaType, byte[] bytes) {
+    HttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            Unpooled.wrappedBuffer(bytes));
+    response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
+    return describe(response, mediaType);
   }
 
   private HttpResponse describe(HttpResponse response, String mediaType) {

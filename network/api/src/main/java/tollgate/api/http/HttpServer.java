@@ -4,8 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Serves a router's routes on the channels that it is given, which must all be on its loop. */
@@ -16,8 +14,6 @@ public final class HttpServer {
 
   private final Router router;
   private final Crowd crowd;
-  private final ExecutorService renderer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("api-render").daemon().factory());
   private final ScheduledFuture<?> sweeper;
 
   public HttpServer(Router router, Limits limits, EventExecutor loop) {
@@ -33,7 +29,7 @@ public final class HttpServer {
   }
 
   public void accept(Channel channel) {
-    new Connection(channel, crowd, router, renderer).start();
+    new Connection(channel, crowd, router).start();
   }
 
   public Crowd crowd() {
@@ -42,7 +38,6 @@ public final class HttpServer {
 
   public void close() {
     sweeper.cancel(false);
-    renderer.shutdownNow();
     crowd.all().forEach(Connection::close);
   }
 }

@@ -64,6 +64,11 @@ final class RequestReader extends HttpRequestDecoder {
     return parts.isEmpty() ? null : (HttpObject) parts.removeFirst();
   }
 
+  /** Whether part of a head has come. */
+  boolean isInHead() {
+    return headBytes > 0 || hasUnread();
+  }
+
   boolean hasUnread() {
     return unread.isReadable();
   }

@@ -15,6 +15,9 @@
  *   <li>A connection carries one exchange at a time, and is not read until that has been paid for
  *       and written. While waste is over its budget, a body that its connection's credit does not
  *       cover is paid for before it is read.
+ *   <li>An answer that users can make large is a {@link tollgate.api.http.Draft}. What it is made
+ *       from is booked before it waits, and its time is paid for before it is made. A large one is
+ *       made a piece at a time, as its client reads.
  *   <li>Connections and buffered bytes have ceilings. At a ceiling, the connection that is least
  *       likely to be doing honest work makes room.
  * </ul>

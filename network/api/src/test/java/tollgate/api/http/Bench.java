@@ -24,6 +24,7 @@ final class Bench {
   private static final int DEPLOYMENT_BYTES = 4 << 10;
 
   final List<Exchange> waiting = new ArrayList<>();
+  final List<byte[]> keptBodies = new ArrayList<>();
   final HttpServer server;
   int submissionsRead;
 
@@ -36,13 +37,16 @@ final class Bench {
             .post("/good", (_, exchange) -> submit(exchange, n -> exchange.book(n, true)))
             .post("/junk", (_, exchange) -> submit(exchange, n -> exchange.book(n, false)))
             .post("/shut", (_, exchange) -> submit(exchange, n -> shutOut(exchange, n)))
+            .post("/batch", (_, exchange) -> exchange.afterScreening(256, () -> submissionsRead++))
+            .post("/slow", (_, exchange) -> keptBodies.add(exchange.body()))
             .get("/wait", (_, exchange) -> waiting.add(exchange))
             .get("/large", (_, exchange) -> exchange.reply(200, MediaType.BINARY, new byte[30_000]))
             .get(
                 "/stream",
                 (_, exchange) -> {
                   if (exchange.becomeStream()) {
-                    exchange.feed(new byte[1], () -> {});
+                    exchange.feed(
+                        new Draft(MediaType.EVENTS, Weight.NONE, 1, out -> out.write(0)), () -> {});
                   }
                 })
             .get("/bug", (_, _) -> List.of().getFirst())
@@ -67,7 +71,7 @@ final class Bench {
 
   private void submit(Exchange exchange, IntConsumer book) {
     submissionsRead++;
-    int bytes = exchange.takeBody().length;
+    int bytes = exchange.body().length;
     book.accept(bytes);
     exchange.replyJson(Json.object("bytes", bytes));
   }

@@ -6,8 +6,11 @@ import tollgate.codec.Hash;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
 
-/** What a history is about: a deployment by its id, or a topic. Anyone can emit to any topic. */
-public record Subject(Hash key, boolean isDeployment) {
+/**
+ * What a history is about: a deployment by its id, or a topic. Anyone can emit to any topic, and so
+ * choose its hash code. Hash tables bound such collisions only for keys that have an order.
+ */
+public record Subject(Hash key, boolean isDeployment) implements Comparable<Subject> {
   public static Subject topic(Hash topic) {
     return new Subject(topic, false);
   }
@@ -20,6 +23,12 @@ public record Subject(Hash key, boolean isDeployment) {
   public static List<Subject> of(Receipt receipt) {
     Stream<Subject> topics = Topics.of(receipt).stream().distinct().map(Subject::topic);
     return Stream.concat(Stream.of(deployment(receipt.id())), topics).toList();
+  }
+
+  @Override
+  public int compareTo(Subject other) {
+    int byKey = key.compareTo(other.key);
+    return byKey != 0 ? byKey : Boolean.compare(isDeployment, other.isDeployment);
   }
 
   boolean isIn(Receipt receipt) {
