@@ -1,7 +1,6 @@
 package tollgate.client;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -9,27 +8,24 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import tollgate.client.http.Endpoint;
 import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Name;
 import tollgate.schema.ContractState;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
 
 /** A connection to a whole network. Any thread may use it, and one is enough for a process. */
 public final class Client implements AutoCloseable {
-  private static final int CONNECTIONS_PER_VALIDATOR_MAX = 1024;
-
   private final NetworkFile network;
   private final Transport transport;
   private final ThreadPoolExecutor checker;
-  private final List<ValidatorApi> validators = new ArrayList<>();
   private final Dispatch dispatch;
-  private final Epochs epochs;
+  private final Histories histories;
   private final OldReceipts old = new OldReceipts(this);
 
   private Client(NetworkFile network, Options options) {
@@ -44,16 +40,13 @@ public final class Client implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("tollgate-verifier", true),
             (task, _) -> task.run());
-    this.epochs = new Epochs(network, transport);
+    Epochs epochs = new Epochs(network, checker, this::onHandover);
     Threads threads =
-        new Threads(transport.loop(), checker, new Verifier(epochs::committee, epochs::catchUp));
-    List<Peer> peers = new ArrayList<>();
-    for (NetworkFile.Seat seat : network.validators()) {
-      Endpoint endpoint = transport.endpoint(seat.api(), CONNECTIONS_PER_VALIDATOR_MAX);
-      peers.add(new Peer(peers.size(), seat.member().region(), endpoint, threads));
-      validators.add(new ValidatorApi(endpoint, threads));
-    }
-    this.dispatch = new Dispatch(peers, network.domain(), options, threads);
+        new Threads(transport.loop(), checker, epochs, new Verifier(epochs::committee));
+    Roster roster = new Roster(network, transport, threads);
+    this.dispatch = new Dispatch(roster, network.domain(), options, threads);
+    this.histories = new Histories(dispatch);
+    threads.onLoop(dispatch.present()::watch);
     checker.execute(threads.verifier()::committee);
   }
 
@@ -71,19 +64,21 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * The network with its latest handovers, verified. This client takes later committees' word by
-   * itself, but sends only to the validators that it was opened with: open the next with this.
+   * The network with its latest handovers, verified, for saving. A running client follows them by
+   * itself.
    */
   public CompletableFuture<NetworkFile> followCommittee() {
-    return CompletableFuture.supplyAsync(epochs::follow, checker);
+    return CompletableFuture.completedFuture(dispatch.present())
+        .thenComposeAsync(Present::follow, transport.loop());
   }
 
   public Options options() {
     return dispatch.options();
   }
 
+  /** Validators are numbered as in {@link #network}. Those that handovers bring come after. */
   public ValidatorApi validator(int index) {
-    return validators.get(index);
+    return dispatch.roster().peers().get(index).api();
   }
 
   public CompletableFuture<Result> submit(Deployment deployment) {
@@ -119,10 +114,12 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * See {@link ValidatorApi#history}. There is {@code more} for as long as any validator has it.
+   * See {@link ValidatorApi#history}. It is put together from several current validators' pages, so
+   * it is whole if one of them is honest. There is {@code more} for as long as any validator has
+   * it.
    */
   public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
-    return old.history(subject, cursor, limit);
+    return histories.before(subject, cursor, limit);
   }
 
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */
@@ -135,9 +132,36 @@ public final class Client implements AutoCloseable {
     return read(validator -> validator.state(query, minHeight));
   }
 
-  /** See {@link ValidatorApi#news}. */
+  /** See {@link ValidatorApi#news}. It is put together as {@link #history} is. */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
-    return read(List.of(), waitMs, validator -> validator.news(subject, cursor, waitMs));
+    return histories.after(subject, cursor, waitMs);
+  }
+
+  /**
+   * A published name, as over a third of the committee give it. If the options allow fewer, the
+   * deployment that they name must have a receipt, so that no code to come can be pinned.
+   */
+  public CompletableFuture<Published> published(Name name) {
+    return agreed(validator -> validator.published(name), Function.identity())
+        .thenCompose(
+            published ->
+                dispatch.witnessesAtHand() == dispatch.roster().witnessesMin()
+                    ? CompletableFuture.completedFuture(published)
+                    : receipt(published.deployment(), 0).thenApply(_ -> published));
+  }
+
+  /**
+   * Puts a question that has no proof to validators, until over a third of the committee, or all
+   * that the options allow, have given answers with the same gist.
+   */
+  public <T> CompletableFuture<T> agreed(
+      Function<ValidatorApi, CompletableFuture<T>> question, Function<T, ?> gist) {
+    return dispatch
+        .onceCommitteeIsKnown(true)
+        .thenCompose(
+            _ ->
+                dispatch.read(
+                    List.of(), 0, question, new Agreement<>(dispatch::witnessesAtHand, gist)));
   }
 
   /** Puts any question to one validator after another, until one answers it. */
@@ -157,17 +181,7 @@ public final class Client implements AutoCloseable {
       List<Integer> preference,
       long waitMs,
       Function<ValidatorApi, CompletableFuture<T>> question) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    Inquiry<T> inquiry =
-        new Inquiry<>(
-            dispatch,
-            dispatch.itinerary(checked(preference)),
-            waitMs,
-            peer ->
-                CompletableFuture.completedFuture(validator(peer.index())).thenCompose(question),
-            result);
-    transport.loop().execute(inquiry::start);
-    return result;
+    return dispatch.read(checked(preference), waitMs, question, Agreement.ofOne());
   }
 
   /** Stops at once. Submissions that are under way end with their fate unknown. */
@@ -180,8 +194,12 @@ public final class Client implements AutoCloseable {
     }
   }
 
+  private void onHandover(NetworkFile later) {
+    dispatch.threads().onLoop(() -> dispatch.roster().follow(later));
+  }
+
   private List<Integer> checked(List<Integer> preference) {
-    preference.forEach(index -> Objects.checkIndex(index, validators.size()));
+    preference.forEach(index -> Objects.checkIndex(index, dispatch.roster().peers().size()));
     return List.copyOf(preference);
   }
 }

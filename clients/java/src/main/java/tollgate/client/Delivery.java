@@ -1,7 +1,7 @@
 package tollgate.client;
 
 import io.netty.util.concurrent.ScheduledFuture;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +16,7 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
 import tollgate.schema.Problem;
 
 /**
@@ -26,11 +27,15 @@ import tollgate.schema.Problem;
  * for copies allows. Otherwise, and with nothing seen, the options' times apply.
  */
 final class Delivery implements Dispatch.Job {
-  private static final Set<String> REBUFFS = Set.of("short-of-funds", "too-early");
+  private static final String LATER_RULES = "later-rules";
+  private static final Set<String> REBUFFS = Set.of("short-of-funds", LATER_RULES);
   private static final Set<String> NO_ROOM = Set.of("busy", "throttled");
+  private static final Set<ErrorCode> FINAL_WORDS =
+      Set.of(ErrorCode.INVALID, ErrorCode.EXPIRED, ErrorCode.PRUNED);
   private static final int QUICK_RETRIES = 3;
   private static final long PAUSE_MS_MIN = 50;
   private static final long PAUSE_MS_MAX = 1_000;
+  private static final long RECONFIRM_MS = 250;
 
   /** A hedge that cannot be paid for is put off, but not for ever. */
   private static final int HEDGE_ROUNDS_MAX = 4;
@@ -41,9 +46,9 @@ final class Delivery implements Dispatch.Job {
   private final Itinerary itinerary;
   private final CompletableFuture<Result> result;
   private final long deadlineNanos;
-  private final BitSet sayExpired = new BitSet(0);
-  private final BitSet sayPruned = new BitSet(0);
-  private final BitSet sayInvalid = new BitSet(0);
+  private final Set<Peer> sayExpired = new HashSet<>();
+  private final Set<Peer> sayPruned = new HashSet<>();
+  private final Set<Peer> sayInvalid = new HashSet<>();
   private @Nullable Peer current;
   private @Nullable Attempt newest;
 
@@ -61,6 +66,7 @@ final class Delivery implements Dispatch.Job {
   private boolean isLate;
   private boolean hasCopiedEarly;
   private boolean isCheckedLocally;
+  private boolean isConfirming;
 
   Delivery(
       Dispatch dispatch,
@@ -95,11 +101,10 @@ final class Delivery implements Dispatch.Job {
 
   @Override
   public void giveUp() {
-    finish(
-        new Fate.Unknown(
-            pruned != null && sayPruned.cardinality() >= dispatch.witnessesMin()
-                ? pruned
-                : lastProblem));
+    // "Pruned" tells the sender that it will not run now, which one validator cannot vouch for.
+    boolean hasClosed = System.currentTimeMillis() > deployment.window().judgedUntilMs();
+    boolean isPruned = hasClosed || dispatch.roster().includesAnHonestOne(sayPruned);
+    finish(new Fate.Unknown(pruned != null && isPruned ? pruned : lastProblem));
   }
 
   void onAdmitted(Attempt attempt) {
@@ -115,7 +120,7 @@ final class Delivery implements Dispatch.Job {
   void onReceipt(Attempt attempt, CertifiedReceipt proof) {
     Peer peer = attempt.peer();
     if (!result.isDone() && late != null && newest != null && hasServed(newest)) {
-      late.peer().onOvertaken(late);
+      late.peer().onOvertaken(late.sentNanos());
     } else {
       learn(dispatch.waitsAt(peer).receipt(), attempt);
     }
@@ -140,7 +145,11 @@ final class Delivery implements Dispatch.Job {
     finish(new Fate.Final(proof));
   }
 
-  void onProblem(Attempt attempt, Problem problem) {
+  void onProblem(Attempt attempt, Problem said) {
+    Problem problem =
+        said.code() == ErrorCode.INVALID && !Validity.isForGood(said)
+            ? new Problem(ErrorCode.NOT_ADMITTED, LATER_RULES, said.message())
+            : said;
     Peer peer = attempt.peer();
     peer.judgeBy(problem);
     if (result.isDone()) {
@@ -156,7 +165,7 @@ final class Delivery implements Dispatch.Job {
     lastValidator = peer.index();
     // A validator that is down says less of the deployment than one that turned it away.
     if (problem.code() != ErrorCode.UNREACHABLE || lastProblem.code() == ErrorCode.UNREACHABLE) {
-      lastProblem = problem;
+      lastProblem = FINAL_WORDS.contains(problem.code()) ? unconfirmed(problem) : problem;
     }
     switch (problem.code()) {
       case INVALID -> onCalledInvalid(peer, problem);
@@ -170,7 +179,12 @@ final class Delivery implements Dispatch.Job {
     if (problem.reason().equals("busy")) {
       dispatch.onBusy();
     }
-    if (REBUFFS.contains(problem.reason()) && ++rebuffs >= dispatch.options().rebuffsMax()) {
+    // A window that is open by our clock will soon be so by a ledger's that lags.
+    boolean isRebuff =
+        REBUFFS.contains(problem.reason())
+            || (problem.reason().equals("too-early")
+                && deployment.window().fromMs() > System.currentTimeMillis());
+    if (isRebuff && ++rebuffs >= dispatch.options().rebuffsMax()) {
       giveUp();
     } else {
       retryIfCurrent(peer, NO_ROOM.contains(problem.reason()) ? this::awaitRetry : this::tryNext);
@@ -193,9 +207,9 @@ final class Delivery implements Dispatch.Job {
   }
 
   private void onCalledInvalid(Peer peer, Problem problem) {
-    sayInvalid.set(peer.index());
-    if (sayInvalid.cardinality() >= dispatch.witnessesMin()) {
-      finish(new Fate.Invalid(problem));
+    sayInvalid.add(peer);
+    if (isCheckedLocally && dispatch.roster().includesAnHonestOne(sayInvalid)) {
+      confirm(sayInvalid, 0, new Fate.Invalid(problem));
     } else if (isCheckedLocally) {
       retryIfCurrent(peer);
     } else {
@@ -205,9 +219,11 @@ final class Delivery implements Dispatch.Job {
               () -> Validity.faultOf(deployment, dispatch.domain()), threads.checker())
           .thenAcceptAsync(
               fault ->
-                  fault.ifPresentOrElse(
-                      found -> finish(new Fate.Invalid(Problem.of(found))),
-                      () -> retryIfCurrent(peer)),
+                  fault
+                      .map(Problem::of)
+                      .filter(Validity::isForGood)
+                      .ifPresentOrElse(
+                          found -> finish(new Fate.Invalid(found)), () -> retryIfCurrent(peer)),
               threads::onLoop);
     }
   }
@@ -216,13 +232,12 @@ final class Delivery implements Dispatch.Job {
    * Each witness brings two more, so a third of a large committee is asked in a few round trips.
    */
   private void onCalledExpired(Peer peer) {
-    boolean isNewWitness = !sayExpired.get(peer.index());
-    sayExpired.set(peer.index());
-    if (sayExpired.cardinality() >= dispatch.witnessesMin()) {
-      finish(new Fate.Expired());
+    boolean isNewWitness = sayExpired.add(peer);
+    if (dispatch.roster().includesAnHonestOne(sayExpired)) {
+      confirm(sayExpired, deployment.window().untilMs(), new Fate.Expired());
     } else if (isNewWitness) {
       tryNext();
-      if (attempts < 2 * dispatch.witnessesMin()) {
+      if (attempts < 2 * dispatch.roster().witnessesMin()) {
         tryNext();
       }
     } else {
@@ -230,13 +245,47 @@ final class Delivery implements Dispatch.Job {
     }
   }
 
-  /** Its window has closed, and only an archive can tell its fate. Each witness brings two more. */
+  /**
+   * Ends with a fate that invites another payment, once the witnesses are seen to be of today's
+   * committee, and the ledger's time to be past {@code afterMs}.
+   */
+  private void confirm(Set<Peer> witnesses, long afterMs, Fate fate) {
+    if (isConfirming) {
+      return;
+    }
+    isConfirming = true;
+    after(dispatch.options().patienceMs(), this::giveUp);
+    dispatch
+        .present()
+        .confirm()
+        .whenCompleteAsync(
+            (latest, thrown) -> {
+              isConfirming = false;
+              if (thrown == null
+                  && latest.timeMs() > afterMs
+                  && dispatch.roster().includesAnHonestOne(witnesses)) {
+                finish(fate);
+              } else {
+                after(RECONFIRM_MS, this::tryNext);
+              }
+            },
+            dispatch.threads()::onLoop);
+  }
+
+  private static Problem unconfirmed(Problem said) {
+    String message = "a validator said `%s`, which is not borne out: %s";
+    return new Problem(
+        ErrorCode.UNKNOWN,
+        "unconfirmed",
+        message.formatted(Json.word(said.code()), said.message()));
+  }
+
+  /** It will not run now, and only an archive can tell its fate. Each witness brings two more. */
   private void onCalledPruned(Peer peer, Problem problem) {
-    boolean isNewWitness = !sayPruned.get(peer.index());
-    sayPruned.set(peer.index());
+    boolean isNewWitness = sayPruned.add(peer);
     pruned = problem;
     itinerary.preferArchives();
-    if (sayPruned.cardinality() == dispatch.usableCount()) {
+    if (sayPruned.size() == dispatch.usableCount()) {
       giveUp();
     } else if (isNewWitness) {
       tryNext();

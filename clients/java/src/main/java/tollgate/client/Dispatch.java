@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import io.netty.util.concurrent.ScheduledFuture;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -7,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 
@@ -31,7 +34,8 @@ final class Dispatch {
   /** How long a region's validators take to admit a deployment, and to send its receipt. */
   record Waits(UsualWait admission, UsualWait receipt) {}
 
-  private final List<Peer> peers;
+  private final Roster roster;
+  private final Present present;
   private final Domain domain;
   private final Options options;
   private final Threads threads;
@@ -42,13 +46,44 @@ final class Dispatch {
   private final RetryBudget retries;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
-  Dispatch(List<Peer> peers, Domain domain, Options options, Threads threads) {
-    this.peers = peers;
+  Dispatch(Roster roster, Domain domain, Options options, Threads threads) {
+    this.roster = roster;
     this.domain = domain;
     this.options = options;
     this.threads = threads;
-    this.retries =
-        new RetryBudget((ms, task) -> threads.loop().schedule(task, ms, TimeUnit.MILLISECONDS));
+    this.retries = new RetryBudget(this::after);
+    this.present = new Present(this);
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  Present present() {
+    return present;
+  }
+
+  ScheduledFuture<?> after(long delayMs, Runnable task) {
+    return threads.loop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Any thread may start a read. */
+  <T> CompletableFuture<T> read(
+      List<Integer> preference,
+      long waitMs,
+      Function<ValidatorApi, CompletableFuture<T>> question,
+      Tally<T> tally) {
+    Inquiry<T> inquiry = new Inquiry<>(this, itinerary(preference), waitMs, question, tally);
+    threads.loop().execute(inquiry::start);
+    return inquiry.result();
+  }
+
+  /** What must come before validators are counted as witnesses. Any thread may ask. */
+  CompletableFuture<?> onceCommitteeIsKnown(boolean isAboutThePresent) {
+    return isAboutThePresent && options.only().isEmpty()
+        ? CompletableFuture.completedFuture(present)
+            .thenComposeAsync(Present::recent, threads.loop())
+        : CompletableFuture.completedFuture(true);
   }
 
   RetryBudget retries() {
@@ -74,17 +109,22 @@ final class Dispatch {
   }
 
   Itinerary itinerary(List<Integer> preference) {
-    return new Itinerary(peers, preference, options.only());
+    return new Itinerary(roster.peers(), preference, options.only());
   }
 
   /** How many validators the options let it use. */
   int usableCount() {
-    return options.only().isEmpty() ? peers.size() : Set.copyOf(options.only()).size();
+    return options.only().isEmpty() ? roster.peers().size() : Set.copyOf(options.only()).size();
   }
 
-  /** The fewest validators among whom one is surely honest. */
-  int witnessesMin() {
-    return (peers.size() - 1) / 3 + 1;
+  /** As many as include an honest one, or all that the options let it use. */
+  int witnessesAtHand() {
+    return Math.min(roster.witnessesMin(), usableCount());
+  }
+
+  /** Whether its answer to a read bears out another's. */
+  boolean isWitness(Peer peer) {
+    return peer.standing() != Peer.Standing.LEFT || !options.only().isEmpty();
   }
 
   void onOpened(Job job) {

@@ -76,7 +76,7 @@ public final class Draft {
   public Draft argument(String name, Data value) {
     arguments.put(
         LedgerParameter.isNamed(name) ? name : declared("parameter", name, parameterNames()),
-        value);
+        WholeText.checked(value));
     return this;
   }
 
@@ -103,16 +103,19 @@ public final class Draft {
   }
 
   public static Data address(Purse payee) {
+    WholeText.checked(payee.label());
     return valueOf(payee.address());
   }
 
   /** A purse that is left out, {@link #PAYER} included, is the caller's main purse. */
   public Draft purse(String name, Purse purse) {
+    WholeText.checked(purse.label());
     purses.put(declared("purse", name, header.purses()), purse);
     return this;
   }
 
   public Draft importing(String name, Import published) {
+    WholeText.checked(published.name().label());
     imports.put(declared("import", name, importNames()), published);
     return this;
   }

@@ -21,8 +21,8 @@ public sealed interface Fate {
 
   /**
    * It may have run, or may yet. Submit the same deployment again to find out: signing a new one
-   * could pay twice. If the problem is {@code pruned}, its window has closed, so it will not run
-   * now, and only an archive can tell whether it did.
+   * could pay twice. If the problem is {@code pruned}, it will not run now, and only an archive can
+   * tell whether it did.
    */
   record Unknown(Problem lastProblem) implements Fate {}
 }

@@ -11,6 +11,11 @@ import tollgate.schema.JsonValue;
  * @param places the first few
  */
 public record Holdings(CertifiedBalance balance, long held, List<Place> places) {
+  /** What is held in other places than those, since a validator looks only in recent ones. */
+  public long unlisted() {
+    return Math.max(0, held - places.stream().mapToLong(Place::amount).sum());
+  }
+
   /**
    * A message, continuation or timer that holds tokens, the deployment that put it there, and its
    * source.

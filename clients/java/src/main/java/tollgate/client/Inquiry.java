@@ -1,112 +1,222 @@
 package tollgate.client;
 
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tollgate.crypto.PublicKey;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
 /**
- * Carries one read to its answer. It asks the next validator whenever one fails or is slow, each at
- * most once, and takes the first answer. Each that has pruned the answer brings two more, so an
- * archive is found in a few round trips.
+ * Carries one read to its answer. It asks as many validators as its tally wants, and the next
+ * whenever one fails or is slow. Each that has pruned the answer brings two more, so an archive is
+ * found in a few round trips. Once all have been asked, it goes back to those that were down or
+ * behind, until patience runs out.
  */
 final class Inquiry<T> implements Dispatch.Job {
   /** "Not here" proves nothing however many say it, so a few are as good as all. */
   private static final int DENIALS_MAX = 3;
 
+  private static final long PAUSE_MS_MIN = 25;
+  private static final long PAUSE_MS_MAX = 500;
+
+  /** One question to one validator. */
+  private static final class Request {
+    final Peer peer;
+
+    Request(Peer peer) {
+      this.peer = peer;
+    }
+  }
+
   private final Dispatch dispatch;
   private final Itinerary itinerary;
   private final long waitMs;
-  private final Function<Peer, CompletableFuture<T>> ask;
-  private final CompletableFuture<T> result;
-  private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
-  private int asked;
-  private int failed;
-  private int denials;
+  private final Function<ValidatorApi, CompletableFuture<T>> question;
+  private final Tally<T> tally;
+  private final boolean needsOneOnly;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
 
+  /** The open requests that are not overdue. */
+  private final Set<Request> awaited = new HashSet<>();
+
+  private final Set<PublicKey> witnesses = new HashSet<>();
+  private final Queue<Peer> toAskAgain = new ArrayDeque<>();
+  private @Nullable ScheduledFuture<?> deadline;
+  private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
+  private long pauseMs = PAUSE_MS_MIN;
+  private boolean isPausing;
+  private int open;
+  private int denials;
+  private int prunings;
+
+  /** {@code waitMs} is how long a validator may wait before it answers. */
   Inquiry(
       Dispatch dispatch,
       Itinerary itinerary,
       long waitMs,
-      Function<Peer, CompletableFuture<T>> ask,
-      CompletableFuture<T> result) {
+      Function<ValidatorApi, CompletableFuture<T>> question,
+      Tally<T> tally) {
     this.dispatch = dispatch;
     this.itinerary = itinerary;
     this.waitMs = waitMs;
-    this.ask = ask;
-    this.result = result;
+    this.question = question;
+    this.tally = tally;
+    this.needsOneOnly = tally.wanted() == 1;
+  }
+
+  CompletableFuture<T> result() {
+    return result;
   }
 
   void start() {
     dispatch.onOpened(this);
-    askNext(dispatch.options().silenceMs());
+    deadline = dispatch.after(waitMs + dispatch.options().patienceMs(), this::giveUp);
+    // One that waits alone is soon joined by a second. Several stand in for each other.
+    advance((needsOneOnly ? 0 : waitMs) + silenceMs());
   }
 
   @Override
   public void giveUp() {
-    dispatch.onClosed(this);
-    result.completeExceptionally(new ApiException(bestProblem));
+    finish(tally.verdict(haveOthersPruned()));
   }
 
-  private void askNext(long patienceMs) {
-    Optional<Peer> next = result.isDone() ? Optional.empty() : itinerary.next();
-    if (next.isEmpty()) {
+  /** {@code patienceMs} is how long those whom it now asks may take before they are overdue. */
+  private void advance(long patienceMs) {
+    boolean isDenied = witnesses.isEmpty() && denials >= Math.min(DENIALS_MAX, enough());
+    if (result.isDone() || tally.wanted() == 0 || isDenied) {
+      giveUp();
       return;
     }
-    Peer peer = next.get();
-    int number = ++asked;
-    ask.apply(peer)
-        .whenCompleteAsync(
-            (value, thrown) -> {
-              if (thrown == null) {
-                onAnswer(peer, value);
-              } else {
-                onProblem(peer, ApiException.problemOf(thrown));
-              }
-            },
-            dispatch.threads()::onLoop);
-    Runnable hedge =
-        () -> {
-          if (asked == number) {
-            itinerary.doubtRegionOf(peer);
-            askNext(waitMs + 2 * patienceMs);
-          }
-        };
-    dispatch.threads().loop().schedule(hedge, patienceMs, TimeUnit.MILLISECONDS);
+    while (awaited.size() < tally.wanted() + prunings) {
+      Optional<Peer> next = itinerary.next();
+      if (next.isEmpty()) {
+        onAllAsked();
+        return;
+      }
+      ask(new Request(next.get()), patienceMs);
+    }
   }
 
-  private void onAnswer(Peer peer, T value) {
+  private void onAllAsked() {
+    boolean isVain = toAskAgain.isEmpty() || denials + prunings >= enough() || haveOthersPruned();
+    if ((open == 0 && isVain) || (awaited.isEmpty() && tally.verdict(false).isPresent())) {
+      giveUp();
+    } else if (!isPausing && !toAskAgain.isEmpty() && !isVain) {
+      isPausing = true;
+      dispatch.after(pauseMs, this::askAgain);
+      pauseMs = Math.min(2 * pauseMs, PAUSE_MS_MAX);
+    }
+  }
+
+  private void askAgain() {
+    isPausing = false;
+    itinerary.release(toAskAgain.remove());
+    advance(waitMs + silenceMs());
+  }
+
+  private void ask(Request request, long patienceMs) {
+    open++;
+    awaited.add(request);
+    CompletableFuture.completedFuture(request.peer.api())
+        .thenCompose(question)
+        .whenCompleteAsync(
+            (answer, thrown) -> {
+              open--;
+              awaited.remove(request);
+              if (thrown == null) {
+                onAnswer(request.peer, answer);
+              } else {
+                onProblem(request.peer, ApiException.problemOf(thrown));
+              }
+              advance(silenceMs());
+            },
+            dispatch.threads()::onLoop);
+    awaitFor(request, patienceMs);
+  }
+
+  private void awaitFor(Request request, long patienceMs) {
+    dispatch.after(
+        patienceMs,
+        () -> {
+          if (awaited.remove(request)) {
+            itinerary.doubtRegionOf(request.peer);
+            advance(waitMs + 2 * patienceMs);
+          }
+        });
+  }
+
+  private void onAnswer(Peer peer, T answer) {
+    if (result.isDone()) {
+      return;
+    }
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
     }
-    dispatch.onClosed(this);
-    result.complete(value);
+    // One that has left may still be the only archive, but it bears out no one else.
+    boolean counts = dispatch.isWitness(peer) || prunings > 0 || needsOneOnly;
+    if (counts && witnesses.add(peer.identity())) {
+      tally.hear(answer);
+    }
+    if (tally.wanted() > 0) {
+      List.copyOf(awaited).forEach(other -> awaitFor(other, silenceMs()));
+    }
   }
 
   private void onProblem(Peer peer, Problem problem) {
-    failed++;
     // To wait in vain at every validator in turn would take far too long.
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
-    boolean isDenial = !peer.judgeBy(problem) && !needsArchive;
+    boolean isOwnFault = peer.judgeBy(problem) || problem.code() == ErrorCode.BUSY;
+    boolean isDenial = !isOwnFault && !needsArchive && dispatch.isWitness(peer);
+    if (isOwnFault && problem.code() != ErrorCode.FALSE_ANSWER) {
+      toAskAgain.add(peer);
+    }
     denials += isDenial ? 1 : 0;
+    if (needsArchive) {
+      prunings++;
+      itinerary.preferArchives();
+    }
     // One that has a gap says more than one that has only the present.
     boolean saysMore = needsArchive && denials == 0 && !bestProblem.reason().equals(Problem.GAP);
-    if (isDenial || saysMore || bestProblem.code() == ErrorCode.UNREACHABLE) {
+    boolean isPending = bestProblem.reason().equals(Problem.PENDING.reason());
+    if (!isPending && (isDenial || saysMore || bestProblem.code() == ErrorCode.UNREACHABLE)) {
       bestProblem = problem;
     }
-    if (needsArchive) {
-      itinerary.preferArchives();
-      askNext(dispatch.options().silenceMs());
+  }
+
+  private boolean haveOthersPruned() {
+    return prunings > 0 && prunings + witnesses.size() >= enough();
+  }
+
+  private int enough() {
+    return dispatch.witnessesAtHand();
+  }
+
+  private long silenceMs() {
+    return dispatch.options().silenceMs();
+  }
+
+  private void finish(Optional<T> verdict) {
+    dispatch.onClosed(this);
+    awaited.clear();
+    if (deadline != null) {
+      deadline.cancel(false);
     }
-    boolean isDenied = denials >= Math.min(DENIALS_MAX, dispatch.witnessesMin());
-    if (!isDenied) {
-      askNext(dispatch.options().silenceMs());
-    }
-    if (isDenied || failed == asked) {
-      giveUp();
-    }
+    boolean isSplit = !witnesses.isEmpty() && denials == 0;
+    Problem problem =
+        isSplit
+            ? new Problem(
+                ErrorCode.NOT_READY, "unconfirmed", "too few validators bear out the answer")
+            : bestProblem;
+    verdict.ifPresentOrElse(
+        result::complete, () -> result.completeExceptionally(new ApiException(problem)));
   }
 }

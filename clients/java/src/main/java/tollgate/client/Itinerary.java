@@ -11,10 +11,10 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Itinerary {
   private final List<Peer> peers;
   private final List<Integer> preference;
+  private final List<Integer> only;
   private final int start;
   private final BitSet tried = new BitSet();
 
-  /** Those that are barred count as in use for good. */
   private final BitSet inUse = new BitSet();
 
   private boolean wantsArchive;
@@ -24,8 +24,7 @@ final class Itinerary {
     this.peers = peers;
     this.preference = preference;
     this.start = ThreadLocalRandom.current().nextInt(peers.size());
-    inUse.set(0, peers.size(), !only.isEmpty());
-    only.forEach(inUse::clear);
+    this.only = only;
   }
 
   /** The best validator that is not in use, which it then is. */
@@ -34,7 +33,8 @@ final class Itinerary {
     int bestRank = Integer.MAX_VALUE;
     for (int i = 0; i < preference.size() + peers.size() && bestRank > 0; i++) {
       Peer peer = peers.get(i < preference.size() ? preference.get(i) : (start + i) % peers.size());
-      int rank = inUse.get(peer.index()) ? Integer.MAX_VALUE : rank(peer);
+      boolean isBarred = !only.isEmpty() && !only.contains(peer.index());
+      int rank = isBarred || inUse.get(peer.index()) ? Integer.MAX_VALUE : rank(peer);
       if (rank < bestRank) {
         best = peer;
         bestRank = rank;
@@ -66,10 +66,12 @@ final class Itinerary {
   }
 
   private int rank(Peer peer) {
-    return (tried.get(peer.index()) ? 8 : 0)
-        + (wantsArchive && !peer.isArchive() ? 4 : 0)
-        + (peer.isTrusted() && !peer.idles() ? 0 : 2)
-        + (doubtedRegions.contains(peer.region()) ? 1 : 0);
+    return (tried.get(peer.index()) ? 32 : 0)
+        + (wantsArchive && !peer.isArchive() ? 16 : 0)
+        + (peer.standing() == Peer.Standing.LEFT ? 8 : 0)
+        + (peer.isTrusted() && !peer.idles() ? 0 : 4)
+        + (doubtedRegions.contains(peer.region()) ? 2 : 0)
+        + (peer.standing() == Peer.Standing.MOVED ? 1 : 0);
   }
 
   private void use(Peer peer) {

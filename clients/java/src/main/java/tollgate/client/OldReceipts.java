@@ -65,36 +65,11 @@ final class OldReceipts {
         Function.identity());
   }
 
-  /** Where one validator's history ends, an archive's goes on. */
-  CompletableFuture<History> history(Subject subject, String cursor, int limit) {
-    return client
-        .read(validator -> validator.history(subject, cursor, limit))
-        .thenCompose(
-            page ->
-                page.more() || page.retainedFromHeight() <= 1
-                    ? CompletableFuture.completedFuture(page)
-                    : olderThan(page, subject));
-  }
-
   CompletableFuture<CertifiedRun> run(CertifiedReceipt last) {
     if (!last.receipt().hasEarlier()) {
       return CompletableFuture.completedFuture(new CertifiedRun(List.of(last)));
     }
     return gather(new ArrayList<>(List.of(last)));
-  }
-
-  private CompletableFuture<History> olderThan(History page, Subject subject) {
-    return client
-        .read(validator -> validator.history(subject, page.cursor(), 1))
-        .handle(
-            (older, thrown) -> {
-              boolean hasMore =
-                  older == null
-                      ? ApiException.problemOf(thrown).reason().equals(Problem.GAP)
-                      : older.more() || !older.items().isEmpty();
-              long lowest = older == null ? page.retainedFromHeight() : older.retainedFromHeight();
-              return new History(page.items(), page.cursor(), hasMore, lowest);
-            });
   }
 
   private CompletableFuture<CertifiedRun> gather(List<CertifiedReceipt> newestFirst) {
@@ -109,7 +84,7 @@ final class OldReceipts {
         .read(
             validator ->
                 validator
-                    .history(run, below, History.ITEMS_MAX)
+                    .unplacedHistory(run, below, History.ITEMS_MAX)
                     .thenApply(page -> before(oldest, page)))
         .thenCompose(
             earlier -> {

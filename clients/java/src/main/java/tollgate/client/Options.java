@@ -13,14 +13,14 @@ import tollgate.protocol.ReceiptForm;
  *     the client has seen how long validators take
  * @param hedgeMs a deployment that has no receipt after this long also goes to a second validator,
  *     and to a third after twice as long again. The first copy too may go sooner
- * @param patienceMs after this long, a deployment's fate is reported as unknown
+ * @param patienceMs after this long, a read fails, and a deployment's fate is reported as unknown
  * @param rebuffsMax the same, once it has been turned away this often for a fault of its own, such
  *     as an empty purse
  * @param authorities a PEM file of the certificate authorities to trust, in place of the system's
  * @param only the indexes of the validators that may be used; all if it is empty
  * @param idleMs how long an idle connection is kept for the next request, up to a minute
- * @param form of the proof that ends a submission. The full form waits for the farthest votes, but
- *     guards more against a bug that splits validators, and release 0.3.0 can verify it: see
+ * @param form of the proof that ends a submission. The short form does not wait for the farthest
+ *     votes, but only a third of the validators vouch for its result: see
  *     journal/short-receipts.md. Every read takes only the full form
  */
 public record Options(
@@ -41,7 +41,7 @@ public record Options(
           Optional.empty(),
           List.of(),
           Transport.IDLE_MS_MAX,
-          ReceiptForm.SHORT);
+          ReceiptForm.FULL);
 
   public Options withSilenceMs(long value) {
     return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form);

@@ -7,12 +7,23 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
+import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
 import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 
 /** One validator as a destination: whether it is worth trying, and what is about to go to it. */
 final class Peer {
+  /** Where it stands in the newest committee that the client knows. */
+  enum Standing {
+    MEMBER,
+    /** A member, at an address that the committee no longer gives. That may still be the way. */
+    MOVED,
+    LEFT
+  }
+
   /** Requests to one validator are this far apart, and what comes between shares the next one. */
   private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -25,12 +36,18 @@ final class Peer {
 
   private static final long IDLER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A prompt receipt takes one off, so this grows if copies serve over one deployment in five. */
+  private static final int IDLENESS_PER_COPY = 4;
+
+  private static final int IDLENESS_MAX = 24;
+
   private static final Set<ErrorCode> OWN_FAULTS =
       Set.of(
           ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.INTERNAL, ErrorCode.FALSE_ANSWER);
 
   private final int index;
-  private final String region;
+  private final Member member;
+  private final ValidatorApi api;
   private final Endpoint endpoint;
   private final Threads threads;
   private List<Attempt> waiting = new ArrayList<>();
@@ -44,14 +61,19 @@ final class Peer {
   private boolean wasOvertaken;
   private long overtakenNanos;
   private boolean isIdler;
+  private int idleness;
+  private long nextHandoversNanos;
+  private Standing standing = Standing.MEMBER;
 
-  Peer(int index, String region, Endpoint endpoint, Threads threads) {
+  Peer(int index, Member member, Endpoint endpoint, Threads threads) {
     this.index = index;
-    this.region = region;
+    this.member = member;
+    this.api = new ValidatorApi(endpoint, threads);
     this.endpoint = endpoint;
     this.threads = threads;
     this.nextSendNanos = System.nanoTime();
     this.nextProbeNanos = nextSendNanos;
+    this.nextHandoversNanos = nextSendNanos;
     this.heardNanos = nextSendNanos - TimeUnit.DAYS.toNanos(1);
   }
 
@@ -60,7 +82,47 @@ final class Peer {
   }
 
   String region() {
-    return region;
+    return member.region();
+  }
+
+  PublicKey identity() {
+    return member.identity();
+  }
+
+  Endpoint endpoint() {
+    return endpoint;
+  }
+
+  ValidatorApi api() {
+    return api;
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  boolean holds(NetworkFile.Seat seat) {
+    return seat.member().identity().equals(identity()) && seat.api().equals(endpoint.base());
+  }
+
+  /** An old address that is now another's must not let that one speak twice. */
+  void standIn(List<NetworkFile.Seat> committee) {
+    if (committee.stream().anyMatch(this::holds)) {
+      standing = Standing.MEMBER;
+    } else {
+      boolean hasMoved =
+          committee.stream().anyMatch(seat -> seat.member().identity().equals(identity()))
+              && committee.stream().noneMatch(seat -> seat.api().equals(endpoint.base()));
+      standing = hasMoved ? Standing.MOVED : Standing.LEFT;
+    }
+  }
+
+  /** Whatever it shows reaches the roster by way of {@link Epochs}. */
+  void askForHandovers() {
+    if (System.nanoTime() - nextHandoversNanos >= 0) {
+      nextHandoversNanos = System.nanoTime() + PROBE_GAP_NANOS;
+      var _ = threads.epochs().ask(endpoint);
+    }
   }
 
   /** Whether it is in good standing. If not, it is probed, so that no deployment has to be. */
@@ -79,20 +141,23 @@ final class Peer {
   }
 
   /**
-   * A copy elsewhere did what this attempt did not. One stall of the network does that to all that
-   * are under way, so it takes another that was sent afterwards.
+   * A copy elsewhere did what the attempt sent then did not. One stall of the network does that to
+   * all that are under way, so it takes another that was sent afterwards.
    */
-  void onOvertaken(Attempt attempt) {
-    if (!wasOvertaken || attempt.sentNanos() - overtakenNanos > 0) {
-      isIdler = wasOvertaken;
-      wasOvertaken = true;
+  void onOvertaken(long sentNanos) {
+    if (idleness == 0 || sentNanos - overtakenNanos > 0) {
+      isIdler = wasOvertaken || idleness >= IDLENESS_MAX - IDLENESS_PER_COPY;
       overtakenNanos = System.nanoTime();
     }
+    wasOvertaken = true;
+    idleness = Math.min(idleness + IDLENESS_PER_COPY, IDLENESS_MAX);
   }
 
+  /** One that serves every other deployment does not clear its name by that. */
   void onPromptReceipt() {
     wasOvertaken = false;
-    isIdler = false;
+    idleness = Math.max(0, idleness - 1);
+    isIdler &= idleness >= IDLENESS_MAX / 2;
   }
 
   void onHeard() {
@@ -123,6 +188,10 @@ final class Peer {
     suspected |= isAtFault;
     if (problem.code() == ErrorCode.FALSE_ANSWER) {
       nextProbeNanos = System.nanoTime() + LIAR_NANOS;
+    }
+    if (problem.code() == ErrorCode.NOT_READY) {
+      // That is what one says whose epoch has ended.
+      askForHandovers();
     }
     return isAtFault;
   }

@@ -8,8 +8,8 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 
 /**
- * A published name, by one validator's word. If that is wrong, the merge refuses the caller, or it
- * calls another of the same publisher's deployments.
+ * A published name. It has no proof, and a false one could bind the caller to another of the same
+ * publisher's deployments, so get it from {@link Client#published}.
  *
  * @param deployment what an import pins
  * @param type what a proof assumes

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
 import tollgate.client.http.Listener;
@@ -32,12 +34,19 @@ final class Shipment implements Listener {
   private final BitSet ended = new BitSet();
   private int frames;
 
-  /** Only the checker touches this. It spares the verifier the rest of a liar's answers. */
-  private boolean hasLied;
+  /** Each deployment is admitted once, and ends once. Only the checker touches this. */
+  private int answersLeft;
+
+  /** Frames are checked in order, and one may have to wait for a handover. */
+  private CompletableFuture<?> checks = CompletableFuture.completedFuture(true);
+
+  /** It spares the verifier the rest of a liar's answers. */
+  private volatile boolean isAbandoned;
 
   Shipment(List<Attempt> attempts, Threads threads) {
     this.attempts = attempts;
     this.threads = threads;
+    this.answersLeft = 2 * attempts.size();
   }
 
   void sendTo(Endpoint endpoint) {
@@ -53,12 +62,12 @@ final class Shipment implements Listener {
     while (received.readableBytes() >= Integer.BYTES
         && received.getUnsignedInt(received.readerIndex())
             <= received.readableBytes() - Integer.BYTES) {
-      if (++frames > 2 * attempts.size() + 1) {
+      if (isAbandoned || ++frames > 2 * attempts.size() + 1) {
         throw new MalformedException("there are more answers than deployments");
       }
       byte[] frame = new byte[received.readInt()];
       received.readBytes(frame);
-      threads.checker().execute(() -> check(frame));
+      inTurn(() -> check(frame));
     }
   }
 
@@ -72,34 +81,51 @@ final class Shipment implements Listener {
     endAllWith(ApiException.problemOf(cause));
   }
 
-  /** Goes by way of the checker, so as not to overtake the frames that it is still checking. */
   private void endAllWith(Problem problem) {
-    threads.checker().execute(() -> deliver(rejectAll(problem)));
+    inTurn(() -> CompletableFuture.completedFuture(rejectAll(problem)));
   }
 
-  private void check(byte[] frame) {
-    List<Answer> checked = new ArrayList<>();
-    try {
-      for (Answer answer : Batch.decodeFrame(frame)) {
-        if (answer.index() >= attempts.size()) {
-          throw new MalformedException("there is an answer for no deployment");
-        }
-        checked.add(answer instanceof Answer.Certified claim ? verify(claim) : answer);
-      }
-    } catch (MalformedException e) {
-      checked.addAll(rejectAll(ApiException.problemOf(e)));
-    }
-    deliver(checked);
+  private void inTurn(Supplier<CompletableFuture<List<Answer>>> step) {
+    checks =
+        checks
+            .thenComposeAsync(
+                _ ->
+                    isAbandoned ? CompletableFuture.completedFuture(List.<Answer>of()) : step.get(),
+                threads.checker())
+            .exceptionally(
+                thrown -> {
+                  isAbandoned = true;
+                  return rejectAll(ApiException.problemOf(thrown));
+                })
+            .thenAccept(this::deliver);
   }
 
-  private Answer verify(Answer.Certified claim) {
-    CertifiedReceipt proof =
-        hasLied ? null : threads.verifier().verifiedInEitherForm(claim.receipt()).orElse(null);
-    if (proof == null || !attempts.get(claim.index()).delivery().isAnsweredBy(proof)) {
-      hasLied = true;
-      return new Answer.Rejected(claim.index(), FALSE_RECEIPT);
+  private CompletableFuture<List<Answer>> check(byte[] frame) {
+    List<Answer> answers = Batch.decodeFrame(frame);
+    answersLeft -= answers.size();
+    if (answersLeft < 0) {
+      throw new MalformedException("there are more answers than deployments");
     }
-    return new Answer.Certified(claim.index(), proof);
+    return threads
+        .epochs()
+        .checked(
+            attempts.getFirst().peer().endpoint(),
+            () -> answers.stream().map(this::verify).toList());
+  }
+
+  private Answer verify(Answer answer) {
+    if (answer.index() >= attempts.size()) {
+      throw new MalformedException("there is an answer for no deployment");
+    }
+    if (!(answer instanceof Answer.Certified(int index, CertifiedReceipt claim))) {
+      return answer;
+    }
+    return threads
+        .verifier()
+        .verifiedInEitherForm(claim)
+        .filter(attempts.get(index).delivery()::isAnsweredBy)
+        .map(proof -> new Answer.Certified(index, proof))
+        .orElseThrow(() -> new ApiException(FALSE_RECEIPT));
   }
 
   private List<Answer> rejectAll(Problem problem) {

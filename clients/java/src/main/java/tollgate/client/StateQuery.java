@@ -43,13 +43,18 @@ public record StateQuery(
         + "&limit="
         + limit
         + parameter("channel", channel)
-        + parameter("key", key.map(data -> Json.toText(DataJson.of(data))))
+        + parameter("key", key.map(data -> Json.toText(DataJson.of(WholeText.checked(data)))))
         + parameter("cursor", cursor);
   }
 
   private static String parameter(String name, Optional<String> value) {
     return value
-        .map(text -> "&" + name + "=" + URLEncoder.encode(text, StandardCharsets.UTF_8))
+        .map(
+            text ->
+                "&"
+                    + name
+                    + "="
+                    + URLEncoder.encode(WholeText.checked(text), StandardCharsets.UTF_8))
         .orElse("");
   }
 }

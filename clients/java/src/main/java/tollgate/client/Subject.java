@@ -25,7 +25,9 @@ public record Subject(String path, Hash topic) {
   }
 
   public static Subject name(Name name) {
-    String label = URLEncoder.encode(name.label(), StandardCharsets.UTF_8).replace("+", "%20");
+    String label =
+        URLEncoder.encode(WholeText.checked(name.label()), StandardCharsets.UTF_8)
+            .replace("+", "%20");
     return new Subject("/v1/names/" + name.publisher() + "/" + label, Topics.of(name));
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
  *
  * @param checker runs its tasks in order, and keeps the verifier's slow work off the loop
  */
-record Threads(EventLoop loop, Executor checker, Verifier verifier) {
+record Threads(EventLoop loop, Executor checker, Epochs epochs, Verifier verifier) {
   /** Does nothing once the client is closed, since closing has ended every job. */
   void onLoop(Runnable task) {
     try {

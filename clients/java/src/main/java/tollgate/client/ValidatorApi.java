@@ -5,6 +5,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tollgate.client.http.Call;
@@ -20,6 +21,7 @@ import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
@@ -42,6 +44,7 @@ public final class ValidatorApi {
   public static final long BALANCE_AGE_MS_MAX = 30_000;
 
   private static final long TIMEOUT_MS = 10_000;
+  private static final Set<String> CURRENT_PHASES = Set.of("ready", "filling");
 
   private final Endpoint endpoint;
   private final Threads threads;
@@ -68,8 +71,30 @@ public final class ValidatorApi {
   }
 
   public CompletableFuture<CertifiedCheckpoint> checkpoint(long height) {
-    return binary(Call.get("/v1/checkpoints/" + height), 0, CertifiedCheckpoint::decode)
-        .thenApply(claim -> verified(believe(claim, claim.checkpoint().height() == height)));
+    return certified(
+        checkpointAt(String.valueOf(height)),
+        claim -> verified(believe(claim, claim.checkpoint().height() == height)));
+  }
+
+  /** A checkpoint that is recent by this machine's clock. */
+  CompletableFuture<Checkpoint> latest() {
+    return certified(checkpointAt("latest"), this::verified)
+        .thenApply(latest -> recent(latest.checkpoint(), "latest checkpoint"));
+  }
+
+  /** Fails unless the validator says that it keeps up with the network, or has this height. */
+  CompletableFuture<Status> currentOrPast(long height) {
+    return json(Call.get("/v1/status"))
+        .thenApply(Status::fromJson)
+        .thenApply(
+            status -> {
+              if (CURRENT_PHASES.contains(status.phase()) || status.height() >= height) {
+                return status;
+              }
+              String message = "it is " + status.phase() + ", so it may lack the newest receipts";
+              throw new ApiException(
+                  new Problem(ErrorCode.NOT_READY, status.phase(), base() + ": " + message));
+            });
   }
 
   /**
@@ -78,8 +103,9 @@ public final class ValidatorApi {
    */
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
     Call call = Call.get("/v1/deployments/" + id + "?waitMs=" + waitMs);
-    return binary(call, waitMs, CertifiedReceipt::decode)
-        .thenApply(claim -> verified(believe(claim, claim.receipt().id().equals(id))));
+    return certified(
+        binary(call, waitMs, CertifiedReceipt::decode),
+        claim -> verified(believe(claim, claim.receipt().id().equals(id))));
   }
 
   public CompletableFuture<CertifiedBalance> balance(Hash address, long minHeight) {
@@ -90,23 +116,23 @@ public final class ValidatorApi {
   /** At most {@link Balances#PURSES_MAX} balances, all at one recent height. */
   public CompletableFuture<Balances> balances(List<Hash> addresses, long minHeight) {
     Call call = Call.post("/v1/balances?minHeight=" + minHeight, Balances.encodeRequest(addresses));
-    return binary(call, 0, Balances::decode).thenApply(claim -> check(claim, addresses, minHeight));
+    return certified(
+        binary(call, 0, Balances::decode), claim -> check(claim, addresses, minHeight));
   }
 
   public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
-    return json(Call.get(Subject.purse(address).path() + "?minHeight=" + minHeight))
-        .thenApplyAsync(
-            json -> {
-              CertifiedBalance claim =
-                  Decoder.whole(json.get("proof").base64(), CertifiedBalance::decode);
-              Balances one = new Balances(List.of(claim.proof()), claim.certified());
-              Balances checked = check(one, List.of(address), minHeight);
-              return new Holdings(
-                  new CertifiedBalance(claim.proof(), checked.certified()),
-                  json.get("held").nat(),
-                  json.get("holdings").list(Holdings.Place::fromJson));
-            },
-            threads.checker());
+    return certified(
+        json(Call.get(Subject.purse(address).path() + "?minHeight=" + minHeight)),
+        json -> {
+          CertifiedBalance claim =
+              Decoder.whole(json.get("proof").base64(), CertifiedBalance::decode);
+          Balances one = new Balances(List.of(claim.proof()), claim.certified());
+          Balances checked = check(one, List.of(address), minHeight);
+          return new Holdings(
+              new CertifiedBalance(claim.proof(), checked.certified()),
+              json.get("held").nat(),
+              json.get("holdings").list(Holdings.Place::fromJson));
+        });
   }
 
   /**
@@ -115,21 +141,28 @@ public final class ValidatorApi {
    * {@link ErrorCode#BEHIND}.
    */
   public CompletableFuture<Cuts> cuts(long fromHeight, int limit) {
-    return binary(Call.get("/v1/cuts?from=" + fromHeight + "&limit=" + limit), 0, Cuts::decode)
-        .thenApply(
-            claim ->
-                believe(
-                    new Cuts(claim.receipts(), verified(claim.certified())),
-                    claim.certified().checkpoint().height() == fromHeight - 1
-                        && claim.isValid(_ -> true)));
+    return certified(
+        cutsFrom(fromHeight, limit),
+        claim ->
+            believe(
+                new Cuts(claim.receipts(), verified(claim.certified())),
+                claim.certified().checkpoint().height() == fromHeight - 1
+                    && claim.isValid(_ -> true)));
   }
 
   /**
-   * The receipts about a subject, newest first.
+   * The receipts about a subject, newest first. None comes twice, but that none is left out is this
+   * validator's word.
    *
    * @param cursor that of the page before, or empty to start with the newest
    */
   public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
+    return unplacedHistory(subject, cursor, limit)
+        .thenCompose(page -> placed(page, Leg.before(cursor)));
+  }
+
+  /** The same, for a reader who trusts neither the cursors nor the order. */
+  CompletableFuture<History> unplacedHistory(Subject subject, String cursor, int limit) {
     String from = cursor.isEmpty() ? "" : "&cursor=" + encode(cursor);
     return page(subject, "/history?limit=" + limit + from, 0);
   }
@@ -142,9 +175,10 @@ public final class ValidatorApi {
    */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
     String query = "/history?order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
-    return page(subject, query, waitMs);
+    return page(subject, query, waitMs).thenCompose(page -> placed(page, Leg.after(cursor)));
   }
 
+  /** By this validator's word. See {@link Client#published}. */
   public CompletableFuture<Published> published(Name name) {
     return json(Call.get(Subject.name(name).path()))
         .thenApply(
@@ -177,9 +211,15 @@ public final class ValidatorApi {
         .thenApply(json -> json.find("type").map(ValidatorApi::typeOf));
   }
 
-  /** The receipt that a deployment, signed or not, would get now, by this validator's word. */
+  /**
+   * The receipt that a deployment would get now, by this validator's word. Its signatures are left
+   * off, since whoever saw them could submit it.
+   */
   public CompletableFuture<Receipt> dryRun(Deployment deployment) {
-    return binary(Call.post("/v1/dry-runs", deployment.toBytes()), 0, Receipt::decode);
+    Deployment unsigned =
+        Deployment.unsigned(deployment.intent())
+            .withProgram(deployment.programBytes().orElse(Bytes.EMPTY));
+    return binary(Call.post("/v1/dry-runs", unsigned.toBytes()), 0, Receipt::decode);
   }
 
   /** Any call that answers JSON. Nothing in the answer is verified. */
@@ -188,22 +228,47 @@ public final class ValidatorApi {
   }
 
   private CompletableFuture<History> page(Subject subject, String query, long waitMs) {
-    return binary(Call.get(subject.path() + query), waitMs, History::decode)
-        .thenApply(
-            claim ->
-                believe(
-                    claim,
-                    claim.items().stream()
-                        .allMatch(item -> subject.isIn(item.receipt().receipt()))))
-        .thenApply(
-            claim ->
-                new History(
-                    claim.items().stream()
-                        .map(item -> new History.Item(item.cursor(), verified(item.receipt())))
-                        .toList(),
-                    claim.cursor(),
-                    claim.more(),
-                    claim.retainedFromHeight()));
+    return certified(
+        binary(Call.get(subject.path() + query), waitMs, History::decode),
+        claim ->
+            new History(
+                claim.items().stream()
+                    .map(item -> believe(item, subject.isIn(item.receipt().receipt())))
+                    .map(item -> new History.Item(item.cursor(), verified(item.receipt())))
+                    .toList(),
+                claim.cursor(),
+                claim.more(),
+                claim.retainedFromHeight()));
+  }
+
+  private CompletableFuture<History> placed(History page, Leg leg) {
+    return new Places(this::checkpointBelow)
+        .areTrue(believe(page, leg.isInOrder(page)).items())
+        .thenApply(areTrue -> believe(page, areTrue));
+  }
+
+  /** Unverified. Below the oldest height that is kept, it is to be had only with that cut. */
+  private CompletableFuture<Checkpoint> checkpointBelow(long height) {
+    return checkpointAt(String.valueOf(height - 1))
+        .exceptionallyCompose(
+            thrown ->
+                ApiException.problemOf(thrown).code() == ErrorCode.PRUNED
+                    ? cutsFrom(height, 1).thenApply(Cuts::certified)
+                    : CompletableFuture.failedFuture(thrown))
+        .thenApply(CertifiedCheckpoint::checkpoint);
+  }
+
+  private CompletableFuture<CertifiedCheckpoint> checkpointAt(String height) {
+    return binary(Call.get("/v1/checkpoints/" + height), 0, CertifiedCheckpoint::decode);
+  }
+
+  private CompletableFuture<Cuts> cutsFrom(long height, int limit) {
+    return binary(Call.get("/v1/cuts?from=" + height + "&limit=" + limit), 0, Cuts::decode);
+  }
+
+  private <C, T> CompletableFuture<T> certified(CompletableFuture<C> claim, Function<C, T> check) {
+    return claim.thenComposeAsync(
+        it -> threads.epochs().checked(endpoint, () -> check.apply(it)), threads.checker());
   }
 
   private static ChannelType typeOf(JsonValue json) {
@@ -249,13 +314,18 @@ public final class ValidatorApi {
             claim.proofs().stream().map(BalanceProof::address).toList().equals(addresses)
                 && claim.certified().checkpoint().height() >= minHeight
                 && claim.isValid(_ -> true));
-    long ageMs = System.currentTimeMillis() - balances.certified().checkpoint().timeMs();
+    recent(balances.certified().checkpoint(), "balance");
+    return balances;
+  }
+
+  private static Checkpoint recent(Checkpoint checkpoint, String what) {
+    long ageMs = System.currentTimeMillis() - checkpoint.timeMs();
     if (ageMs > BALANCE_AGE_MS_MAX) {
       String message =
-          "the balance is " + ageMs / 1000 + " s old, or this machine's clock is ahead";
+          "the %s is %d s old, or this machine's clock is ahead".formatted(what, ageMs / 1000);
       throw new ApiException(new Problem(ErrorCode.NOT_READY, "stale", message));
     }
-    return balances;
+    return checkpoint;
   }
 
   private static byte[] successfulBody(Response response) {

@@ -7,10 +7,24 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Verdict;
+import tollgate.schema.Problem;
 
 /** The validators' own checks, which read no state and so give the same verdict here. */
 final class Validity {
   private Validity() {}
+
+  /**
+   * Whether a reason to call a deployment invalid outlasts a switch of rules and a new release.
+   * Release 0.4.0 calls a window that its rules do not take yet malformed, and a program of a later
+   * version bad.
+   */
+  static boolean isForGood(Problem problem) {
+    return switch (problem.reason()) {
+      case "malformed" -> false;
+      case "bad-program" -> !problem.message().contains("has version");
+      default -> true;
+    };
+  }
 
   /** With no program attached, this can check only the signatures and the policies. */
   static Optional<Invalid> faultOf(Deployment deployment, Domain network) {

@@ -1,7 +1,6 @@
 package tollgate.client;
 
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +17,10 @@ final class Verifier {
   private static final int REMEMBERED_MAX = 4096;
 
   private final Supplier<Committee> latest;
-  private final BooleanSupplier catchUp;
   private final Recent<Hash, Votes> verified = new Recent<>(REMEMBERED_MAX);
 
-  /** See {@link Epochs} for both. */
-  Verifier(Supplier<Committee> latest, BooleanSupplier catchUp) {
+  Verifier(Supplier<Committee> latest) {
     this.latest = latest;
-    this.catchUp = catchUp;
   }
 
   /**
@@ -73,15 +69,10 @@ final class Verifier {
         .map(votes -> new CertifiedCheckpoint(claim.chain(), votes));
   }
 
-  /** Votes that do not hold may be those of a committee that we have yet to hear of. */
   private Optional<Votes> trusted(
       Votes claim, CertifiedCheckpoint about, ToIntFunction<Committee> votersMin) {
-    Optional<Votes> votes;
-    do {
-      Committee voters = committee().at(about.chain().getLast().height());
-      votes = trusted(claim, voters, votersMin.applyAsInt(voters));
-    } while (votes.isEmpty() && catchUp.getAsBoolean());
-    return votes;
+    Committee voters = committee().at(about.chain().getLast().height());
+    return trusted(claim, voters, votersMin.applyAsInt(voters));
   }
 
   private synchronized Optional<Votes> trusted(Votes claim, Committee voters, int votersMin) {

@@ -9,8 +9,10 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -23,13 +25,23 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Finality;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
@@ -44,6 +56,12 @@ import tollgate.schema.Problem;
 
 /** Validators on loopback that say whatever a test tells them to, with real signatures. */
 final class MockNetwork implements AutoCloseable {
+  static final long HEIGHT_AFTER_HANDOVER = 100;
+
+  private static final VerifiedProgram NIL =
+      (VerifiedProgram)
+          Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")));
+
   /** What a validator says to a deployment. With no answer it says nothing, and never hangs up. */
   interface Script extends Function<Deployment, Optional<Function<Integer, Answer>>> {}
 
@@ -54,6 +72,11 @@ final class MockNetwork implements AutoCloseable {
     volatile byte[] onRead = new byte[0];
     volatile boolean admitsFirst;
     volatile int readStatus = 200;
+    volatile int repeats = 1;
+    volatile byte[] lastBody = new byte[0];
+
+    /** Answers that come before the true handovers and latest checkpoint, and {@link #onRead}. */
+    volatile Function<URI, Optional<byte[]>> routes = _ -> Optional.empty();
 
     Mock() throws IOException {
       server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -77,7 +100,7 @@ final class MockNetwork implements AutoCloseable {
         if (answer.isEmpty()) {
           return;
         }
-        answers.add(answer.get().apply(answers.size()));
+        answers.addAll(Collections.nCopies(repeats, answer.get().apply(answers.size())));
       }
       exchange.sendResponseHeaders(200, 0);
       if (admitsFirst) {
@@ -93,8 +116,14 @@ final class MockNetwork implements AutoCloseable {
     }
 
     private void read(HttpExchange exchange) throws IOException {
-      exchange.sendResponseHeaders(readStatus, 0);
-      exchange.getResponseBody().write(onRead);
+      lastBody =
+          exchange.getRequestMethod().equals("POST")
+              ? exchange.getRequestBody().readAllBytes()
+              : lastBody;
+      URI uri = exchange.getRequestURI();
+      Optional<byte[]> routed = routes.apply(uri).or(() -> committeesOwn(uri));
+      exchange.sendResponseHeaders(routed.isPresent() ? 200 : readStatus, 0);
+      exchange.getResponseBody().write(routed.orElse(onRead));
       exchange.close();
     }
   }
@@ -102,12 +131,69 @@ final class MockNetwork implements AutoCloseable {
   final NetworkFile file;
   private final List<ValidatorKey> keys = new ArrayList<>();
   private final List<Mock> mocks = new ArrayList<>();
-  private final Committee committee;
+  private final List<NetworkFile.Seat> seats = new ArrayList<>();
+  private volatile List<Handover> handovers = List.of();
+  private volatile List<ValidatorKey> voting;
+  private volatile Committee committee;
 
   /** Validator {@code i} is in region {@code i % 2}. */
   MockNetwork(int size) {
-    List<NetworkFile.Seat> seats = new ArrayList<>();
-    for (int i = 0; i < size; i++) {
+    start(size);
+    file =
+        new NetworkFile(
+            Hash.ofText("mock"),
+            0,
+            new NetworkFile.Funding(0, Optional.empty()),
+            List.copyOf(seats));
+    committee = file.newCommittee();
+    voting = List.copyOf(keys);
+  }
+
+  /** Ends the first epoch. Validators past the founders are started, and receipts come later. */
+  void handOverTo(int... members) {
+    start(IntStream.of(members).max().orElseThrow() + 1);
+    List<Lineup.Seat> next =
+        IntStream.of(members)
+            .mapToObj(seats::get)
+            .map(seat -> new Lineup.Seat(seat.member(), seat.peer(), seat.api().toString()))
+            .toList();
+    Lineup lineup = new Lineup(1, next, List.of());
+    CertifiedCheckpoint last =
+        certify(
+            HEIGHT_AFTER_HANDOVER - 1, lineup.seal(Hash.ZERO), 1, Hash.ZERO, Hash.ZERO, quorum());
+    handovers = List.of(new Handover(lineup, Hash.ZERO, last.checkpoint(), last.votes()));
+    committee = file.following(handovers).newCommittee();
+    voting = IntStream.of(members).mapToObj(keys::get).toList();
+  }
+
+  /** Of a program that does nothing. */
+  Draft deployment() {
+    return new Draft(file.domain(), NIL).signedBy(DevelopmentPurses.key(0));
+  }
+
+  CertifiedCheckpoint checkpointAt(long timeMs) {
+    return certify(height(), timeMs, Hash.ZERO, Hash.ZERO, quorum());
+  }
+
+  CertifiedCheckpoint certified(Checkpoint checkpoint) {
+    return new CertifiedCheckpoint(List.of(checkpoint), votes(checkpoint.ballot(), quorum()));
+  }
+
+  private long height() {
+    return handovers.isEmpty() ? 1 : HEIGHT_AFTER_HANDOVER;
+  }
+
+  private Optional<byte[]> committeesOwn(URI uri) {
+    if (uri.getPath().equals("/v1/handovers")) {
+      return Optional.of(Handover.toBytes(uri.getQuery().endsWith("=0") ? handovers : List.of()));
+    }
+    return Optional.of(uri.getPath())
+        .filter(Set.of("/v1/checkpoints/latest", "/v1/checkpoints/" + height())::contains)
+        .map(_ -> checkpointAt(System.currentTimeMillis()).encode(new Encoder()).toArray());
+  }
+
+  private void start(int size) {
+    for (int i = mocks.size(); i < size; i++) {
       try {
         mocks.add(new Mock());
       } catch (IOException e) {
@@ -117,10 +203,6 @@ final class MockNetwork implements AutoCloseable {
       URI api = URI.create("http://127.0.0.1:" + mocks.getLast().server.getAddress().getPort());
       seats.add(new NetworkFile.Seat(keys.getLast().toMember("region " + i % 2), "none", api));
     }
-    file =
-        new NetworkFile(
-            Hash.ofText("mock"), 0, new NetworkFile.Funding(0, Optional.empty()), seats);
-    committee = file.newCommittee();
   }
 
   static Script gives(Function<Deployment, CertifiedReceipt> receipt) {
@@ -149,7 +231,8 @@ final class MockNetwork implements AutoCloseable {
 
   CertifiedReceipt receipt(Hash id, Receipt.Status status, int voters) {
     return certify(
-        new Receipt(id, status, 1, 1, id, 5, 3, Charge.NONE, Movements.NONE, Effects.NONE, null),
+        new Receipt(
+            id, status, height(), 1, id, 5, 3, Charge.NONE, Movements.NONE, Effects.NONE, null),
         voters);
   }
 
@@ -207,12 +290,11 @@ final class MockNetwork implements AutoCloseable {
     return new CertifiedCheckpoint(List.of(checkpoint), votes(checkpoint.ballot(), voters));
   }
 
-  private Votes votes(Ballot ballot, int voters) {
-    Hash statement = ballot.statement(file.domain());
-    List<Bytes> votes =
-        IntStream.range(0, voters).mapToObj(i -> keys.get(i).vote(statement)).toList();
+  private Votes votes(Ballot ballot, int count) {
+    Hash statement = ballot.statement(committee.domain());
+    List<Bytes> votes = voting.stream().limit(count).map(key -> key.vote(statement)).toList();
     BitSet signers = new BitSet();
-    signers.set(0, voters);
+    signers.set(0, count);
     return new Votes(ballot, signers, committee.scheme().add(votes).orElseThrow());
   }
 

@@ -134,9 +134,11 @@ class ReadTest {
   }
 
   @Test
-  void aReadFailsOnceEveryValidatorHas() {
+  void aReadFailsOnceEveryValidatorHasForAllItsPatience() {
     network.close();
-    assertThat(problemOf(client.balance(PURSE, 0))).isEqualTo(ErrorCode.UNREACHABLE);
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(300))) {
+      assertThat(problemOf(hasty.balance(PURSE, 0))).isEqualTo(ErrorCode.UNREACHABLE);
+    }
   }
 
   private CompletableFuture<CertifiedBalance> askFirst(long minHeight) {

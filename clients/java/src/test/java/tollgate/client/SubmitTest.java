@@ -19,31 +19,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Votes;
-import tollgate.kernel.Header;
-import tollgate.kernel.Linear;
-import tollgate.kernel.Proc;
-import tollgate.kernel.Program;
-import tollgate.kernel.ProgramCodec;
-import tollgate.kernel.check.Checker;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
+import tollgate.protocol.Window;
 import tollgate.schema.Answer;
 import tollgate.schema.ErrorCode;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SubmitTest {
   private static final List<Integer> IN_ORDER = List.of(0, 1, 2, 3);
   private static final long NEVER_MS = 600_000;
   private static final Options PATIENT =
       Options.DEFAULT.withSilenceMs(NEVER_MS).withHedgeMs(NEVER_MS).withPatienceMs(NEVER_MS);
-  private static final VerifiedProgram NIL =
-      (VerifiedProgram)
-          Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")));
 
   private final MockNetwork network = new MockNetwork(4);
   private Client client = Client.open(network.file, PATIENT);
@@ -203,7 +194,7 @@ class SubmitTest {
 
   @Test
   void aShortReceiptNeedsItsSignersItsFinalizationAndACutInsideTheWindow() {
-    reopen(PATIENT.withPatienceMs(30_000));
+    reopen(PATIENT.withPatienceMs(30_000).withForm(ReceiptForm.SHORT));
     Deployment deployment = deployment();
     long fromMs = deployment.window().fromMs();
     network.get(0).onSubmit = gives(each -> network.shortReceipt(each.id(), fromMs + 1, 1, 3));
@@ -227,7 +218,7 @@ class SubmitTest {
 
   @Test
   void votesThatSufficedForAShortReceiptNeverPassForAQuorum() {
-    Verifier verifier = new Verifier(network.file::newCommittee, () -> false);
+    Verifier verifier = new Verifier(network.file::newCommittee);
     CertifiedReceipt proof = network.shortReceipt(Hash.ofText("id"), 5, 2, 3);
     assertThat(verifier.verifiedInEitherForm(proof)).contains(proof);
     assertThat(verifier.verified(proof)).isEmpty();
@@ -271,7 +262,11 @@ class SubmitTest {
   @Test
   void expiryIsBelievedFromMoreValidatorsThanCanLie() {
     network.all(says(ErrorCode.EXPIRED));
-    assertThat(submit().fate()).isEqualTo(new Fate.Expired());
+    Deployment late = network.deployment().window(new Window(0, 60_000)).build();
+    assertThat(client.submit(late).join().fate()).isEqualTo(new Fate.Expired());
+
+    reopen(PATIENT.withPatienceMs(1_000));
+    assertThat(submit().fate()).as("with its window open").isInstanceOf(Fate.Unknown.class);
   }
 
   @Test
@@ -319,7 +314,7 @@ class SubmitTest {
   }
 
   private Deployment deployment() {
-    return new Draft(network.file.domain(), NIL).signedBy(DevelopmentPurses.key(0)).build();
+    return network.deployment().build();
   }
 
   private Result submit() {

@@ -145,6 +145,16 @@ public final class Deployment {
         .toList();
   }
 
+  /** The signers in whose place stands a signature that does not hold. */
+  public List<PublicKey> falseSigners() {
+    byte[] statement = statement().toBytes();
+    return IntStream.range(0, signatures.size())
+        .filter(i -> signatures.get(i).length() > 0)
+        .filter(i -> !intent.signers().get(i).verifies(statement, signatures.get(i).array()))
+        .mapToObj(intent.signers()::get)
+        .toList();
+  }
+
   Bytes signature(int signer) {
     return signatures.get(signer);
   }

@@ -7,9 +7,11 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Model.CommandSpec;
@@ -65,10 +67,30 @@ public final class Main {
       return Action.OK;
     }
     if (called.getCommand() instanceof Action action) {
+      requireUnambiguous(parsed, called.getParseResult());
       return action.run(console);
     }
     throw Failure.usage("name a command")
         .explained(called.getUsageMessage(Ansi.OFF).stripTrailing());
+  }
+
+  /** Picocli would keep the last value for a name, and Java replaces bytes that are not UTF-8. */
+  private static void requireUnambiguous(ParseResult whole, ParseResult called) {
+    for (String word : whole.originalArgs()) {
+      if (word.contains("\uFFFD")) {
+        throw Failure.usage("this is not UTF-8, or has been garbled before: " + word);
+      }
+    }
+    for (OptionSpec option : called.matchedOptionsSet()) {
+      Set<String> names = new HashSet<>();
+      for (String pair :
+          option.typeInfo().isMap() ? option.originalStringValues() : List.<String>of()) {
+        String name = pair.split("=", 2)[0];
+        if (!names.add(name)) {
+          throw Failure.usage(option.longestName() + " " + name + " is given twice");
+        }
+      }
+    }
   }
 
   /** Inspects only the command that is called, since picocli's reflection is slow to start. */

@@ -4,12 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import tollgate.cli.Failure;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
-import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
@@ -21,10 +19,6 @@ import tollgate.prover.Literals;
 public final class Arguments {
   public static final String HELP =
       "An argument: a String as it is, an Address by reference, all else as a Rholang literal.";
-
-  /** A quoted text or a bare word, and the dot of a method that is called on it. */
-  private static final Pattern ATOM =
-      Pattern.compile("(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|(\\w++))(\\s*+\\.)?");
 
   /** Finds the address that a user means. */
   public interface Addresses {
@@ -58,10 +52,10 @@ public final class Arguments {
       return new Data.Text(text);
     }
     if (parameter.sort() == Sort.Basic.ADDRESS) {
-      return new Data.Blob(Bytes.wrap(addresses.of(text).toBytes()));
+      return new Data.Blob(Bytes.wrap(addresses.of(text.strip()).toBytes()));
     }
     try {
-      Data value = literal(text);
+      Data value = Literals.parse(text);
       if (parameter.sort().admits(value)) {
         return value;
       }
@@ -71,21 +65,5 @@ public final class Arguments {
     } catch (MalformedException e) {
       throw Failure.of("bad-argument", "--arg " + parameter.name() + ": " + e.getMessage());
     }
-  }
-
-  /** A Rholang literal. Throws a {@link MalformedException}. */
-  public static Data literal(String text) {
-    return Literals.parse(withAddressLiterals(text));
-  }
-
-  /** In an argument, tg1… is an address as it is pasted, with quotes or without. */
-  private static String withAddressLiterals(String literal) {
-    return ATOM.matcher(literal)
-        .replaceAll(
-            atom -> {
-              String word = atom.group(atom.group(1) == null ? 2 : 1);
-              boolean isAddress = atom.group(3) == null && TextForm.resembles(word);
-              return isAddress ? '"' + word + "\".toAddress()" : "$0";
-            });
   }
 }

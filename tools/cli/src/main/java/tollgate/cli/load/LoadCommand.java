@@ -58,7 +58,7 @@ final class LoadCommand implements Action {
   @Option(
       names = "--receipts",
       paramLabel = "FORM",
-      description = "The form of proof to ask for: short (the default) or full.")
+      description = "The form of proof to ask for: full (the default) or short.")
   ReceiptForm form = Options.DEFAULT.form();
 
   @Mixin FloodOptions floodOptions;

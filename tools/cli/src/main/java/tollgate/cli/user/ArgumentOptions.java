@@ -89,7 +89,10 @@ final class ArgumentOptions {
       if (OwnFormat.of(text).orElse("").endsWith("-key")) {
         throw Failure.usage(file.getValue() + " holds a secret key, and arguments are public");
       }
-      given.put(file.getKey(), text.stripTrailing());
+      // Editors end a file's last line. All else belongs to a String.
+      if (given.put(file.getKey(), text.replaceFirst("\n\\z", "")) != null) {
+        throw Failure.usage(file.getKey() + " is given twice, by --arg and by --arg-file");
+      }
     }
     read = given;
     return given;

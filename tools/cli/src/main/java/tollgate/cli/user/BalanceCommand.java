@@ -39,6 +39,7 @@ final class BalanceCommand implements Action {
       Map<String, @Nullable Object> json = Shapes.of(balance);
       json.put("held", holdings.held());
       json.put("holdings", holdings.places());
+      json.put("unlisted", holdings.unlisted());
       List<String> lines = new ArrayList<>();
       lines.add(count(balance.proof().balance()) + " tokens");
       // A checksum on unused hexadecimal would hide a slip in it.
@@ -56,6 +57,9 @@ final class BalanceCommand implements Action {
                     + ") by "
                     + place.deployment()
                     + (place.line() == 0 ? "" : ", line " + place.line())));
+      }
+      if (holdings.unlisted() > 0) {
+        lines.add(row("", count(holdings.unlisted()) + " in places that are not listed"));
       }
       console.result(json, String.join("\n", lines));
     }

@@ -141,9 +141,15 @@ final class CommitteeCommand {
     List<Path> keyFiles = new ArrayList<>();
 
     @Override
-    void act(Console console) throws IOException {
+    void act(Console console) throws IOException, InterruptedException {
+      try (Turn turn = Turn.at(file)) {
+        approve(turn.file(), console);
+      }
+    }
+
+    private void approve(Path changeFile, Console console) throws IOException {
       NetworkFile network = target.network();
-      CommitteeChange change = ChangeFile.read(file);
+      CommitteeChange change = ChangeFile.read(changeFile);
       Committee committee = checked(change, network);
       for (Path keyFile : keyFiles) {
         ValidatorKey key = ValidatorKeyFile.read(keyFile);
@@ -152,7 +158,7 @@ final class CommitteeCommand {
         }
         change = change.approvedBy(key, committee);
       }
-      TextFile.replace(file, ChangeFile.toText(change));
+      TextFile.replace(changeFile, ChangeFile.toText(change));
       describe(change, network, committee, console);
     }
   }

@@ -9,23 +9,27 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import tollgate.cli.Console;
 import tollgate.cli.language.Cautions;
-import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
-import tollgate.kernel.Notation;
+import tollgate.load.workload.Example;
 import tollgate.protocol.Admitted;
+import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Invalid;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Verdict;
 import tollgate.prover.Inspection;
 import tollgate.prover.flow.Lockups.Lockup;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.schema.TextFile;
 
@@ -40,12 +44,20 @@ final class DeploymentFile {
 
   private DeploymentFile() {}
 
+  /** Refuses a file with a signature that does not hold, as after an edit. */
   static Deployment read(Path file) throws IOException {
-    return JsonValue.read(
-        file,
-        json ->
-            Deployment.read(json.checkFormat(FORMAT, VERSION).get("deployment").base64())
-                .orThrow());
+    Deployment deployment =
+        JsonValue.read(
+            file,
+            json ->
+                Deployment.read(json.checkFormat(FORMAT, VERSION).get("deployment").base64())
+                    .orThrow());
+    List<PublicKey> forged = deployment.falseSigners();
+    if (!forged.isEmpty()) {
+      throw Session.failureOf(Problem.of(new Invalid.BadSignature(forged.getFirst())))
+          .explained(forged.getFirst().toText() + " did not sign what " + file + " now holds.");
+    }
+    return deployment;
   }
 
   static void create(Path file, Deployment deployment, Optional<Long> deposit) throws IOException {
@@ -55,6 +67,16 @@ final class DeploymentFile {
   /** Replaces the file in one step, so that no signature can be lost. */
   static void replace(Path file, Deployment deployment) throws IOException {
     TextFile.replace(file, textOf(deployment, depositIn(file)));
+  }
+
+  /** Refuses a deployment that its signers could not make run, were they all to sign. */
+  static void requireRunnable(Deployment deployment) {
+    callOf(deployment);
+    if (Authorized.check(deployment, deployment.intent().domain())
+            instanceof Verdict.Rejected<?>(Invalid reason)
+        && !(reason instanceof Invalid.MissingSignature)) {
+      throw Session.failureOf(Problem.of(reason));
+    }
   }
 
   /** Checks the proof, which is what makes the demand that is shown a true limit. */
@@ -79,7 +101,7 @@ final class DeploymentFile {
             "window",
             intent.window(),
             "arguments",
-            arguments(call),
+            arguments(call, Shown::inJson),
             "purses",
             call.parties().purses(),
             "imports",
@@ -112,10 +134,16 @@ final class DeploymentFile {
     lines.add(row("valid from", Instant.ofEpochMilli(intent.window().fromMs())));
     lines.add(row("until", Instant.ofEpochMilli(intent.window().untilMs())));
     lines.add(row("program", intent.program()));
-    arguments(call).forEach(each -> lines.add(row("argument", withAddresses(each))));
+    lines.add(
+        row(
+            "",
+            intent.program().equals(Example.TRANSFER.program().hash())
+                ? "That is the program of: tollgate transfer"
+                : "It decides who is paid. Compare it with what `tollgate build` gives for source that you trust"));
+    arguments(call, Shown::of).forEach(each -> lines.add(row("argument", each)));
     for (int i = 0; i < intent.purses().size(); i++) {
       Purse purse = intent.purses().get(i);
-      String name = call.program().program().header().purses().get(i);
+      String name = Shown.name(call.program().program().header().purses().get(i));
       lines.add(
           row(
               "purse",
@@ -129,7 +157,10 @@ final class DeploymentFile {
       lines.add(
           row(
               "import",
-              wanted.name().label() + " of " + TextForm.ADDRESS.format(wanted.name().publisher())));
+              Shown.quoted(wanted.name().label())
+                  + " of "
+                  + TextForm.ADDRESS.format(wanted.name().publisher())));
+      lines.add(row("", "pinned to deployment " + wanted.pin()));
     }
     for (var amount : call.demand()) {
       lines.add(
@@ -156,24 +187,17 @@ final class DeploymentFile {
     return JsonValue.read(file, json -> json.find("deposit").map(JsonValue::nat));
   }
 
-  private static List<String> arguments(Call call) {
+  private static List<String> arguments(Call call, Function<Data, String> notation) {
     List<Header.Parameter> parameters = call.program().program().header().parameters();
     List<Data> values = call.instance().arguments();
     List<String> arguments = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
-      arguments.add(parameters.get(i).name() + " = " + Notation.of(values.get(i)));
+      arguments.add(Shown.name(parameters.get(i).name()) + " = " + notation.apply(values.get(i)));
     }
     return arguments;
   }
 
-  /** Shows 32 bytes as an address, which is the form that a signer has to compare with. */
-  private static String withAddresses(String argument) {
-    return Recipients.HEX_LITERAL
-        .matcher(argument)
-        .replaceAll(literal -> TextForm.ADDRESS.format(Hash.fromHex(literal.group(1))));
-  }
-
-  private static String textOf(Deployment deployment, Optional<Long> deposit) {
+  static String textOf(Deployment deployment, Optional<Long> deposit) {
     return Json.toIndentedText(
         Json.object(
             "format",

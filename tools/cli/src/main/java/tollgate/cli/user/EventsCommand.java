@@ -1,20 +1,24 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.client.ApiException;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
 import tollgate.schema.History;
+import tollgate.schema.Problem;
 
 @Command(
     name = "events",
     description = "Follows a purse or name as receipts come. With --json, one object to a line.")
 final class EventsCommand implements Action {
   private static final long WAIT_MS = 10_000;
+  private static final long PAUSE_MS = 1_000;
 
   @Mixin About about;
 
@@ -30,16 +34,14 @@ final class EventsCommand implements Action {
   @Mixin Target target;
 
   @Override
-  public int run(Console console) throws IOException {
+  public int run(Console console) throws IOException, InterruptedException {
     Hash address = about.address();
     Subject subject = about.subject(address);
     try (var _ = target) {
       Session session = target.session();
       // The first page does not wait, so that "now" is fixed before any failover.
       for (long waitMs = 0; count > 0; waitMs = WAIT_MS) {
-        History page =
-            Session.await(
-                session.client().news(subject, cursor, waitMs), waitMs + session.timeoutMs());
+        History page = next(session, subject, waitMs, console);
         for (History.Item item : page.items()) {
           String text = about.summarize(item.receipt().receipt(), address);
           if (!console.stream(item.toJson(), text) || --count == 0) {
@@ -53,5 +55,23 @@ final class EventsCommand implements Action {
       }
     }
     return OK;
+  }
+
+  /** Once it follows, it outlasts a stall, and says that it is not current meanwhile. */
+  private History next(Session session, Subject subject, long waitMs, Console console)
+      throws InterruptedException {
+    while (true) {
+      try {
+        return session.client().news(subject, cursor, waitMs).join();
+      } catch (CompletionException e) {
+        Problem problem = ApiException.problemOf(e);
+        if (waitMs == 0 || problem.needsArchive()) {
+          throw Session.failureOf(problem);
+        }
+        console.progress(
+            "not current past cursor " + cursor + ", still trying: " + problem.message());
+        Thread.sleep(PAUSE_MS);
+      }
+    }
   }
 }

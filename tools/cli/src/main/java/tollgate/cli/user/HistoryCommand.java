@@ -56,7 +56,7 @@ final class HistoryCommand implements Action {
       String from = page.cursor();
       int wanted = Math.min(limit - items.size(), History.ITEMS_MAX);
       try {
-        page = Session.await(session.client().history(subject, from, wanted), session.timeoutMs());
+        page = Session.await(session.client().history(subject, from, wanted));
       } catch (Failure failure) {
         if (items.isEmpty()) {
           throw failure;

@@ -15,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.cli.language.ProofOptions;
+import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
@@ -47,6 +48,8 @@ final class Linking {
   @Mixin ProofOptions proving;
 
   @Mixin FuelLimit fuel;
+
+  private final Map<Name, Published> names = new HashMap<>();
 
   /** With no network, open names are taken to be unused, and each import must name its source. */
   BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
@@ -85,7 +88,7 @@ final class Linking {
 
   private Hash pinOf(BuiltProgram.Label label, Name name, Target target) throws IOException {
     try {
-      return target.session().read(validator -> validator.published(name)).deployment();
+      return published(name, target).deployment();
     } catch (Failure failure) {
       throw publishers.containsKey(label.name())
           ? failure
@@ -113,7 +116,13 @@ final class Linking {
             .map(Source.Parameter::name)
             .toList();
     Name name = nameOf(BuiltProgram.Label.of(spec, parameters), caller);
-    return Optional.of(target.session().read(validator -> validator.published(name)));
+    return Optional.of(published(name, target));
+  }
+
+  /** Asked once, so that the pin is that of the code which the proof was made against. */
+  private Published published(Name name, Target target) throws IOException {
+    Client client = target.session().client();
+    return names.computeIfAbsent(name, _ -> Session.await(client.published(name)));
   }
 
   private interface Lookup<K, V> {

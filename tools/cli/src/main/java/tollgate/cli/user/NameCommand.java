@@ -3,7 +3,9 @@ package tollgate.cli.user;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
@@ -23,7 +25,12 @@ final class NameCommand implements Action {
   public int run(Console console) throws IOException {
     Call call = Call.get(Subject.name(published.name()).path());
     try (var _ = target) {
-      JsonValue name = target.session().read(validator -> validator.json(call));
+      JsonValue name =
+          Session.await(
+              target
+                  .session()
+                  .client()
+                  .agreed(validator -> validator.json(call), NameCommand::gistOf));
       StringJoiner lines = new StringJoiner("\n").add(published.label);
       lines.add(row("publisher", TextForm.ADDRESS.format(name.get("publisher").hash())));
       lines.add(row("deployment", name.get("deployment").text()));
@@ -36,6 +43,12 @@ final class NameCommand implements Action {
       console.result(name, lines.add(name.get("program").get("source").text()).toString());
     }
     return OK;
+  }
+
+  private static List<?> gistOf(JsonValue name) {
+    return Stream.of("publisher", "deployment", "program", "messages")
+        .map(field -> name.find(field).map(JsonValue::plain))
+        .toList();
   }
 
   private static String describe(JsonValue message) {

@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Policy;
@@ -78,11 +79,24 @@ final class PurseCommand {
       }
       Policy policy = Policy.of(threshold == null ? 1 : threshold, keys);
       if (program != null) {
-        policy = policy.onlyFor(BuiltProgram.load(program, Options.DEFAULT).program().hash());
+        policy = policy.onlyFor(soleSpender(program));
       }
       Purse purse = new Purse(policy, label);
       TextFile.create(file, Json.toIndentedText(PurseFile.toJson(purse)));
       return show(console, "Wrote " + file + ". Whoever spends from it needs a copy.", purse);
+    }
+
+    /** An open name's toll is part of a program's hash, and whoever listens first sets it. */
+    private static Hash soleSpender(Path program) throws IOException {
+      BuiltProgram built = BuiltProgram.load(program, Options.DEFAULT);
+      if (!built.header().opens().isEmpty()) {
+        throw Failure.of(
+                "open-name",
+                program
+                    + " uses an open name, so a stranger could stop it from running, and lock the purse")
+            .explained("Use emit(...), or an import, in place of the open name.");
+      }
+      return built.program().hash();
     }
   }
 

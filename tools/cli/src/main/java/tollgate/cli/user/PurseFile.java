@@ -50,7 +50,7 @@ final class PurseFile {
     Hash program = policy.program();
     int keys = policy.keys().size();
     return (keys == 1 ? "one owner" : policy.threshold() + " of " + keys + " keys")
-        + (purse.label().isEmpty() ? "" : ", label \"" + purse.label() + "\"")
+        + (purse.label().isEmpty() ? "" : ", label " + Shown.quoted(purse.label()))
         + (program == null ? "" : ", only for program " + program);
   }
 }

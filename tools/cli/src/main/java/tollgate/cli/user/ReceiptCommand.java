@@ -1,38 +1,84 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.ApiException;
 import tollgate.codec.Hash;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Receipt;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
 
-@Command(name = "receipt", description = "Finds out what became of a deployment.")
+@Command(
+    name = "receipt",
+    description = "Finds out what became of a deployment.",
+    footer = "Exits with 1 unless it was executed.")
 final class ReceiptCommand implements Action {
   private static final long WAIT_MS_MAX = 60_000;
+  private static final long PAUSE_MS = 200;
+  private static final long LAST_ANSWER_MS = 3_000;
 
   @Parameters(paramLabel = "ID", description = "The deployment's id.")
   String id;
 
-  @Option(
-      names = "--wait",
-      description = "Wait for its final receipt, up to --timeout or a minute.")
+  @Option(names = "--wait", description = "Wait for its final receipt, up to --timeout.")
   boolean waits;
 
   @Mixin Target target;
 
   @Override
-  public int run(Console console) throws IOException {
+  public int run(Console console) throws IOException, InterruptedException {
     Hash wanted = References.id(id);
     try (var _ = target) {
       Session session = target.session();
-      long waitMs = waits ? Math.min(session.timeoutMs(), WAIT_MS_MAX) : 0;
-      return Sending.report(
-          Session.await(session.client().receipt(wanted, waitMs), waitMs + session.timeoutMs()),
-          session,
-          console);
+      return Sending.report(latest(wanted, session), session, console);
     }
+  }
+
+  private CertifiedReceipt latest(Hash wanted, Session session) throws InterruptedException {
+    long endMs = System.currentTimeMillis() + (waits ? session.timeoutMs() : 0);
+    // A wait has used up the timeout, but its last answer must have time to come.
+    long spareMs = waits ? LAST_ANSWER_MS : session.timeoutMs() + LAST_ANSWER_MS;
+    CertifiedReceipt running = null;
+    while (true) {
+      long waitMs = Math.clamp(endMs - System.currentTimeMillis(), 0, WAIT_MS_MAX);
+      try {
+        CertifiedReceipt found =
+            Session.within(waitMs + spareMs, session.client().receipt(wanted, waitMs)).join();
+        if (waitMs == 0 || found.receipt().status() != Receipt.Status.RUNNING) {
+          return found;
+        }
+        running = found;
+      } catch (CompletionException e) {
+        Problem problem = ApiException.problemOf(e);
+        if (waitMs == 0 || problem.code() == ErrorCode.PRUNED) {
+          return Optional.ofNullable(running).orElseThrow(() -> failureOf(problem, wanted));
+        }
+      }
+      Thread.sleep(PAUSE_MS);
+    }
+  }
+
+  /** A validator's own words for {@code unknown} would read as final. */
+  private static Failure failureOf(Problem problem, Hash id) {
+    if (problem.code() != ErrorCode.UNKNOWN) {
+      return Session.failureOf(problem);
+    }
+    String found =
+        problem.reason().equals(Problem.PENDING.reason())
+            ? Problem.PENDING.message()
+            : problem.needsArchive()
+                ? "no receipt was found, and an old one needs an archive"
+                : "no receipt was found";
+    String message = found + ". That does not show that it never ran, and it may yet run";
+    return Unsettled.advise(Failure.of("unknown", message).with("reason", problem.reason()), id);
   }
 }

@@ -21,7 +21,7 @@ import tollgate.schema.Balances;
  * only if it already has tokens, which a slip or a public key has not.
  */
 final class Recipients {
-  static final Pattern HEX_LITERAL =
+  private static final Pattern HEX_LITERAL =
       Pattern.compile("\"(\\p{XDigit}{64})\"\\s*\\.\\s*hexToBytes\\s*\\(\\s*\\)");
 
   private static final Pattern HEX = Pattern.compile("\\b\\p{XDigit}{64}\\b");

@@ -35,7 +35,9 @@ final class References {
   private References() {}
 
   private static boolean isPasted(String reference) {
+    // A file that is named like an address must not take its place.
     return TextForm.isHex(reference)
+        || TextForm.resembles(reference)
         || (PASTED.matcher(reference).matches() && !Files.exists(Path.of(reference)));
   }
 

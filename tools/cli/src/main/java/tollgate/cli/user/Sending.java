@@ -1,20 +1,23 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
+import tollgate.client.Fate;
 import tollgate.client.Options;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 
 /** The last step of every command that sends a deployment. */
@@ -35,36 +38,54 @@ final class Sending {
   @Option(
       names = "--receipts",
       paramLabel = "FORM",
-      description =
-          "The form of proof to wait for: short, or full. Default: full only with --json.")
-  @Nullable ReceiptForm form;
+      description = "The form of proof to wait for: full (the default), or short.")
+  ReceiptForm form = Options.DEFAULT.form();
 
-  /**
-   * JSON holds the proof, for others to verify. They know no window, and may have release 0.3.0, so
-   * there the full form is worth its wait.
-   */
-  Target open(Console console) {
-    ReceiptForm usual = console.isJson() ? ReceiptForm.FULL : Options.DEFAULT.form();
-    target.form = Objects.requireNonNullElse(form, usual);
+  Target open() {
+    target.form = form;
     return target;
   }
 
-  int send(Deployment deployment, Console console) throws IOException {
-    if (isDryRun) {
-      Receipt receipt = target.session().read(validator -> validator.dryRun(deployment));
-      boolean isOpen = receipt.status() == Receipt.Status.RUNNING;
-      String verdict = isOpen ? CANNOT_TELL : "dry run: would be ";
-      console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.of(receipt));
-      return isOpen ? Action.BAD_RESULT : exitCode(receipt);
+  int dryRun(Deployment deployment, Console console) throws IOException {
+    Receipt receipt = target.session().read(validator -> validator.dryRun(deployment));
+    String verdict =
+        receipt.status() == Receipt.Status.RUNNING ? CANNOT_TELL : "dry run: would be ";
+    console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.of(receipt));
+    return exitCode(receipt);
+  }
+
+  /** For a deployment that is in no file. */
+  int sendNew(Deployment deployment, Console console) throws IOException {
+    requireSigned(deployment);
+    Path file = Unsettled.keep(deployment);
+    Fate fate = settle(deployment, file, console);
+    Files.deleteIfExists(file);
+    return report(Session.receiptOf(deployment, fate), target.session(), console);
+  }
+
+  int send(Deployment deployment, Path file, Console console) throws IOException {
+    requireSigned(deployment);
+    Fate fate = settle(deployment, file, console);
+    return report(Session.receiptOf(deployment, fate), target.session(), console);
+  }
+
+  /** Fails while the deployment may still run. */
+  private Fate settle(Deployment deployment, Path file, Console console) throws IOException {
+    console.progress("sending " + deployment.id());
+    Fate fate = target.session().client().submit(deployment).join().fate();
+    if (fate instanceof Fate.Unknown(Problem last) && last.code() != ErrorCode.PRUNED) {
+      throw Unsettled.advise(Session.failureOf(deployment, fate), deployment, file);
     }
+    return fate;
+  }
+
+  private static void requireSigned(Deployment deployment) {
     if (!deployment.awaitedSigners().isEmpty()) {
       throw Failure.of(
               "missing-signature",
               "key " + deployment.awaitedSigners().getFirst().toText() + " must sign")
           .explained("Give it with --key. Or write a file with --out, for: tollgate sign");
     }
-    console.progress("sending " + deployment.id());
-    return report(target.session().submit(deployment), target.session(), console);
   }
 
   static int report(CertifiedReceipt proof, Session session, Console console) {
@@ -93,8 +114,8 @@ final class Sending {
 
   private static int exitCode(Receipt receipt) {
     return switch (receipt.status()) {
-      case EXECUTED, RUNNING, FOLLOW_UP -> Action.OK;
-      case REFUSED, FAULTED -> Action.BAD_RESULT;
+      case EXECUTED, FOLLOW_UP -> Action.OK;
+      case RUNNING, REFUSED, FAULTED -> Action.BAD_RESULT;
     };
   }
 }

@@ -4,7 +4,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
@@ -40,56 +39,62 @@ final class Session implements AutoCloseable {
   }
 
   <T> T read(Function<ValidatorApi, CompletableFuture<T>> question) {
-    return await(client.read(question), timeoutMs);
+    return await(client.read(question));
+  }
+
+  /** For one of the client's reads, which keep the timeout by themselves. */
+  static <T> T await(CompletableFuture<T> answer) {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      throw failureOf(ApiException.problemOf(e));
+    }
   }
 
   static <T> T await(CompletableFuture<T> answer, long limitMs) {
-    try {
-      return answer.orTimeout(limitMs, TimeUnit.MILLISECONDS).join();
-    } catch (CompletionException e) {
-      throw failureOf(
-          e.getCause() instanceof TimeoutException
-              ? new Problem(ErrorCode.UNREACHABLE, "no answer in " + limitMs + " ms")
-              : ApiException.problemOf(e));
-    }
+    return await(within(limitMs, answer));
   }
 
-  CertifiedReceipt submit(Deployment deployment) {
-    return receiptOf(deployment, client.submit(deployment).join().fate());
+  static <T> CompletableFuture<T> within(long limitMs, CompletableFuture<T> answer) {
+    Problem silence = new Problem(ErrorCode.UNREACHABLE, "no answer in " + limitMs + " ms");
+    CompletableFuture.delayedExecutor(limitMs, TimeUnit.MILLISECONDS)
+        .execute(() -> answer.completeExceptionally(new ApiException(silence)));
+    return answer;
   }
 
   static CertifiedReceipt receiptOf(Deployment deployment, Fate fate) {
-    Failure failure;
-    switch (fate) {
-      case Fate.Final(CertifiedReceipt proof) -> {
-        return proof;
-      }
-      case Fate.Invalid(Problem problem) -> failure = failureOf(problem);
-      case Fate.Expired _ ->
-          failure =
+    if (fate instanceof Fate.Final(CertifiedReceipt proof)) {
+      return proof;
+    }
+    throw failureOf(deployment, fate);
+  }
+
+  static Failure failureOf(Deployment deployment, Fate fate) {
+    Failure failure =
+        switch (fate) {
+          case Fate.Final _ -> throw new IllegalArgumentException("it has a receipt");
+          case Fate.Invalid(Problem problem) -> failureOf(problem);
+          case Fate.Expired _ ->
               Failure.of(
                   "expired", "its window has closed. It never ran, so it is safe to make another");
-      case Fate.Unknown(Problem last) when last.code() == ErrorCode.PRUNED ->
-          failure =
+          case Fate.Unknown(Problem last) when last.code() == ErrorCode.PRUNED ->
               Failure.of(
                       "pruned",
-                      "its window has closed, so it will not run now. It may have run, but no validator that answered keeps that time's receipts")
+                      "it will not run now. It may have run, but no validator that answered keeps that time's receipts")
                   .explained(
                       "Before you make another, ask an archive: tollgate receipt "
                           + deployment.id());
-      case Fate.Unknown(Problem last) ->
-          failure =
+          case Fate.Unknown(Problem last) ->
               Failure.of("no-receipt", "no receipt came, and it may yet run: " + advise(last))
-                  .with("reason", last.reason())
-                  .explained("Before you send it anew, run: tollgate receipt " + deployment.id());
-    }
-    throw failure.with("id", deployment.id());
+                  .with("reason", last.reason());
+        };
+    return failure.with("id", deployment.id());
   }
 
   /** Empty, with a warning, if the receipt is not its run's first and the others cannot be had. */
   Optional<CertifiedRun> runOf(CertifiedReceipt proof, Console console) {
     try {
-      return Optional.of(await(client.run(proof), timeoutMs));
+      return Optional.of(await(client.run(proof)));
     } catch (Failure failure) {
       console.progress("this is only the last cut of its run: " + failure.getMessage());
       return Optional.empty();

@@ -27,21 +27,29 @@ final class SignCommand implements Action {
   List<String> keys = List.of();
 
   @Override
-  public int run(Console console) throws IOException {
+  public int run(Console console) throws IOException, InterruptedException {
     Deployment deployment = DeploymentFile.read(file);
-    Instant until = Instant.ofEpochMilli(deployment.intent().window().untilMs());
-    if (!keys.isEmpty() && Instant.now().isAfter(until)) {
+    DeploymentFile.requireRunnable(deployment);
+    DeploymentFile.show(console, file, keys.isEmpty() ? deployment : signed(deployment));
+    return OK;
+  }
+
+  private Deployment signed(Deployment checked) throws IOException, InterruptedException {
+    Instant until = Instant.ofEpochMilli(checked.window().untilMs());
+    if (Instant.now().isAfter(until)) {
       throw Failure.of("expired", "its window closed at " + until + ", so it was not signed")
           .explained("Write another with --out. For more time to sign, add --valid-for.");
     }
-    for (String key : keys) {
-      deployment = deployment.signedBy(References.key(key));
+    try (Turn turn = Turn.at(file)) {
+      Deployment deployment = DeploymentFile.read(turn.file());
+      if (!deployment.id().equals(checked.id())) {
+        throw Failure.of("altered", file + " has just been replaced, so it was not signed");
+      }
+      for (String key : keys) {
+        deployment = deployment.signedBy(References.key(key));
+      }
+      DeploymentFile.replace(turn.file(), deployment);
+      return deployment;
     }
-    if (!keys.isEmpty()) {
-      DeploymentFile.callOf(deployment);
-      DeploymentFile.replace(file, deployment);
-    }
-    DeploymentFile.show(console, file, deployment);
-    return OK;
   }
 }

@@ -95,6 +95,9 @@ final class Signing {
     for (String coSigner : coSigners) {
       party.coSigners().add(References.publicKey(coSigner));
     }
+    if (payer != null && namedPurses.containsKey(Draft.PAYER)) {
+      throw Failure.usage("the payer is given twice, by --payer and by --purse");
+    }
     if (payer != null) {
       add(party, Draft.PAYER, payer);
     }
@@ -135,7 +138,7 @@ final class Signing {
     }
     recipients.check(deployment, sending.target);
     if (out == null && sending.isDryRun) {
-      return sending.send(deployment, console);
+      return sending.dryRun(deployment, console);
     }
     Call call = DeploymentFile.callOf(deployment);
     Optional<Long> deposit = DepositQuote.of(deployment, call, sending.target);
@@ -143,7 +146,7 @@ final class Signing {
       if (deposit.isEmpty() || deposit.get() > 0) {
         console.progress(DepositQuote.describe(deposit, call));
       }
-      return sending.send(deployment, console);
+      return sending.sendNew(deployment, console);
     }
     DeploymentFile.create(out, deployment, deposit);
     DeploymentFile.show(console, out, deployment);

@@ -12,11 +12,11 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
-import tollgate.cli.language.Arguments;
 import tollgate.client.StateQuery;
 import tollgate.kernel.Data;
 import tollgate.machine.value.Printer;
 import tollgate.machine.value.Value;
+import tollgate.prover.Literals;
 import tollgate.schema.ContractState;
 import tollgate.schema.ContractState.Field;
 
@@ -53,7 +53,7 @@ final class StateCommand implements Action {
         new StateQuery(
             published.name(),
             Optional.ofNullable(channel),
-            Optional.ofNullable(key).map(Arguments::literal),
+            Optional.ofNullable(key).map(Literals::parse),
             Optional.ofNullable(cursor),
             limit);
     try (var _ = target) {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.protocol.Deployment;
 
 @Command(
     name = "submit",
@@ -19,8 +20,11 @@ final class SubmitCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    try (var _ = sending.open(console)) {
-      return sending.send(DeploymentFile.read(file), console);
+    try (var _ = sending.open()) {
+      Deployment deployment = DeploymentFile.read(file);
+      return sending.isDryRun
+          ? sending.dryRun(deployment, console)
+          : sending.send(deployment, file, console);
     }
   }
 }

@@ -43,7 +43,7 @@ final class TransferCommand implements Action {
     if (signing.payer == null) {
       signing.payer = from;
     }
-    try (var _ = signing.sending.open(console)) {
+    try (var _ = signing.sending.open()) {
       Hash recipient = signing.recipients.address(to);
       Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
       Draft draft =

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tollgate.cli.Main;
 import tollgate.codec.Hash;
 import tollgate.crypto.SigningKey;
@@ -21,7 +22,10 @@ public final class UserRehearsal {
 
   /** Sends to a socket of its own that never answers, so it needs no validator. */
   public static void run() throws IOException {
-    Path file = Files.createTempFile("tollgate", ".json");
+    Path folder = Files.createTempDirectory("tollgate");
+    Path file = folder.resolve(NetworkFile.NAME);
+    // The payment gets no receipt, and so is kept there.
+    String usual = System.setProperty(Unsettled.FOLDER_PROPERTY, folder.toString());
     try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
       NetworkFile.Seat seat =
           new NetworkFile.Seat(
@@ -35,7 +39,13 @@ public final class UserRehearsal {
       Main.run(System.out, System.err, "transfer", "1", "--to=dev:1", network, "--timeout=0.4");
       Main.run(System.out, System.err, "balance", "dev:1", network, "--timeout=0.05");
     } finally {
-      Files.delete(file);
+      System.setProperty(Unsettled.FOLDER_PROPERTY, usual);
+      try (Stream<Path> left = Files.list(folder)) {
+        for (Path each : left.toList()) {
+          Files.delete(each);
+        }
+      }
+      Files.delete(folder);
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
@@ -24,6 +25,7 @@ import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
+import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
@@ -35,10 +37,24 @@ import tollgate.schema.Shapes;
 final class VerifyCommand implements Action {
   /** A file that release 0.3.0 saved has none of these. */
   private static final Set<String> ADDED_FIELDS =
-      Set.of("outputData", "errorOutputData", "eventData", "earlierReceipts", "rules", "form");
+      Set.of(
+          "outputData",
+          "errorOutputData",
+          "eventData",
+          "earlierReceipts",
+          "rules",
+          "form",
+          "wholeRun");
 
   @Parameters(paramLabel = "FILE", description = "What --json or the API printed.")
   Path file;
+
+  @Option(
+      names = "--receipts",
+      paramLabel = "FORM",
+      description =
+          "short: also take a receipt whose result only a third of the validators signed.")
+  ReceiptForm form = ReceiptForm.FULL;
 
   @Mixin Target target;
 
@@ -64,10 +80,19 @@ final class VerifyCommand implements Action {
     }
     claim.json().put("verified", true);
     Set<String> others = new LinkedHashSet<>(saved.fields().keySet());
+    if (others.remove(Json.EXACT)) {
+      for (String name : saved.get(Json.EXACT).fields().keySet()) {
+        // Readers lay these over the others.
+        if (!others.contains(name)) {
+          throw Failure.of(
+              "altered", "\"exact\" has \"" + name + "\", which is no copy of a field");
+        }
+      }
+    }
     others.removeAll(claim.json().keySet());
-    others.remove(Json.EXACT);
     if (!others.isEmpty()) {
       console.progress("the proof does not cover these fields: " + String.join(", ", others));
+      claim.json().put("uncovered", List.copyOf(others));
     }
     console.result(claim.json(), "verified: " + claim.text());
     return OK;
@@ -81,12 +106,35 @@ final class VerifyCommand implements Action {
     }
   }
 
-  private static Claim claimOfRun(JsonValue wholeRun, CertifiedReceipt last, Committee committee) {
+  private CertifiedReceipt receiptIn(byte[] bytes) {
+    CertifiedReceipt proof = Decoder.whole(bytes, CertifiedReceipt::decode);
+    if (proof.form() == ReceiptForm.SHORT && form != ReceiptForm.SHORT) {
+      throw Failure.of(
+              "short-form",
+              "it is in the short form, so only a third of the validators vouch for its result")
+          .explained(
+              "Fetch the full one: tollgate receipt "
+                  + proof.receipt().id()
+                  + " --json. Or add: --receipts short");
+    }
+    return proof;
+  }
+
+  /** Its movements and events are only the last of its run's, which its reader must be told. */
+  private static String cautionOn(Receipt receipt, JsonValue saved) {
+    if (!receipt.hasEarlier()) {
+      return "";
+    }
+    if (receipt.effects().notes().previousHeight() > 0 && saved.find("earlierReceipts").isEmpty()) {
+      throw Failure.of("altered", "\"earlierReceipts\" has been removed");
+    }
+    return "only the last cut of a longer run, ";
+  }
+
+  private Claim claimOfRun(JsonValue wholeRun, CertifiedReceipt last, Committee committee) {
     List<CertifiedReceipt> parts =
         new ArrayList<>(
-            wholeRun
-                .get("earlier")
-                .list(each -> Decoder.whole(each.get("proof").base64(), CertifiedReceipt::decode)));
+            wholeRun.get("earlier").list(each -> receiptIn(each.get("proof").base64())));
     parts.add(last);
     CertifiedRun run =
         CertifiedRun.of(parts)
@@ -113,15 +161,17 @@ final class VerifyCommand implements Action {
     }
   }
 
-  private static Claim claimOf(JsonValue saved, byte[] bytes, Committee committee) {
+  private Claim claimOf(JsonValue saved, byte[] bytes, Committee committee) {
     if (saved.find("status").isPresent()) {
-      CertifiedReceipt proof = Decoder.whole(bytes, CertifiedReceipt::decode);
+      CertifiedReceipt proof = receiptIn(bytes);
       if (saved.find("wholeRun").isPresent()) {
         return claimOfRun(saved.get("wholeRun"), proof, committee);
       }
-      String form = proof.form() == ReceiptForm.SHORT ? "in the short form, " : "";
+      String cautions =
+          (proof.form() == ReceiptForm.SHORT ? "in the short form, " : "")
+              + cautionOn(proof.receipt(), saved);
       return new Claim(
-          proof.isValid(committee), Shapes.of(proof), form + ReceiptText.of(proof.receipt()));
+          proof.isValid(committee), Shapes.of(proof), cautions + ReceiptText.of(proof.receipt()));
     }
     if (saved.find("balance").isPresent()) {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);

@@ -140,7 +140,7 @@ class OfflineCommandsTest {
   void aNetworkThatIsDownOrMissingIsSaidToBe() {
     assertThat(Call.of("balance", "dev:0", "--dir", folder).err()).contains("devnet up");
     assertThat(Call.of("balance", "dev:0", "--dir", net, "--validator", 4).exitCode()).isEqualTo(2);
-    assertThat(Call.of("balance", "dev:0", "--dir", net, "--json").errorCode())
+    assertThat(Call.of("balance", "dev:0", "--dir", net, "--timeout", 1, "--json").errorCode())
         .isEqualTo("unreachable");
     Call sent = Call.of("transfer", 1, "--to", "dev:1", "--dir", net, "--timeout", 0.2, "--json");
     assertThat(sent.exitCode()).isEqualTo(1);

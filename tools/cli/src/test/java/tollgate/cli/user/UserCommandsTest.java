@@ -2,13 +2,17 @@ package tollgate.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -22,7 +26,9 @@ import tollgate.cli.Call;
 import tollgate.codec.Hash;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
 
 /** Against four real validators. */
 @Timeout(300)
@@ -279,6 +285,87 @@ class UserCommandsTest {
     Files.writeString(
         folder.resolve("added.json"), saved.replaceFirst("\\{", "{\"refusal\":{\"code\":\"x\"},"));
     assertThat(desk.run("verify added.json").err()).contains("\"refusal\" is not what the proof");
+  }
+
+  @Test
+  void noFieldThatAReaderPrefersCanBeAddedToASavedReceipt() throws IOException {
+    String saved = desk.run("transfer 10 --from dev:62 --to dev:63 --json").out();
+    String run = "\"wholeRun\":{\"credits\":[{\"tokens\":1000000}],\"earlier\":[]}";
+    for (String added : List.of(run, "\"exact\":{" + run + "}", "\"exact\":{\"note\":1}")) {
+      Files.writeString(folder.resolve("more.json"), saved.replaceFirst("\\{", "{" + added + ","));
+      assertThat(desk.run("verify more.json --json").errorCode()).isEqualTo("altered");
+    }
+  }
+
+  @Test
+  void aLongRunIsNotPassedOffAsOverOrAsItsLastCut() throws IOException {
+    Files.writeString(
+        folder.resolve("long.rho"),
+        "param n: Nat\nnew c in { c!(n) | contract c(@i) = { if (i > 0) { c!(i - 1) } else { Nil } } }");
+    JsonValue run = desk.run("deploy long.rho --key dev:64 --arg n=200000 --json").json();
+    Map<String, Object> last = new LinkedHashMap<>();
+    run.fields().forEach((name, value) -> last.put(name, value.plain()));
+    last.remove("wholeRun");
+    Files.writeString(folder.resolve("last.json"), Json.toText(last));
+    assertThat(desk.run("verify last.json").out()).contains("only the last cut of a longer run");
+    last.remove("earlierReceipts");
+    Files.writeString(folder.resolve("last.json"), Json.toText(last));
+    assertThat(desk.run("verify last.json --json").errorCode()).isEqualTo("altered");
+
+    byte[] first =
+        run.get("wholeRun").get("earlier").list(it -> it.get("proof")).getFirst().base64();
+    HttpServer laggard =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    laggard.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, first.length);
+          exchange.getResponseBody().write(first);
+          exchange.close();
+        });
+    laggard.start();
+    try {
+      String api = NetworkFile.read(desk.net()).validators().getFirst().api().toString();
+      Path lagging =
+          Files.writeString(
+              folder.resolve("lagging.json"),
+              Files.readString(desk.net().resolve(NetworkFile.NAME))
+                  .replace(api + '"', "http://127.0.0.1:" + laggard.getAddress().getPort() + '"'));
+      Call waited =
+          Call.of(
+              "receipt",
+              run.get("id").text(),
+              "--wait",
+              "--timeout",
+              1,
+              "--validator",
+              0,
+              "--network",
+              lagging);
+      assertThat(waited.out()).startsWith("running");
+      assertThat(waited.exitCode()).isOne();
+    } finally {
+      laggard.stop(0);
+    }
+  }
+
+  @Test
+  void aPaymentWithNoReceiptIsNotDeniedAndCanBeSettled() throws IOException {
+    desk.run("key new unfunded.key");
+    JsonValue error =
+        desk.run("transfer 1 --from unfunded.key --to dev:0 --json").json().get("error");
+    assertThat(error.get("code").text()).isEqualTo("no-receipt");
+    Path kept = Path.of(error.get("file").text());
+    try {
+      assertThat(desk.run("receipt " + error.get("id").text()).err())
+          .contains("it may yet run", "tollgate submit " + kept);
+      assertThat(DeploymentFile.read(kept).id()).isEqualTo(error.get("id").hash());
+    } finally {
+      Files.delete(kept);
+    }
+    desk.run(
+        "transfer 1 --to dev:1 --out past.json --valid-from " + Instant.now().minusSeconds(700));
+    assertThat(desk.run("submit past.json --json").errorCode()).isEqualTo("expired");
   }
 
   @Test

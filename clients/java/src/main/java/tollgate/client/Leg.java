@@ -1,0 +1,52 @@
+package tollgate.client;
+
+import java.util.Comparator;
+import tollgate.codec.MalformedException;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
+import tollgate.schema.Problem;
+
+/** Where a page of history starts, and which way it goes. */
+record Leg(Place from, boolean isForward) {
+  static final String NOW = "now";
+
+  static Leg before(String cursor) {
+    return new Leg(cursor.isEmpty() || cursor.equals(NOW) ? Place.END : given(cursor), false);
+  }
+
+  /** A validator decides what {@link #NOW} is, so any receipt may follow that. */
+  static Leg after(String cursor) {
+    return new Leg(cursor.equals(NOW) ? Place.START : given(cursor), true);
+  }
+
+  Comparator<Place> order() {
+    return isForward ? Place.OLDEST_FIRST : Place.NEWEST_FIRST;
+  }
+
+  boolean isPast(Place place, Place other) {
+    return order().compare(place, other) > 0;
+  }
+
+  /** Whether each of a page's cursors is past the one before, and its own is behind none. */
+  boolean isInOrder(History page) {
+    Place last = from;
+    for (History.Item item : page.items()) {
+      Place place = Place.parse(item.cursor());
+      if (!isPast(place, last)) {
+        return false;
+      }
+      last = place;
+    }
+    Place reach = Place.parse(page.cursor());
+    // Going back, a validator that has nothing older names the oldest place that it has.
+    return !isPast(last, reach) || (!isForward && page.items().isEmpty() && !page.more());
+  }
+
+  private static Place given(String cursor) {
+    try {
+      return Place.parse(cursor);
+    } catch (MalformedException e) {
+      throw new ApiException(new Problem(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage())));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package tollgate.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tollgate.protocol.Checkpoint;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+
+/**
+ * Keeps a client's roster up to date. The word of several validators is worth something only if
+ * they are today's committee, and a fresh checkpoint shows that: an epoch that has ended certifies
+ * none. Only the loop may use it.
+ */
+final class Present {
+  private static final long WATCH_MS = 10_000;
+  private static final long SURVEY_MS = 1_000;
+  private static final long FOLLOW_MS = 5_000;
+  private static final long RETRY_MS = 100;
+
+  private final Dispatch dispatch;
+  private final Epochs epochs;
+  private @Nullable CompletableFuture<Checkpoint> confirming;
+  private @Nullable CompletableFuture<Checkpoint> recent;
+  private long recentNanos;
+
+  Present(Dispatch dispatch) {
+    this.dispatch = dispatch;
+    this.epochs = dispatch.threads().epochs();
+  }
+
+  /** An idle client must hear of new validators while it still knows one that runs. */
+  void watch() {
+    dispatch.after(
+        WATCH_MS,
+        () -> {
+          dispatch.itinerary(List.of()).next().ifPresent(Peer::askForHandovers);
+          watch();
+        });
+  }
+
+  /** A fresh checkpoint, after every validator has been asked for handovers. */
+  CompletableFuture<Checkpoint> confirm() {
+    if (confirming == null || confirming.isDone()) {
+      confirming = survey(SURVEY_MS).thenCompose(_ -> latest());
+    }
+    return confirming;
+  }
+
+  /** A checkpoint that was fresh a short while ago. It seldom takes a request. */
+  CompletableFuture<Checkpoint> recent() {
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - recentNanos);
+    if (recent == null
+        || recent.isCompletedExceptionally()
+        || ageMs > ValidatorApi.BALANCE_AGE_MS_MAX) {
+      recent = latest();
+      recentNanos = System.nanoTime();
+    }
+    return recent;
+  }
+
+  /** The network with every handover that any of its validators shows. */
+  CompletableFuture<NetworkFile> follow() {
+    return follow(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FOLLOW_MS));
+  }
+
+  private CompletableFuture<NetworkFile> follow(long deadlineNanos) {
+    long known = epochs.network().currentEpoch();
+    return survey(FOLLOW_MS)
+        .thenComposeAsync(
+            hasAnswer -> {
+              if (hasAnswer && epochs.network().currentEpoch() == known) {
+                return CompletableFuture.completedFuture(epochs.network());
+              }
+              // At a handover, every validator's API is down for the same moment.
+              if (hasAnswer || System.nanoTime() - deadlineNanos < 0) {
+                return follow(deadlineNanos);
+              }
+              throw new ApiException(
+                  new Problem(ErrorCode.UNREACHABLE, "no validator shows handovers"));
+            },
+            task -> dispatch.after(RETRY_MS, task));
+  }
+
+  private CompletableFuture<Boolean> survey(long limitMs) {
+    return epochs.askAll(dispatch.roster().peers().stream().map(Peer::endpoint).toList(), limitMs);
+  }
+
+  private CompletableFuture<Checkpoint> latest() {
+    return dispatch.read(List.of(), 0, ValidatorApi::latest, Agreement.ofOne());
+  }
+}

@@ -1,0 +1,53 @@
+package tollgate.client;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tollgate.client.http.Transport;
+import tollgate.schema.NetworkFile;
+
+/**
+ * Every validator that a client has heard of: those of its network file, in order, and then those
+ * that handovers brought. Only the loop may change it.
+ */
+final class Roster {
+  private static final int CONNECTIONS_PER_VALIDATOR_MAX = 1024;
+
+  private final List<Peer> peers = new CopyOnWriteArrayList<>();
+  private final Transport transport;
+  private final Threads threads;
+  private volatile int committeeSize;
+
+  Roster(NetworkFile network, Transport transport, Threads threads) {
+    this.transport = transport;
+    this.threads = threads;
+    follow(network);
+  }
+
+  /** The list grows with each handover that brings an address. */
+  List<Peer> peers() {
+    return peers;
+  }
+
+  /** The fewest members of the newest committee among whom one is surely honest. */
+  int witnessesMin() {
+    return (committeeSize - 1) / 3 + 1;
+  }
+
+  boolean includesAnHonestOne(Collection<Peer> witnesses) {
+    return witnesses.stream().filter(each -> each.standing() == Peer.Standing.MEMBER).count()
+        >= witnessesMin();
+  }
+
+  void follow(NetworkFile network) {
+    List<NetworkFile.Seat> seats = network.validators();
+    for (NetworkFile.Seat seat : seats) {
+      if (peers.stream().noneMatch(peer -> peer.holds(seat))) {
+        var endpoint = transport.endpoint(seat.api(), CONNECTIONS_PER_VALIDATOR_MAX);
+        peers.add(new Peer(peers.size(), seat.member(), endpoint, threads));
+      }
+    }
+    peers.forEach(peer -> peer.standIn(seats));
+    committeeSize = seats.size();
+  }
+}

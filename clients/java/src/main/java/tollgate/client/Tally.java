@@ -1,0 +1,18 @@
+package tollgate.client;
+
+import java.util.Optional;
+
+/** Weighs the answers that different validators give to one question. */
+interface Tally<T> {
+  void hear(T answer);
+
+  /** How many more answers to ask for. With none, the {@link #verdict} is there. */
+  int wanted();
+
+  /**
+   * What the answers so far come to, if they are enough.
+   *
+   * @param haveOthersPruned whether the other validators no longer keep the answer
+   */
+  Optional<T> verdict(boolean haveOthersPruned);
+}

@@ -1,0 +1,99 @@
+package tollgate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.client.MockNetwork.gives;
+import static tollgate.client.MockNetwork.says;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Window;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/** A client that was opened before a change of committee. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HandoverTest {
+  private static final List<Integer> IN_ORDER = List.of(0, 1, 2, 3);
+
+  private final MockNetwork network = new MockNetwork(4);
+  private final Client client = Client.open(network.file);
+
+  @AfterEach
+  void close() {
+    client.close();
+    network.close();
+  }
+
+  @Test
+  void thoseWhoHaveLeftCannotCallAPaymentExpired() {
+    network.handOverTo(1, 2, 3, 4);
+    network.get(0).onSubmit = network.get(1).onSubmit = says(ErrorCode.EXPIRED);
+    network.get(2).onSubmit = network.get(3).onSubmit = says(ErrorCode.NOT_ADMITTED);
+    assertThat(client.submit(closed(), IN_ORDER).join().fate()).isInstanceOf(Fate.Final.class);
+  }
+
+  @Test
+  void norCanTheyByHidingTheHandover() {
+    byte[] last = network.checkpointAt(1_000_000).encode(new Encoder()).toArray();
+    network.all(says(ErrorCode.EXPIRED));
+    IntStream.range(0, 4)
+        .forEach(
+            i ->
+                network.get(i).routes =
+                    uri -> Optional.of(last).filter(_ -> uri.getQuery() == null));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
+      assertThat(hasty.submit(closed()).join().fate()).isInstanceOf(Fate.Unknown.class);
+    }
+  }
+
+  @Test
+  void itMovesOnOnceEveryFounderHasBeenReplaced() {
+    network.handOverTo(4, 5, 6, 7);
+    for (int i = 0; i < 4; i++) {
+      network.get(i).onSubmit = says(ErrorCode.NOT_READY);
+    }
+    Result result = client.submit(network.deployment().build()).join();
+    assertThat(result.fate()).isInstanceOf(Fate.Final.class);
+    assertThat(result.validator()).isGreaterThanOrEqualTo(4);
+  }
+
+  /** The false receipt used to stop the client from asking for handovers for some seconds. */
+  @Test
+  void aLiarJustBeforeAHandoverDoesNotMakeLiarsOfTheOthers() {
+    network.get(0).onSubmit = gives(each -> network.receipt(each.id(), 1));
+    client.submit(network.deployment().build(), IN_ORDER).join();
+    network.handOverTo(0, 1, 2, 3, 4);
+    Deployment deployment = network.deployment().build();
+    assertThat(client.validator(1).checkpoint(MockNetwork.HEIGHT_AFTER_HANDOVER).join())
+        .isNotNull();
+    assertThat(client.submit(deployment, List.of(2)).join().fate()).isInstanceOf(Fate.Final.class);
+  }
+
+  @Test
+  void aReadOutlastsTheMomentInWhichEveryValidatorIsDown() {
+    Hash id = Hash.ofText("id");
+    byte[] receipt = network.receipt(id, network.quorum()).encode(new Encoder()).toArray();
+    for (int i = 0; i < 4; i++) {
+      AtomicInteger asked = new AtomicInteger();
+      network.get(i).refuseReads(new Problem(ErrorCode.NOT_READY, "starting"));
+      network.get(i).routes =
+          uri ->
+              Optional.of(receipt)
+                  .filter(
+                      _ -> uri.getPath().contains("deployments") && asked.incrementAndGet() > 1);
+    }
+    assertThat(client.receipt(id, 0).join().receipt().id()).isEqualTo(id);
+  }
+
+  private Deployment closed() {
+    return network.deployment().window(new Window(0, 60_000)).build();
+  }
+}

@@ -1,0 +1,152 @@
+package tollgate.client;
+
+import static java.util.function.UnaryOperator.identity;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.client.MockLedger.SUBJECT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
+import tollgate.schema.Problem;
+
+/** Pages and news with one validator of four that lies, or is stale. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HistoryTest {
+  /** A client picks its validators at random, so this many all but surely meet the bad one. */
+  private static final int CLIENTS = 16;
+
+  private final MockNetwork network = new MockNetwork(4);
+  private final MockLedger ledger = new MockLedger(network, 1, 0, 5, 2, 7);
+  private final List<String> all = ledger.items.stream().map(History.Item::cursor).toList();
+  private final Client client = Client.open(network.file);
+
+  @BeforeEach
+  void serve() {
+    IntStream.range(0, 4).forEach(i -> ledger.serve(network.get(i), identity()));
+  }
+
+  @AfterEach
+  void close() {
+    client.close();
+    network.close();
+  }
+
+  @Test
+  void aReceiptHasOneCursorOnly() {
+    for (History.Item item : ledger.items) {
+      for (int index = 0; index < 10; index++) {
+        String cursor = item.receipt().receipt().height() + "." + index;
+        List<History.Item> moved = List.of(new History.Item(cursor, item.receipt()));
+        ledger.serve(network.get(0), _ -> new History(moved, cursor, true, 0));
+        assertThat(isBelieved(client.validator(0).news(SUBJECT, "0", 0)))
+            .as(item.cursor() + " as " + cursor)
+            .isEqualTo(cursor.equals(item.cursor()));
+      }
+    }
+  }
+
+  @Test
+  void aPageRepeatsNothingOfItsOwnOrOfThePageBefore() {
+    History.Item item = ledger.items.get(1);
+    ledger.serve(network.get(0), _ -> new History(List.of(item, item), "5", false, 0));
+    assertThat(isBelieved(client.validator(0).news(SUBJECT, "0", 0))).isFalse();
+    ledger.serve(network.get(0), _ -> new History(List.of(item), item.cursor(), false, 0));
+    assertThat(isBelieved(client.validator(0).news(SUBJECT, item.cursor(), 0))).isFalse();
+    assertThat(isBelieved(client.validator(0).history(SUBJECT, item.cursor(), 5))).isFalse();
+    ledger.serve(network.get(0), _ -> new History(List.of(item), "0", false, 0));
+    assertThat(isBelieved(client.validator(0).news(SUBJECT, "0", 0))).isFalse();
+  }
+
+  static Stream<UnaryOperator<History>> lies() {
+    return Stream.of(
+        page -> new History(List.of(), page.cursor(), page.more(), 0),
+        page -> new History(page.items().stream().skip(1).toList(), page.cursor(), false, 0),
+        _ -> new History(List.of(), "999999999999", false, 0),
+        _ -> new History(List.of(), "0.0", false, 0),
+        _ -> new History(List.of(), "4.0", false, 4),
+        _ -> new History(List.of(), "4.0", true, 0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lies")
+  void oneLiarHidesNoReceipt(UnaryOperator<History> lie) {
+    ledger.serve(network.get(0), lie);
+    assertEachReaderGetsThemAll();
+  }
+
+  @Test
+  void twoStaleValidatorsDoNotBearEachOtherOut() {
+    ledger.serve(network.get(0), "stale", 1, identity());
+    ledger.serve(network.get(1), "stale", 1, identity());
+    assertEachReaderGetsThemAll();
+  }
+
+  @Test
+  void withNoValidatorCurrentItSaysSo() {
+    IntStream.range(0, 4).forEach(i -> ledger.serve(network.get(i), "stale", 3, identity()));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(500))) {
+      assertThat(isBelieved(hasty.history(SUBJECT, "", 20))).isFalse();
+      assertThat(isBelieved(hasty.news(SUBJECT, "3", 0))).isFalse();
+    }
+    assertThat(cursorsOf(client.history(SUBJECT, "3.0", 20).join())).containsExactly("1.0");
+  }
+
+  @Test
+  void oneLiarDoesNotDecideWhatNowIs() {
+    for (String now : List.of("0", "999999")) {
+      ledger.serve(network.get(0), _ -> new History(List.of(), now, false, 0));
+      for (int i = 0; i < CLIENTS; i++) {
+        History first = client.news(SUBJECT, "now", 0).join();
+        assertThat(first).extracting(History::items, History::cursor).contains(List.of(), "5");
+      }
+    }
+  }
+
+  @Test
+  void theOneArchiveIsBelievedOfWhatAllOthersHavePruned() {
+    for (int i = 0; i < 3; i++) {
+      var routes = network.get(i).routes;
+      network.get(i).routes = uri -> routes.apply(uri).filter(_ -> uri.getQuery() == null);
+      network.get(i).refuseReads(new Problem(ErrorCode.PRUNED, "ask an archive"));
+    }
+    assertThat(cursorsOf(client.history(SUBJECT, "", 20).join())).isEqualTo(all.reversed());
+  }
+
+  private void assertEachReaderGetsThemAll() {
+    for (int i = 0; i < CLIENTS; i++) {
+      try (Client reader = Client.open(network.file)) {
+        List<String> older = new ArrayList<>();
+        History page = new History(List.of(), "", true, 0);
+        for (int pages = 0; page.more() && pages < all.size(); pages++) {
+          page = reader.history(SUBJECT, page.cursor(), 4).join();
+          older.addAll(cursorsOf(page));
+        }
+        assertThat(older).isEqualTo(all.reversed());
+        assertThat(page).extracting(History::more, History::retainedFromHeight).contains(false, 0L);
+
+        History news = reader.news(SUBJECT, "0", 0).join();
+        assertThat(cursorsOf(news)).isEqualTo(all);
+        assertThat(news.cursor()).isEqualTo("5");
+      }
+    }
+  }
+
+  private static List<String> cursorsOf(History page) {
+    return page.items().stream().map(History.Item::cursor).toList();
+  }
+
+  private static boolean isBelieved(CompletableFuture<History> page) {
+    return page.handle((_, thrown) -> thrown == null).join();
+  }
+}

@@ -1,0 +1,73 @@
+package tollgate.cli.user;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.kernel.Data;
+import tollgate.kernel.Notation;
+
+/** What a stranger wrote, as a signer is shown it: no two values look alike. */
+final class Shown {
+  /** Quotes, and what is invisible, reorders a line, or passes for a space or a quote. */
+  private static final Pattern MISLEADING =
+      Pattern.compile("[\"`\\\\\\p{C}\\p{Z}\\p{Pi}\\p{Pf}\\uFF02\\u2033\\u02BA\\uFFFD&&[^ ]]");
+
+  private Shown() {}
+
+  /** 32 bytes are shown as an address, which is the form that a signer has to compare with. */
+  static String of(Data data) {
+    return of(data, true);
+  }
+
+  /** Between programs, bytes stay hexadecimal. */
+  static String inJson(Data data) {
+    return of(data, false);
+  }
+
+  private static String of(Data data, boolean showsAddresses) {
+    Function<Data, String> inner = item -> of(item, showsAddresses);
+    return switch (data) {
+      case Data.Text(String text) -> quoted(text);
+      case Data.Uri(String text) -> '`' + escaped(text) + '`';
+      case Data.Blob blob when showsAddresses && blob.size() == Hash.BYTES ->
+          TextForm.ADDRESS.format(Hash.read(blob.value().array(), 0));
+      case Data.ListOf list -> joined("[", list.items(), inner, "]");
+      case Data.Tuple tuple -> joined("(", tuple.items(), inner, tuple.size() == 1 ? ",)" : ")");
+      case Data.SetOf set -> joined("Set(", set.items(), inner, ")");
+      case Data.MapOf map ->
+          map.entries().stream()
+              .map(entry -> inner.apply(entry.key()) + ": " + inner.apply(entry.value()))
+              .collect(Collectors.joining(", ", "{", "}"));
+      default -> Notation.of(data);
+    };
+  }
+
+  static String quoted(String text) {
+    return '"' + escaped(text) + '"';
+  }
+
+  /** A name that a program's bytes declare, which need not be one that source could spell. */
+  static String name(String name) {
+    return name.matches("[\\p{L}\\p{N}_'#]+( \\(\\*\\) [\\p{L}\\p{N}_'#]+)*") ? name : quoted(name);
+  }
+
+  private static String joined(
+      String opener, List<Data> items, Function<Data, String> inner, String closer) {
+    return items.stream().map(inner).collect(Collectors.joining(", ", opener, closer));
+  }
+
+  private static String escaped(String text) {
+    return MISLEADING
+        .matcher(text)
+        .replaceAll(
+            found ->
+                Matcher.quoteReplacement(
+                    "\"`\\".contains(found.group())
+                        ? "\\" + found.group()
+                        : "\\u{%X}".formatted(found.group().codePointAt(0))));
+  }
+}
