@@ -77,10 +77,13 @@ export class Batcher {
     const body = out.list(parcels, ({ bytes }) => out.bytes(bytes)).toBytes();
     const path = `/v1/batches?waitMs=${WAIT_MS}&form=${this.formNow()}`;
     let framesLeft = 2 * parcels.length + 1;
+    // Each deployment is admitted once, and ends once.
+    let answersLeft = 2 * parcels.length;
     for await (const frame of framesOf(await this.peer.open({ path, body }, request.signal))) {
       demand(framesLeft-- > 0, "there are more answers than deployments");
       this.peer.onHeard();
       for (const { index, answer } of answersIn(frame)) {
+        demand(answersLeft-- > 0, "there are more answers than deployments");
         const parcel = parcels[index];
         demand(parcel !== undefined, "there is an answer for no deployment");
         if (answer === "admitted") {
@@ -95,17 +98,24 @@ export class Batcher {
 }
 
 async function* framesOf(body: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8Array> {
-  let rest = Buffer.alloc(0);
+  // The pieces are joined only once they make a frame, since a large one comes in hundreds.
+  let [pieces, bytes, end]: [Uint8Array[], number, number] = [[], 0, LENGTH_BYTES];
   for await (const chunk of body) {
-    rest = Buffer.concat([rest, chunk]);
-    while (rest.length >= LENGTH_BYTES) {
-      const end = LENGTH_BYTES + rest.readUInt32BE();
-      demand(end <= FRAME_BYTES_MAX, "the answer is too long");
-      if (rest.length < end) break;
+    pieces.push(chunk);
+    bytes += chunk.length;
+    if (bytes < end) continue;
+    let rest = Buffer.concat(pieces);
+    for (; rest.length >= (end = endOfFrame(rest)); rest = rest.subarray(end)) {
       yield rest.subarray(LENGTH_BYTES, end);
-      rest = rest.subarray(end);
     }
+    [pieces, bytes] = [[rest], rest.length];
   }
+}
+
+function endOfFrame(bytes: Buffer): number {
+  const end = LENGTH_BYTES + (bytes.length < LENGTH_BYTES ? 0 : bytes.readUInt32BE());
+  demand(end <= FRAME_BYTES_MAX, "the answer is too long");
+  return end;
 }
 
 export function* answersIn(

@@ -3,6 +3,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError, toHex } from "./codec.js";
 import { type Network, statement, type Validator } from "./network.js";
 import type { Peer } from "./peer.js";
+import { ApiError } from "./problem.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const VOTE_BYTES = 96;
@@ -121,13 +122,24 @@ export class Committee {
         return await check();
       } catch (thrown) {
         if (!(thrown instanceof UncertifiedError)) throw thrown;
-        const path = `/v1/handovers?afterEpoch=${known.network.epoch}`;
-        // A validator of an older release has no such route, and its votes are simply false.
-        const page = await peer.fetch({ path }, signal).catch(() => Uint8Array.of(0));
-        if (this.#latest === known) {
-          Decoder.whole(page, (from) => from.list(() => this.#readHandover(from)));
-        }
+        if (this.#latest === known) await this.catchUp(peer, signal);
         if (this.#latest === known) throw thrown;
+      }
+    }
+  }
+
+  /** Takes all the handovers that a validator shows. Throws if it cannot be asked, or lies. */
+  async catchUp(peer: Peer, signal: AbortSignal): Promise<void> {
+    for (let known; known !== this.#latest;) {
+      known = this.#latest;
+      const path = `/v1/handovers?afterEpoch=${known.network.epoch}`;
+      const page = await peer.fetch({ path }, signal).catch((thrown: unknown) => {
+        // A validator of an older release has no such route, and its votes are simply false.
+        if (thrown instanceof ApiError && !thrown.isValidatorsFault) return Uint8Array.of(0);
+        throw thrown;
+      });
+      if (this.#latest === known) {
+        Decoder.whole(page, (from) => from.list(() => this.#readHandover(from)));
       }
     }
   }

@@ -81,12 +81,16 @@ function canonical(data: Data, depth: number): Canonical {
   );
 }
 
-/** Sorts rows by their first value, keeps the last of those that are equal, and joins them. */
+/** Sorts rows by their first value, and joins them. To drop a repeat could drop a payment. */
 function byKey(rows: [Canonical, ...Canonical[]][]): Canonical[] {
   const sorted = rows.sort(([a], [b]) => compare(a, b));
   return sorted.flatMap((row, index) => {
     const next = sorted[index + 1];
-    return next !== undefined && compare(row[0], next[0]) === 0 ? [] : row;
+    demand(
+      next === undefined || compare(row[0], next[0]) !== 0,
+      "a set has an item twice, or a map a key",
+    );
+    return row;
   });
 }
 

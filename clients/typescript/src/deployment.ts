@@ -90,9 +90,14 @@ export class Deployment {
     return deployment;
   }
 
-  /** Reads the text of a file from `tollgate deploy --out` or {@link toText}. */
+  /** Reads the text of a file from `tollgate deploy --out` or {@link toText}, and checks its signatures. */
   static parse(text: string): Deployment {
-    return Deployment.fromBytes(Json.parseFile(text, FORMAT).get("deployment").base64());
+    const read = Deployment.fromBytes(Json.parseFile(text, FORMAT).get("deployment").base64());
+    for (const [index, key] of read.intent.signers.entries()) {
+      const signature = read.signatures[index];
+      if (signature !== undefined) read.#demandSignature(key, signature);
+    }
+    return read;
   }
 
   /** The text of a file for `tollgate sign` and `tollgate submit`. */
@@ -123,6 +128,11 @@ export class Deployment {
     return statement(this.intent, "deployment", this.id);
   }
 
+  /** The same intent and program, which whoever sees them cannot submit. */
+  withoutSignatures(): Deployment {
+    return Deployment.unsigned(this.intent, this.program);
+  }
+
   signedBy(key: SigningKey): Deployment {
     return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
   }
@@ -130,10 +140,7 @@ export class Deployment {
   /** Adds a signature that was made elsewhere, such as in a hardware key. */
   withSignature(key: PublicKey, signature: Uint8Array): Deployment {
     const index = this.#placeOf(key);
-    demand(
-      verifies(toPublicKey(key), this.statement, signature),
-      `that is no signature by key ${key}`,
-    );
+    this.#demandSignature(toPublicKey(key), signature);
     return this.#with(index, signature);
   }
 
@@ -148,6 +155,10 @@ export class Deployment {
         verifies(key, this.statement, this.signatures[i] ?? new Uint8Array()),
       )
     );
+  }
+
+  #demandSignature(key: PublicKey, signature: Uint8Array): void {
+    demand(verifies(key, this.statement, signature), `that is no signature by key ${key}`);
   }
 
   #placeOf(key: PublicKey): number {

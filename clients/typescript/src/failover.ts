@@ -25,7 +25,7 @@ export interface Job<T> {
 }
 
 /** How long to wait after so many setbacks in a row. */
-export function pauseMs(setbacks: number): number {
+function pauseMs(setbacks: number): number {
   const doublings = setbacks - QUICK_RETRIES;
   return doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN * 2 ** doublings, PAUSE_MS_MAX);
 }
@@ -59,7 +59,10 @@ export class Itinerary {
 
   #rank(peer: Peer): number {
     const isDoubted = this.#doubtedRegions.has(peer.validator.region);
-    return 4 * (this.#tries.get(peer) ?? 0) + (peer.isAvoided ? 2 : 0) + (isDoubted ? 1 : 0);
+    const standing = { member: 0, moved: 1, left: 8 }[peer.standing];
+    return (
+      16 * (this.#tries.get(peer) ?? 0) + (peer.isAvoided ? 4 : 0) + (isDoubted ? 2 : 0) + standing
+    );
   }
 }
 

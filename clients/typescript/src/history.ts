@@ -1,30 +1,110 @@
 import { Decoder, demand } from "./codec.js";
-import type { Committee } from "./committee.js";
-import { isAbout, type News, type Subject } from "./events.js";
-import { readReceipt } from "./proofs.js";
+import { type Checkpoint, type Committee, decodeCheckpoint } from "./committee.js";
+import { isAbout, type News, pathOf, type Subject } from "./events.js";
+import type { Peer } from "./peer.js";
+import { formatCursor, indexAt, type Leg, parseCursor } from "./place.js";
+import { ApiError } from "./problem.js";
+import { readPlacedReceipt } from "./proofs.js";
+import { decodeReceipt } from "./receipt.js";
 
 const VERSION = 1;
+const REQUESTS_AT_ONCE = 8;
 
-/** Receipts about a purse or a name, newest first. That none is left out is one validator's word. */
+/** Receipts about a purse or a name, newest first. */
 export interface History {
   readonly items: readonly News[];
   /** Pass it back for older ones. */
   readonly cursor: string;
-  /** Whether the search stopped before the end of what the validator keeps. */
+  /** Whether the search stopped before the end of what validators keep. */
   readonly more: boolean;
   readonly retainedFromHeight: number;
 }
 
-/** Throws unless the committee issued each receipt, and each is about the subject. */
-export function verifyHistory(page: Uint8Array, subject: Subject, committee: Committee): History {
-  return Decoder.whole(page, (from) => {
-    from.version(VERSION, "the history");
-    const items = from.list(() => {
-      const cursor = from.text();
-      const [receipt, proof] = from.withBytes(() => readReceipt(from, committee));
-      demand(isAbout(subject, receipt), "the receipt is about something else");
-      return { cursor, receipt: { ...receipt, proof } };
+interface Item extends News {
+  readonly checkpoint: Checkpoint;
+  readonly turns: readonly boolean[];
+}
+
+/** One validator's pages of one subject's history. That none is left out is its word. */
+export class Pages {
+  constructor(
+    private readonly subject: Subject,
+    private readonly committee: Committee,
+    private readonly peer: Peer,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  /** Each receipt is past the one before, under the only cursor that its Merkle path allows. */
+  async placed(leg: Leg, query: string): Promise<History> {
+    const page = await this.unplaced(leg, query);
+    let last = leg.from;
+    for (const { cursor } of page.items) {
+      demand(leg.isPast(parseCursor(cursor), last), "the receipts are out of order");
+      last = parseCursor(cursor);
+    }
+    // Going back, a validator that has nothing older names the oldest place that it has.
+    const isAtEnd = !leg.isForward && page.items.length === 0 && !page.more;
+    demand(!leg.isPast(last, parseCursor(page.cursor)) || isAtEnd, "the cursor goes back");
+    const counts = await this.#countsFor(page.items);
+    for (const { cursor, receipt, checkpoint, turns } of page.items) {
+      const place = [receipt.height, indexAt(turns, counts.get(checkpoint.height))] as const;
+      // A later checkpoint's root covers the receipt too, but by a path that says nothing.
+      demand(
+        checkpoint.height === receipt.height && cursor === formatCursor(place),
+        "the cursor is not the receipt's",
+      );
+    }
+    return { ...page, items: page.items.map(({ receipt, cursor }) => ({ receipt, cursor })) };
+  }
+
+  /** Throws unless the committee issued each receipt, and each is about the subject. */
+  async unplaced({ cursor, isForward }: Leg, query: string) {
+    const from = cursor === "" ? "" : `&cursor=${cursor}`;
+    const order = isForward ? "&order=oldest" : "";
+    const path = `${pathOf(this.subject)}/history?${query}${order}${from}`;
+    return Decoder.whole(await this.peer.fetch({ path }, this.signal), (page) => {
+      page.version(VERSION, "the history");
+      const items = page.list(() => this.#readItem(page));
+      return { items, cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
     });
-    return { items, cursor: from.text(), more: from.bool(), retainedFromHeight: from.nat() };
-  });
+  }
+
+  #readItem(from: Decoder): Item {
+    const cursor = from.text();
+    const [{ receipt, ...place }, proof] = from.withBytes(() =>
+      readPlacedReceipt(from, this.committee),
+    );
+    demand(isAbout(this.subject, receipt), "the receipt is about something else");
+    return { cursor, receipt: { ...receipt, proof }, ...place };
+  }
+
+  /** How many receipts each cut has, for those in which a path starts to the right. */
+  async #countsFor(items: readonly Item[]): Promise<Map<number, number>> {
+    const needed = items.filter(({ turns }) => turns[0]).map(({ checkpoint }) => checkpoint);
+    const left = [...new Map(needed.map((each) => [each.height, each])).values()];
+    const counts = new Map<number, number>();
+    while (left.length > 0) {
+      const round = left.splice(0, REQUESTS_AT_ONCE).map(async (own) => {
+        const below = await this.#checkpointBelow(own.height);
+        demand(below.hash === own.parent, "the checkpoint is not the one before");
+        counts.set(own.height, own.receiptCount - below.receiptCount);
+      });
+      await Promise.all(round);
+    }
+    return counts;
+  }
+
+  /** Unverified. Below the oldest height that is kept, it is to be had only with that cut. */
+  async #checkpointBelow(height: number): Promise<Checkpoint> {
+    const get = async (path: string) => new Decoder(await this.peer.fetch({ path }, this.signal));
+    const chain = await get(`/v1/checkpoints/${height - 1}`).catch(async (thrown: unknown) => {
+      if (!(thrown instanceof ApiError && thrown.code === "pruned")) throw thrown;
+      const cuts = await get(`/v1/cuts?from=${height}&limit=1`);
+      cuts.version(VERSION, "the list of cuts");
+      cuts.list(() => cuts.list(decodeReceipt));
+      return cuts;
+    });
+    demand(chain.nat() > 0, "the proof has no checkpoint");
+    return decodeCheckpoint(chain);
+  }
 }

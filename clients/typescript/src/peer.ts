@@ -5,7 +5,7 @@ import type { Validator } from "./network.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
 
 const BINARY = "application/octet-stream";
-const ANSWER_BYTES_MAX = 16 * 1024 * 1024;
+const ANSWER_BYTES_MAX = 32 * 1024 * 1024;
 const SUSPECT_MS = 5_000;
 const LIAR_MS = 60_000;
 
@@ -17,6 +17,8 @@ export interface Request {
 
 /** One validator: its HTTP API, and whether it has lately let the client down. */
 export class Peer {
+  /** In the newest committee known. One that has moved may still be reached at its old address. */
+  standing: "member" | "moved" | "left" = "member";
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;
   #heardMs = -Infinity;
@@ -64,7 +66,8 @@ export class Peer {
     const response = await fetch(this.validator.api + path, {
       headers: { accept, "content-type": BINARY },
       // The network file says where validators are, and a validator does not.
-      redirect: "error",
+      // With "error", Node.js 20 and 22 lose the signal once the body has begun.
+      redirect: "manual",
       signal,
       ...(body && { method: "POST", body: Uint8Array.from(body) }),
     });

@@ -1,5 +1,5 @@
 import { Decoder, demand, Encoder, type Hash, HASH_BYTES } from "./codec.js";
-import type { Committee } from "./committee.js";
+import type { Checkpoint, Committee } from "./committee.js";
 import type { Window } from "./deployment.js";
 import { decodeReceipt, isFinal, type Receipt } from "./receipt.js";
 import { hasEarlier } from "./run.js";
@@ -31,23 +31,26 @@ export function formOf({ proof }: Certified<Receipt>): ReceiptForm {
 /**
  * The receipt in a proof. Throws unless the committee issued it. The caller checks its id.
  *
- * @param window the deployment's, if it is known. A short proof from before it is then refused
+ * @param window the deployment's, to take the short form too. A short proof from before it is refused
  */
 export function verifyReceipt(
   proof: Uint8Array,
   committee: Committee,
-  window: Window = { fromMs: 0, untilMs: Infinity },
+  window?: Window,
 ): Certified<Receipt> {
-  return { ...Decoder.whole(proof, (from) => readReceipt(from, committee, window)), proof };
+  const read = (from: Decoder) => readPlacedReceipt(from, committee, window).receipt;
+  return { ...Decoder.whole(proof, read), proof };
 }
 
-/** The same, for the full form alone. */
-export function verifyFullReceipt(proof: Uint8Array, committee: Committee): Certified<Receipt> {
-  return { ...Decoder.whole(proof, (from) => readReceipt(from, committee)), proof };
-}
-
-/** Reads a receipt, and throws unless the committee issued it. The short form takes a window. */
-export function readReceipt(from: Decoder, committee: Committee, window?: Window): Receipt {
+/**
+ * Reads a receipt, and throws unless the committee issued it. The short form takes a window.
+ * `turns` says whether each turn from the top of the checkpoint's own cut is to the right.
+ */
+export function readPlacedReceipt(
+  from: Decoder,
+  committee: Committee,
+  window?: Window,
+): { receipt: Receipt; checkpoint: Checkpoint; turns: boolean[] } {
   const version = from.u8();
   const isShort = version === SHORT_VERSION && window !== undefined;
   demand(
@@ -55,16 +58,18 @@ export function readReceipt(from: Decoder, committee: Committee, window?: Window
     `a certified receipt of version ${version} is not taken here`,
   );
   const [receipt, bytes] = from.withBytes(decodeReceipt);
-  const root = decodePath(from).reduce(
+  const path = decodePath(from);
+  const root = path.reduce(
     (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
     Encoder.tagged("R").raw(bytes).digest(),
   );
   demand(!isShort || mayBeShort(receipt), "this receipt needs the full certificate");
-  const { receiptsRoot } = isShort
+  const checkpoint = isShort
     ? committee.readShortCertified(from, window.fromMs)
     : committee.readCertified(from);
-  demand(receiptsRoot === root, "the receipt is not in its checkpoint");
-  return receipt;
+  demand(checkpoint.receiptsRoot === root, "the receipt is not in its checkpoint");
+  const turns = path.slice(0, -1).map(({ isLeft }) => isLeft);
+  return { receipt, checkpoint, turns: turns.reverse() };
 }
 
 /** The balance in a proof. Throws unless it was true. The caller checks its address and age. */

@@ -22,17 +22,7 @@ test("receipts verify on both sides of a handover, and a changed handover does n
   const pay = () => net.deploy(transfer, { signers, arguments: { to: address(to), amount: 5n } });
   const before = await pay();
 
-  await net.run("committee", "propose", "--remove", "0", "--out", "change.json");
-  for (const index of [0, 1, 2]) {
-    await net.run(
-      "committee",
-      "approve",
-      "change.json",
-      "--key",
-      `net/validator-${index}/validator.key`,
-    );
-  }
-  await net.run("committee", "submit", "change.json");
+  await net.remove(0);
   const later = await pay();
 
   const network = parseNetwork(net.read("net/network.json"));

@@ -37,6 +37,14 @@ export class Devnet {
     return tollgate(this.folder, ...words);
   }
 
+  /** Hands over to the others. */
+  async remove(validator: number): Promise<void> {
+    await this.run("committee", "propose", "--remove", String(validator), "--out", "change.json");
+    const keys = [0, 1, 2].flatMap((index) => ["--key", `net/validator-${index}/validator.key`]);
+    await this.run("committee", "approve", "change.json", ...keys);
+    await this.run("committee", "submit", "change.json");
+  }
+
   read(file: string): string {
     return readFileSync(join(this.folder, file), "utf8");
   }

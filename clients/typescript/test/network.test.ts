@@ -3,11 +3,9 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, symlinkSync } from "node:fs";
-import { createServer, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
-import { after, test, type TestContext } from "node:test";
+import { after, test } from "node:test";
 import { base64 } from "@scure/base";
 import {
   address,
@@ -20,13 +18,14 @@ import {
   parseAddress,
   formOf,
   type News,
-  type Options,
   Purse,
   SigningKey,
   verifyReceipt,
 } from "../src/index.js";
+import { Encoder } from "../src/codec.js";
 import { encodeArguments } from "../src/data.js";
 import { Devnet } from "./devnet.js";
+import { clientOf, hangingUp, onlyAt, saying, sending, silent, type StandIn } from "./stand-ins.js";
 import { at } from "./vectors.js";
 
 const net = await Devnet.start();
@@ -41,36 +40,7 @@ const paying = (to: string, amount = 5n) => ({
   arguments: { to: formatAddress(to), amount },
 });
 
-type StandIn = (response: ServerResponse) => unknown;
-
-const saying =
-  (status: number, code: string, reason = code): StandIn =>
-  (response) =>
-    response.writeHead(status).end(JSON.stringify({ error: { code, reason, message: code } }));
-const sending =
-  (body: Uint8Array | string): StandIn =>
-  (response) =>
-    response.end(body);
-const silent: StandIn = () => undefined;
-const hangingUp: StandIn = (response) => response.destroy();
-
-/** A client that tries the stand-ins first, in place of the first validators. */
-async function clientWith(t: TestContext, standIns: StandIn[], options: Partial<Options> = {}) {
-  const validators = [...net.network.validators];
-  const asked = standIns.map(() => 0);
-  for (const [index, standIn] of standIns.entries()) {
-    const server = createServer((_, response) => {
-      asked[index] = at(asked, index) + 1;
-      standIn(response);
-    });
-    await once(server.listen(0, "127.0.0.1"), "listening");
-    t.after(() => server.close().closeAllConnections());
-    const { port } = server.address() as AddressInfo;
-    validators[index] = { ...at(validators, index), api: `http://127.0.0.1:${port}` };
-  }
-  const settings = { prefer: [0, 1, 2, 3], hedgeMs: 200, patienceMs: 60_000, ...options };
-  return { client: new Client({ ...net.network, validators }, settings), asked };
-}
+const clientWith = clientOf.bind(undefined, net.network);
 
 test("a typed address is paid after a dry run that moves nothing, and a key is not", async () => {
   const payee = formatAddress(newPayee());
@@ -139,21 +109,25 @@ test("a payment runs once however often it is sent, and the command line accepts
 });
 
 test("a short receipt is borne out by the full one, and the command line verifies it", async () => {
-  const client = new Client(net.network, { patienceMs: 60_000 });
+  const client = new Client(net.network, { form: "short", patienceMs: 60_000 });
   const forms = new Set<string>();
   for (let tries = 0; tries < 20 && !forms.has("short"); tries++) {
-    const fate = await client.submit(transfer.call(net.network, paying(newPayee())));
+    const payment = transfer.call(net.network, paying(newPayee()));
+    const fate = await client.submit(payment);
     assert.ok(fate.kind === "final");
     forms.add(formOf(fate.receipt));
-    verifyReceipt(fate.receipt.proof, new Committee(net.network));
+    verifyReceipt(fate.receipt.proof, new Committee(net.network), payment.intent);
     await net.client.balance(addressOf(alice), fate.receipt.height);
     const full = await net.client.receipt(fate.receipt.id);
     assert.deepEqual({ ...fate.receipt, proof: full.proof }, full);
   }
   assert.ok(forms.has("short"));
+  for (let tries = 0; tries < 5; tries++) {
+    assert.equal(formOf(await net.deploy(transfer, paying(newPayee()))), "full");
+  }
 
   const crowd = Array.from({ length: 20 }, () => transfer.call(net.network, paying(newPayee())));
-  const patient = new Client(net.network, { hedgeMs: 60_000, patienceMs: 60_000 });
+  const patient = new Client(net.network, { form: "short", hedgeMs: 60_000, patienceMs: 60_000 });
   const fates = await Promise.all(crowd.map((each) => patient.submit(each)));
   const full = fates.filter((fate) => fate.kind === "final" && formOf(fate.receipt) === "full");
   assert.ok(full.length >= crowd.length - 4, "a busy client asks for the full form");
@@ -166,9 +140,12 @@ test("a short receipt is borne out by the full one, and the command line verifie
     const body = JSON.stringify({ deployment });
     saved = await (await fetch(url, { method: "POST", headers, body })).text();
   }
-  assert.match(await net.run("verify", net.write("short.json", saved)), /in the short form/);
+  const verify = (text: string, ...words: string[]) =>
+    net.run("verify", net.write("short.json", text), ...words);
+  await assert.rejects(verify(saved), /Fetch the full one/);
+  assert.match(await verify(saved, "--receipts", "short"), /in the short form/);
   const passedOff = saved.replace('"form":"short"', '"form":"full"');
-  await assert.rejects(net.run("verify", net.write("short.json", passedOff)), /form/);
+  await assert.rejects(verify(passedOff, "--receipts", "short"), /"form" is not/);
 });
 
 test("a joint purse is co-signed here and by the command line", async () => {
@@ -216,12 +193,11 @@ test("every kind of argument arrives as it was meant", async () => {
     net.write("echo.rho", "param x: Any\nnew out(`rho:io:stdout`) in { out!(x) }"),
   );
   const x: Data = [
-    { set: ["\uFFFD", "😀", 10n, -9n, 10n, true, null, [1n, 2n], [1n]] },
+    { set: ["\uFFFD", "😀", 10n, -9n, true, null, [1n, 2n], [1n]] },
     {
       map: [
-        ["b", 1n],
-        ["a", 2n],
         ["b", 3n],
+        ["a", 2n],
       ],
     },
     { tuple: [{ uri: "rho:x" }, false] },
@@ -231,6 +207,9 @@ test("every kind of argument arrives as it was meant", async () => {
     '[Set(Nil, true, -9, 10, "😀", "\uFFFD", [1], [1, 2]), {"a" : 2, "b" : 3}, (`rho:x`, false)]',
   ]);
   assert.deepEqual(encodeArguments(outputData as Data[]), encodeArguments([x]));
+  const twice = [1n, 2n].map((tokens) => ["payee", tokens] as const);
+  assert.throws(() => encodeArguments([{ map: twice }]), /twice/);
+  assert.throws(() => encodeArguments([{ set: [1n, 2n, 1n] }]), /twice/);
 });
 
 test("a user's text forges no field of an event, and no kind passes for another", async () => {
@@ -392,9 +371,12 @@ test("a stream resumes on another validator with no gap, repeat or stranger", as
     await net.deploy(transfer, paying(payee)),
     await net.deploy(transfer, paying(payee)),
   ];
-  const event = ({ proof, height }: typeof first) =>
-    `event: receipt\ndata: {"proof":"${base64.encode(proof)}"}\nid: ${height}.0\n\n`;
-  const standIns = [sending(event(stranger)), sending(event(first) + event(first)), silent];
+  const pageOf = (...receipts: (typeof first)[]) => {
+    const out = new Encoder().u8(1);
+    out.list(receipts, ({ height, proof }) => out.text(`${height}.0`).raw(proof));
+    return onlyAt(/history/, sending(out.text(`${second.height}`).bool(false).nat(0).toBytes()));
+  };
+  const standIns = [pageOf(stranger), pageOf(first, first)];
   const { client } = await clientWith(t, standIns, { streamSilenceMs: 2_000 });
   const seen = [];
   for await (const { receipt } of client.events(payee, 0)) {

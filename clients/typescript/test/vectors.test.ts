@@ -18,7 +18,6 @@ import {
   verifyBalance,
   verifyReceipt,
 } from "../src/index.js";
-import { verifyFullReceipt } from "../src/proofs.js";
 import { verifies } from "../src/key.js";
 import { ERROR_CODES } from "../src/problem.js";
 import { decodeReceipt, eventsFrom } from "../src/receipt.js";
@@ -151,9 +150,7 @@ test("a short receipt gets Java's verdict, and only inside its window", () => {
     if (valid) verify(timeMs)();
     else assert.throws(verify(0), MalformedError, what);
     assert.throws(verify(timeMs + 1), MalformedError, what);
-    if (valid) verifyReceipt(hex.decode(bytes), committee);
-    else assert.throws(() => verifyReceipt(hex.decode(bytes), committee), MalformedError, what);
-    assert.throws(() => verifyFullReceipt(hex.decode(bytes), committee), /not taken here/);
+    assert.throws(() => verifyReceipt(hex.decode(bytes), committee), /not taken here/);
   }
 });
 

@@ -1,0 +1,96 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { type News, pathOf, type Subject } from "./events.js";
+import type { Timing } from "./failover.js";
+import { type History, Pages } from "./history.js";
+import { inquire, type Read } from "./inquiry.js";
+import { PageTally } from "./page-tally.js";
+import { parseJson, type Peer } from "./peer.js";
+import { Leg } from "./place.js";
+import type { Present } from "./present.js";
+import { ApiError } from "./problem.js";
+import type { Roster } from "./roster.js";
+
+/** A follower keeps a request waiting at each, so a third of a large committee is too many. */
+const WITNESSES_MAX = 3;
+const NEWS_ITEMS_MAX = 50;
+const WAIT_MS_MAX = 10_000;
+const PAUSE_MS = 1_000;
+
+export interface Following extends Timing {
+  /** A validator that a stream has not heard from for this long is left. */
+  readonly streamSilenceMs: number;
+  /**
+   * Hears that a stream has found too few current validators for `patienceMs`, so that receipts
+   * past its cursor may be late. The stream goes on trying, unless this throws.
+   */
+  readonly onBehind: (problem: ApiError, cursor: string) => void;
+}
+
+/** Reads a subject's receipts from several validators, so that no one of them can hide any. */
+export class Histories {
+  constructor(
+    private readonly roster: Roster,
+    private readonly present: Present,
+    private readonly options: Following,
+  ) {}
+
+  /** Where one validator's history ends, an archive's goes on. */
+  async before(subject: Subject, cursor: string, limit: number): Promise<History> {
+    const page = await this.#page(subject, new Leg(cursor, false), Math.max(1, limit));
+    if (page.more || page.retainedFromHeight <= 1) return page;
+    try {
+      const older = await this.#page(subject, new Leg(page.cursor, false), 1);
+      const { items, more, retainedFromHeight } = older;
+      return { ...page, more: more || items.length > 0, retainedFromHeight };
+    } catch (thrown) {
+      const isEnd = thrown instanceof ApiError && thrown.needsArchive && thrown.reason !== "gap";
+      return { ...page, more: !isEnd };
+    }
+  }
+
+  /** Ends on the signal. Throws `pruned` once all that answer, and over a third, lack what follows. */
+  async *follow(subject: Subject, start: Leg, signal: AbortSignal): AsyncGenerator<News> {
+    const waitMs = Math.min(WAIT_MS_MAX, this.options.streamSilenceMs / 2);
+    for (let leg = start; !signal.aborted;) {
+      const page = await this.#page(subject, leg, NEWS_ITEMS_MAX, waitMs, signal).catch(
+        (thrown: unknown) => this.#onSetback(thrown, leg, signal),
+      );
+      yield* page?.items ?? [];
+      if (page !== undefined) leg = new Leg(page.cursor, true);
+    }
+  }
+
+  async #onSetback(thrown: unknown, { cursor }: Leg, signal: AbortSignal): Promise<undefined> {
+    if (signal.aborted) return;
+    if (!(thrown instanceof ApiError) || thrown.needsArchive) throw thrown;
+    this.options.onBehind(thrown, cursor);
+    await sleep(PAUSE_MS);
+  }
+
+  async #page(subject: Subject, leg: Leg, limit: number, waitMs = 0, signal?: AbortSignal) {
+    // A subject that is no address is the caller's mistake, and no validator's.
+    pathOf(subject);
+    const pastHeight = leg.isForward ? Infinity : leg.from[0];
+    if (pastHeight === Infinity) await this.present.recent(signal);
+    const endMs = performance.now() + waitMs;
+    const ask: Read<History> = async (peer, request) => {
+      await demandCurrentOrPast(pastHeight, peer, request);
+      const leftMs = Math.max(0, Math.floor(endMs - performance.now()));
+      const pages = new Pages(subject, this.roster.committee, peer, request);
+      return pages.placed(leg, `limit=${limit}&waitMs=${leftMs}`);
+    };
+    const tally = new PageTally(leg, Math.min(WITNESSES_MAX, this.roster.witnessesMin), limit);
+    return inquire({ ask, tally, waitMs, signal }, this.roster, this.options);
+  }
+}
+
+/** Throws unless the validator says that it keeps up with the network, or has this height. */
+async function demandCurrentOrPast(height: number, peer: Peer, signal: AbortSignal) {
+  const request = { path: "/v1/status", accept: "application/json" };
+  const status = parseJson(await peer.fetch(request, signal));
+  const phase = status.get("phase").text();
+  if (phase !== "ready" && phase !== "filling" && status.get("height").nat() < height) {
+    const message = `${peer.validator.api}: it is ${phase}, so it may lack the newest receipts`;
+    throw new ApiError("not-ready", message, phase);
+  }
+}

@@ -1,0 +1,195 @@
+import { toHex } from "./codec.js";
+import { Itinerary, type Timing } from "./failover.js";
+import type { Peer } from "./peer.js";
+import { ApiError } from "./problem.js";
+import type { Roster } from "./roster.js";
+import { Agreement, type Tally } from "./tally.js";
+
+/** "Not here" proves nothing however many say it, so a few are as good as all. */
+const DENIALS_MAX = 3;
+const PAUSE_MS_MIN = 25;
+const PAUSE_MS_MAX = 500;
+const REQUEST_TIMEOUT_MS = 10_000;
+
+export type Read<T> = (peer: Peer, signal: AbortSignal) => Promise<T>;
+
+export interface Question<T> {
+  readonly ask: Read<T>;
+  /** Left out, the first answer is taken. */
+  readonly tally?: Tally<T>;
+  /** How long a validator may wait before it answers. */
+  readonly waitMs?: number;
+  readonly signal?: AbortSignal;
+}
+
+/** Carries a read to its answer. Throws {@link ApiError}. */
+export function inquire<T>(question: Question<T>, roster: Roster, timing: Timing): Promise<T> {
+  return new Promise((resolve, reject) =>
+    new Inquiry(question, roster, timing, resolve, reject).start(),
+  );
+}
+
+/**
+ * It asks as many validators as its tally wants, and the next whenever one fails or is slow. Each
+ * that has pruned the answer brings two more, so an archive is found in a few round trips. Once all
+ * have been asked, it goes back to those that were down or behind, until patience runs out.
+ */
+class Inquiry<T> {
+  readonly #itinerary: Itinerary;
+  readonly #tally: Tally<T>;
+  readonly #needsOneOnly: boolean;
+  readonly #waitMs: number;
+  readonly #open = new Map<AbortController, Peer>();
+  /** The open requests that are not overdue. */
+  readonly #awaited = new Set<AbortController>();
+  readonly #witnesses = new Set<string>();
+  readonly #toAskAgain: Peer[] = [];
+  readonly #timers = new Set<NodeJS.Timeout>();
+  #bestProblem = new ApiError("unreachable", "no validator answered in time");
+  #pauseMs = PAUSE_MS_MIN;
+  #isPausing = false;
+  #isOver = false;
+  #denials = 0;
+  #prunings = 0;
+
+  constructor(
+    private readonly question: Question<T>,
+    private readonly roster: Roster,
+    private readonly timing: Timing,
+    private readonly resolve: (result: T) => void,
+    private readonly reject: (problem: ApiError) => void,
+  ) {
+    this.#itinerary = new Itinerary(roster.peers);
+    this.#tally = question.tally ?? new Agreement();
+    this.#needsOneOnly = this.#tally.wanted === 1;
+    this.#waitMs = question.waitMs ?? 0;
+  }
+
+  start(): void {
+    if (this.question.signal?.aborted) {
+      this.#finish();
+      return;
+    }
+    this.question.signal?.addEventListener("abort", this.#finish);
+    this.#after(this.#waitMs + this.timing.patienceMs, this.#finish);
+    // One that waits alone is soon joined by a second. Several stand in for each other.
+    this.#advance((this.#needsOneOnly ? 0 : this.#waitMs) + this.timing.hedgeMs);
+  }
+
+  get #haveOthersPruned(): boolean {
+    return this.#prunings > 0 && this.#prunings + this.#witnesses.size >= this.roster.witnessesMin;
+  }
+
+  /** @param patienceMs how long those whom it now asks may take before they are overdue */
+  #advance(patienceMs: number): void {
+    const denialsMax = Math.min(DENIALS_MAX, this.roster.witnessesMin);
+    if (this.#tally.wanted === 0 || (this.#witnesses.size === 0 && this.#denials >= denialsMax)) {
+      this.#finish();
+      return;
+    }
+    while (this.#awaited.size < this.#tally.wanted + this.#prunings) {
+      const peer = this.#itinerary.next();
+      if (peer === undefined) {
+        this.#onAllAsked();
+        return;
+      }
+      void this.#ask(peer, patienceMs);
+    }
+  }
+
+  #onAllAsked(): void {
+    const [again] = this.#toAskAgain;
+    const isVain =
+      again === undefined ||
+      this.#denials + this.#prunings >= this.roster.witnessesMin ||
+      this.#haveOthersPruned;
+    if (
+      (this.#open.size === 0 && isVain) ||
+      (this.#awaited.size === 0 && this.#tally.verdict(false))
+    ) {
+      this.#finish();
+    } else if (!this.#isPausing && !isVain) {
+      this.#isPausing = true;
+      this.#toAskAgain.shift();
+      this.#after(this.#pauseMs, () => {
+        this.#isPausing = false;
+        this.#itinerary.release(again);
+        this.#advance(this.#waitMs + this.timing.hedgeMs);
+      });
+      this.#pauseMs = Math.min(2 * this.#pauseMs, PAUSE_MS_MAX);
+    }
+  }
+
+  async #ask(peer: Peer, patienceMs: number): Promise<void> {
+    const request = new AbortController();
+    this.#open.set(request, peer);
+    this.#awaited.add(request);
+    this.#awaitFor(request, peer, patienceMs);
+    this.#after(this.#waitMs + Math.max(REQUEST_TIMEOUT_MS, patienceMs), () => request.abort());
+    const ask = () => this.question.ask(peer, request.signal);
+    const outcome = await this.roster.following(peer, request.signal, ask).then(
+      (answer) => () => this.#onAnswer(peer, answer),
+      (thrown: unknown) => () => this.#onProblem(peer, peer.judge(thrown)),
+    );
+    if (this.#isOver) return;
+    this.#open.delete(request);
+    this.#awaited.delete(request);
+    outcome();
+    this.#advance(this.timing.hedgeMs);
+  }
+
+  #awaitFor(request: AbortController, peer: Peer, patienceMs: number): void {
+    this.#after(patienceMs, () => {
+      if (!this.#awaited.delete(request)) return;
+      // To be quiet for as long as it was asked to wait is no fault.
+      if (patienceMs >= this.#waitMs) peer.avoid();
+      this.#itinerary.doubtRegionOf(peer);
+      this.#advance(this.#waitMs + 2 * patienceMs);
+    });
+  }
+
+  #onAnswer(peer: Peer, answer: T): void {
+    const identity = toHex(peer.validator.voteKey);
+    // One that has left may still be the only archive, but it bears out no one else.
+    const counts = peer.standing !== "left" || this.#prunings > 0 || this.#needsOneOnly;
+    if (counts && !this.#witnesses.has(identity)) {
+      this.#witnesses.add(identity);
+      this.#tally.hear(answer);
+    }
+    for (const [request, other] of this.#open) this.#awaitFor(request, other, this.timing.hedgeMs);
+  }
+
+  #onProblem(peer: Peer, problem: ApiError): void {
+    this.roster.hear(problem, peer);
+    const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
+    const isDenial = !isOwnFault && !problem.needsArchive && peer.standing !== "left";
+    if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
+    if (isDenial) this.#denials++;
+    if (problem.needsArchive) this.#prunings++;
+    const best = this.#bestProblem;
+    // One that has a gap says more than one that has only the present.
+    const saysMore = problem.needsArchive && this.#denials === 0 && best.reason !== "gap";
+    if (best.reason !== "pending" && (isDenial || saysMore || best.code === "unreachable")) {
+      this.#bestProblem = problem;
+    }
+  }
+
+  #after(delayMs: number, step: () => void): void {
+    this.#timers.add(setTimeout(step, delayMs));
+  }
+
+  readonly #finish = (): void => {
+    this.#isOver = true;
+    this.question.signal?.removeEventListener("abort", this.#finish);
+    for (const timer of this.#timers) clearTimeout(timer);
+    for (const request of this.#open.keys()) request.abort();
+    const verdict = this.#tally.verdict(this.#haveOthersPruned);
+    if (verdict !== undefined) {
+      this.resolve(verdict.result);
+      return;
+    }
+    const isSplit = this.#witnesses.size > 0 && this.#denials === 0;
+    const message = "too few validators bear out the answer";
+    this.reject(isSplit ? new ApiError("not-ready", message, "unconfirmed") : this.#bestProblem);
+  };
+}

@@ -1,0 +1,85 @@
+import type { Deployment } from "./deployment.js";
+import type { Domain } from "./network.js";
+import type { Peer } from "./peer.js";
+import type { Present } from "./present.js";
+import { ApiError } from "./problem.js";
+import type { Roster } from "./roster.js";
+
+/** For this long after its window, a deployment is still judged. */
+const GRACE_MS = 10_000;
+const FINAL_WORDS = ["invalid", "expired", "pruned"] as const;
+
+/** A fate that invites another payment. */
+export type Denial =
+  { readonly kind: "invalid"; readonly problem: ApiError } | { readonly kind: "expired" };
+
+/** What validators say of one deployment that has no receipt, and how much of it to believe. */
+export class Testimony {
+  readonly #said = { invalid: new Set<Peer>(), expired: new Set<Peer>(), pruned: new Set<Peer>() };
+  readonly #heard = new Set<Peer>();
+  #pruned: ApiError | undefined;
+
+  constructor(
+    private readonly deployment: Deployment,
+    private readonly network: Domain,
+    private readonly roster: Roster,
+    private readonly present: Present,
+  ) {}
+
+  /** Whether the search for an archive has heard every validator. */
+  get isSweepOver(): boolean {
+    const { roster } = this;
+    return (
+      roster.includesAnHonestOne(this.#said.pruned) && this.#heard.size === roster.peers.length
+    );
+  }
+
+  /** The fate that a validator's error settles, if this is enough to believe it. */
+  async weigh(problem: ApiError, peer: Peer): Promise<Denial | undefined> {
+    const word = wordOf(problem);
+    if (word === undefined || word === "pruned") return undefined;
+    const denial: Denial = word === "expired" ? { kind: word } : { kind: word, problem };
+    if (word === "invalid" && !this.deployment.isAuthorized(this.network)) return denial;
+    const isEnough = () => this.roster.includesAnHonestOne(new Set([...this.#said[word], peer]));
+    if (!isEnough()) return undefined;
+    const latest = await this.present.confirm().catch(() => undefined);
+    const afterMs = word === "expired" ? this.deployment.intent.untilMs : 0;
+    return latest !== undefined && latest.timeMs > afterMs && isEnough() ? denial : undefined;
+  }
+
+  /** Notes an error that settled nothing, and says whether it has a new witness. */
+  hear(problem: ApiError, peer: Peer): boolean {
+    this.#heard.add(peer);
+    const word = wordOf(problem);
+    if (word === undefined || this.#said[word].has(peer)) return false;
+    // One that has a gap says more than one that has only the present.
+    if (word === "pruned" && this.#pruned?.reason !== "gap") this.#pruned = problem;
+    this.#said[word].add(peer);
+    return true;
+  }
+
+  /** What to report with an unknown fate. One validator cannot vouch that it will not run. */
+  problemAfter(last: ApiError): ApiError {
+    const hasClosed = Date.now() > this.deployment.intent.untilMs + GRACE_MS;
+    if (this.#pruned && (hasClosed || this.roster.includesAnHonestOne(this.#said.pruned))) {
+      return this.#pruned;
+    }
+    if (wordOf(last) !== undefined) {
+      const message = `a validator said \`${last.code}\`, which is not borne out: ${last.message}`;
+      return new ApiError("unknown", message, "unconfirmed");
+    }
+    return last.code === "invalid"
+      ? new ApiError("not-admitted", last.message, "later-rules")
+      : last;
+  }
+}
+
+/**
+ * Release 0.4.0 calls a window that its rules do not take yet malformed, and a program of a later
+ * version bad. Neither outlasts a switch of rules.
+ */
+function wordOf({ code, reason, message }: ApiError) {
+  const isForNow =
+    reason === "malformed" || (reason === "bad-program" && message.includes("has version"));
+  return isForNow ? undefined : FINAL_WORDS.find((word) => word === code);
+}

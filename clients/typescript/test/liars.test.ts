@@ -1,0 +1,188 @@
+// One validator of four lies, is stale or hangs, and the client neither pays twice nor misses a payment.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { after, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { Encoder } from "../src/codec.js";
+import { address, type Client, Deployment, type News, Purse, SigningKey } from "../src/index.js";
+import { Peer } from "../src/peer.js";
+import { Devnet } from "./devnet.js";
+import { clientOf, onlyAt, passingOn, saying, sending, silent, type StandIn } from "./stand-ins.js";
+import { at } from "./vectors.js";
+
+const net = await Devnet.start();
+after(() => net.stop());
+const transfer = await net.build("transfer");
+const [alice, bob] = [SigningKey.development(0), SigningKey.development(1)];
+const payee = new Purse(1, [bob], "payee");
+const payment = (to = Purse.of(bob), more = {}) =>
+  transfer.call(net.network, {
+    signers: [alice],
+    arguments: { to: address(to), amount: 5n },
+    ...more,
+  });
+
+// Sent together, so that cuts have several receipts, and paths that start to the right.
+await Promise.all(Array.from({ length: 7 }, () => net.client.submit(payment(payee))));
+const purse = `${at(net.network.validators, 0).api}/v1/purses/${payee.address}`;
+let all: News[] = [];
+while (all.length < 7) all = (await net.client.history(payee.address)).items.toReversed();
+const shown = (await (await fetch(`${purse}/history`)).json()) as {
+  receipts: { cursor: string }[];
+};
+const cursors = all.map(({ cursor }) => cursor);
+
+function page(items: readonly News[], cursor: string, more = false): Uint8Array {
+  const out = new Encoder().u8(1);
+  out.list(items, (item) => out.text(item.cursor).raw(item.receipt.proof));
+  return out.text(cursor).bool(more).nat(0).toBytes();
+}
+
+/** The same lie to a follower of any release: as a page, or as a stream that then ends. */
+const lying = (items: readonly News[], cursor: string): StandIn =>
+  onlyAt(/\/(history|events)$/, (response, { url }) => {
+    const events = items.map(({ receipt, cursor: id }) => {
+      const proof = Buffer.from(receipt.proof).toString("base64");
+      return `data: ${JSON.stringify({ proof })}\nid: ${id}\n\n`;
+    });
+    const isStream = url.pathname.endsWith("events");
+    response.end(isStream ? `${events.join("")}id: ${cursor}\n\n` : page(items, cursor));
+  });
+
+async function heardBy(client: Client): Promise<string[]> {
+  const heard = [];
+  for await (const { cursor } of client.events(payee.address, 0, AbortSignal.timeout(60_000))) {
+    if (heard.push(cursor) === all.length) break;
+  }
+  return heard;
+}
+
+test("cursors are the validators' own", () => {
+  const known = shown.receipts.map(({ cursor }) => cursor).toReversed();
+  assert.deepEqual(cursors.slice(0, known.length), known);
+});
+
+test("one liar neither repeats nor hides a receipt, nor leads a follower astray", async (t) => {
+  const [first, last] = [at(all, 0), at(all, all.length - 1)];
+  const under = (news: News, index: number) => ({
+    ...news,
+    cursor: `${news.receipt.height}.${index}`,
+  });
+  const lies = [
+    lying([under(first, 0), under(first, 1), under(first, 2)], `${first.receipt.height}.2`),
+    lying([under(last, 64)], `${last.receipt.height}.64`),
+    lying(all.slice(1), last.cursor),
+    lying([], "999999999999"),
+    lying([], "0.0"),
+  ];
+  for (const lie of lies) {
+    assert.deepEqual(await heardBy((await clientOf(net.network, t, [lie])).client), cursors);
+    const { client } = await clientOf(net.network, t, [lie]);
+    const { items, more } = await client.history(payee.address);
+    assert.deepEqual([items.map(({ cursor }) => cursor).toReversed(), more], [cursors, false]);
+  }
+});
+
+test("two stale validators do not bear each other out, and four are reported", async (t) => {
+  const stale: StandIn = (response, asked) =>
+    asked.url.pathname === "/v1/status"
+      ? response.end(JSON.stringify({ phase: "stale", height: 0 }))
+      : lying([], "0")(response, asked);
+  const { client } = await clientOf(net.network, t, [stale, stale]);
+  assert.equal((await client.history(payee.address)).items.length, all.length);
+  assert.deepEqual(await heardBy(client), cursors);
+
+  const onBehind = (problem: Error) => {
+    throw problem;
+  };
+  const options = { patienceMs: 3_000, streamSilenceMs: 0, onBehind };
+  const behind = await clientOf(net.network, t, Array<StandIn>(4).fill(stale), options);
+  await assert.rejects(behind.client.events(payee.address, 0).next());
+});
+
+test("a stream moves on from a validator that hangs", async (t) => {
+  const { client } = await clientOf(net.network, t, [onlyAt(/history|events/, silent)]);
+  assert.deepEqual(await heardBy(client), cursors);
+});
+
+test("a body that hangs can be aborted after a collection", { timeout: 60_000 }, async (t) => {
+  setFlagsFromString("--expose-gc");
+  const collect = runInNewContext("gc") as () => void;
+  const { client } = await clientOf(net.network, t, [(response) => response.write("begun")]);
+  const stop = new AbortController();
+  const peer = new Peer(at(client.network.validators, 0));
+  const body = (await peer.open({ path: "/" }, stop.signal))[Symbol.asyncIterator]();
+  await body.next();
+  for (let i = 0; i < 5; i++) await setImmediate().then(collect);
+  const aborted = once(stop.signal, "abort");
+  stop.abort();
+  await aborted;
+  await assert.rejects(body.next());
+});
+
+test("a dry run shows a validator no signature", async (t) => {
+  const seen: Deployment[] = [];
+  const spy = onlyAt(/dry-runs/, (response, asked) => {
+    seen.push(Deployment.fromBytes(asked.body));
+    return passingOn(response, asked);
+  });
+  const { client } = await clientOf(net.network, t, [spy], { hedgeMs: 60_000 });
+  assert.equal((await client.dryRun(payment())).status, "executed");
+  assert.deepEqual(at(seen, 0).awaitedSigners, [alice.publicKey]);
+});
+
+test("a flood of answers is a false answer", async (t) => {
+  const frame = Buffer.alloc(4 + 1 + 2 * 1_000);
+  frame.writeUInt32BE(frame.length - 4);
+  frame[4] = 1;
+  const flooding = onlyAt(/batches/, sending(frame));
+  const { client, asked } = await clientOf(net.network, t, [flooding], { hedgeMs: 60_000 });
+  assert.equal((await client.submit(payment())).kind, "final");
+  await client.submit(payment());
+  assert.deepEqual(asked, [1], "a liar is avoided");
+});
+
+test("a pin is not one validator's to choose", async (t) => {
+  const source = net.write("desk.rho", "new desk in { publish desk | contract desk() = { Nil } }");
+  const { id, height } = await net.deploy(await net.build("desk", source), { signers: [bob] });
+  const liar = onlyAt(/names/, sending(JSON.stringify({ deployment: "11".repeat(32) })));
+  const { client } = await clientOf(net.network, t, [liar], { hedgeMs: 60_000 });
+  const name = { publisher: Purse.of(bob).address, label: "desk" };
+  assert.equal((await client.published(name, height)).pin, id);
+});
+
+test("what later rules may take is not invalid, and what is open has not expired", async (t) => {
+  const words = [
+    saying(400, "invalid", "malformed"),
+    saying(400, "invalid", "bad-program", "it has version 2, and this network's rules 3 run none"),
+    saying(410, "expired"),
+  ];
+  for (const word of words) {
+    const standIns = Array<StandIn>(4).fill(onlyAt(/batches/, word));
+    const { client } = await clientOf(net.network, t, standIns, { patienceMs: 2_000 });
+    assert.equal((await client.submit(payment())).kind, "unknown");
+  }
+});
+
+test("a file with a signature that does not hold is refused", () => {
+  const forged = payment().toBytes();
+  const nonceAt = 44;
+  const altered = Deployment.fromBytes(forged.with(nonceAt + 2, (forged[nonceAt + 2] ?? 0) ^ 1));
+  assert.throws(() => Deployment.parse(altered.toText()), /no signature/);
+});
+
+test("one that has left is no witness, and a client finds the validators that remain", async (t) => {
+  const closing = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 15_000 };
+  const paid = payment(undefined, { window: closing });
+  assert.equal((await net.client.submit(paid)).kind, "final");
+  await net.remove(0);
+  await new Promise((closed) => setTimeout(closed, closing.untilMs + 1_000 - Date.now()));
+
+  // The handover gives the real addresses, so what is said at these is no member's word.
+  const [expired, shut] = [saying(410, "expired"), saying(429, "not-admitted")];
+  const standIns = [expired, expired, shut, shut].map((each) => onlyAt(/batches/, each));
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.equal((await client.submit(paid)).kind, "final");
+});
