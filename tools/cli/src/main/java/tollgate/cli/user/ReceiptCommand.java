@@ -20,7 +20,7 @@ import tollgate.schema.Problem;
 @Command(
     name = "receipt",
     description = "Finds out what became of a deployment.",
-    footer = "Exits with 1 unless it was executed.")
+    footer = "Exits with 1 if it was refused or faulted, or still runs after --wait.")
 final class ReceiptCommand implements Action {
   private static final long WAIT_MS_MAX = 60_000;
   private static final long PAUSE_MS = 200;
@@ -39,7 +39,9 @@ final class ReceiptCommand implements Action {
     Hash wanted = References.id(id);
     try (var _ = target) {
       Session session = target.session();
-      return Sending.report(latest(wanted, session), session, console);
+      CertifiedReceipt proof = latest(wanted, session);
+      int exitCode = Sending.report(proof, session, console);
+      return !waits && proof.receipt().status() == Receipt.Status.RUNNING ? OK : exitCode;
     }
   }
 
