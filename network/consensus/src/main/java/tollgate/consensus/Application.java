@@ -52,6 +52,14 @@ public interface Application {
   /** Whether state or receipts are still being fetched, so that we may not yet become ready. */
   boolean isRestoring();
 
+  /**
+   * Whether neither to propose a block nor to vote for a cut that holds it. It still becomes final
+   * if it was notarized before. The answer for a block must not change within a run.
+   */
+  default boolean shuns(Block block) {
+    return false;
+  }
+
   /** Whether to leave a lane's blocks out of the cuts that we propose, for now. */
   boolean isHeldBack(int lane);
 }

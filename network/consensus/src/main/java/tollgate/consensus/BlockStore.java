@@ -85,6 +85,11 @@ final class BlockStore {
     return held.isEmpty() ? List.of() : held.tailMap(sequence, false).values();
   }
 
+  /** Such a block is held only for a cut that names it, and has no place in its lane. */
+  boolean isShunned(Block block) {
+    return application.shuns(block);
+  }
+
   /** Whether to take a block that no one asked for. */
   boolean hasRoomFor(Block block) {
     Lane lane = lanes.get(block.lane());
@@ -104,7 +109,9 @@ final class BlockStore {
     Held held = new Held(block, context.nowMicros());
     if (byId.putIfAbsent(block.id(), held) == null) {
       Lane lane = lanes.get(block.lane());
-      lane.bySequence.putIfAbsent(block.id().sequence(), held);
+      if (!isShunned(block)) {
+        lane.bySequence.putIfAbsent(block.id().sequence(), held);
+      }
       lane.bytes += block.sizeBytes();
       heldBytes += block.sizeBytes();
       arrivals++;

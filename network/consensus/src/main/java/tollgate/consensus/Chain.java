@@ -1,5 +1,7 @@
 package tollgate.consensus;
 
+import tollgate.codec.Hash;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -155,6 +157,20 @@ final class Chain {
       }
     }
     return true;
+  }
+
+  /** Decides up to a cut that something else proves final, if we hold the whole way to it. */
+  void decideUpTo(Hash finalCut) {
+    open.values().stream()
+        .filter(cut -> cut.hash().equals(finalCut))
+        .findAny()
+        .flatMap(this::pathTo)
+        .filter(path -> !path.isEmpty() && path.getFirst().parent().equals(tip.cut().link()))
+        .ifPresent(
+            path -> {
+              walk.clear();
+              path.forEach(this::append);
+            });
   }
 
   /** Decides a cut that follows the tip and is known to be final. */

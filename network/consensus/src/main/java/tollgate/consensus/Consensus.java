@@ -163,6 +163,17 @@ public final class Consensus {
     started().syncCuts(done);
   }
 
+  /** Says that a cut is final, as a handover shows of its last. It counts if we hold that cut. */
+  public void onProvenFinal(Hash cut) {
+    if (run != null) {
+      run.onProvenFinal(cut);
+    }
+  }
+
+  public VoteMemory voteMemory() {
+    return run == null ? VoteMemory.NONE : run.voteMemory();
+  }
+
   /** Frees the cuts below a height. */
   public void pruneBelow(long height) {
     started().pruneBelow(height);

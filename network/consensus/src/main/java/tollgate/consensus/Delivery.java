@@ -108,6 +108,11 @@ final class Delivery {
           syncedView = archivedView;
           voteLog.dropBelow(archivedView);
         };
+    sync(done);
+  }
+
+  /** Makes the delivered cuts durable, after the finalizations that vouch for them. */
+  void sync(Runnable done) {
     voteLog.whenSynced(() -> context.loop().work(Worker.BULK, archive::sync, done));
   }
 

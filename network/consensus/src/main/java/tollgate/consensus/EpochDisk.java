@@ -1,5 +1,7 @@
 package tollgate.consensus;
 
+import java.util.regex.Matcher;
+
 import java.util.List;
 import java.util.regex.Pattern;
 import tollgate.crypto.Committee;
@@ -7,7 +9,7 @@ import tollgate.host.Disk;
 
 /** Consensus starts afresh in each epoch, so each after the first has its files under a prefix. */
 public final class EpochDisk implements Disk {
-  private static final Pattern ANY_EPOCHS = Pattern.compile("(epoch[0-9]+-)?(votes|cuts).*");
+  private static final Pattern ANY_EPOCHS = Pattern.compile("(?:epoch([0-9]+)-)?(?:votes|cuts).*");
 
   private final Disk disk;
   private final String prefix;
@@ -22,12 +24,14 @@ public final class EpochDisk implements Disk {
     return committee.isFounding() ? disk : new EpochDisk(disk, committee.domain().epoch());
   }
 
-  /** Deletes the votes and cuts of the epochs before one that has been entered for good. */
+  /** Deletes the votes and cuts of earlier epochs. This one's state must be durable here. */
   public static void clearBefore(Disk disk, Committee committee) {
-    if (of(disk, committee) instanceof EpochDisk ours) {
-      disk.names().stream()
-          .filter(name -> ANY_EPOCHS.matcher(name).matches() && !name.startsWith(ours.prefix))
-          .forEach(disk::delete);
+    for (String name : committee.isFounding() ? List.<String>of() : disk.names()) {
+      Matcher file = ANY_EPOCHS.matcher(name);
+      if (file.matches()
+          && (file.group(1) == null || Long.parseLong(file.group(1)) < committee.domain().epoch())) {
+        disk.delete(name);
+      }
     }
   }
 

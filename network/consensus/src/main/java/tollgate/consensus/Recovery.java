@@ -80,6 +80,13 @@ final class Recovery {
     return standing;
   }
 
+  VoteMemory voteMemory() {
+    if (standing != Standing.LOST && !reliesOnSurvivors) {
+      return VoteMemory.OWN;
+    }
+    return voteLog.wasCovered() ? VoteMemory.BORROWED : VoteMemory.NONE;
+  }
+
   boolean mayVote() {
     return standing == Standing.READY || (standing == Standing.INTACT && isTrustingDisk);
   }
@@ -162,6 +169,7 @@ final class Recovery {
     }
     if (standing == Standing.LOST && isCoveredBySurvivors()) {
       LOG.log(Level.WARNING, "every survivor has answered, so their disks stand in for ours");
+      voteLog.markCovered();
       standing = Standing.INTACT;
     }
     if (isUnbroken) {

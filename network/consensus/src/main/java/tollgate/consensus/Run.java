@@ -160,7 +160,15 @@ final class Run implements Recovery.Progress {
   }
 
   void syncCuts(Runnable done) {
-    context.loop().work(Worker.BULK, archive::sync, done);
+    delivery.sync(done);
+  }
+
+  void onProvenFinal(Hash cut) {
+    chain.decideUpTo(cut);
+  }
+
+  VoteMemory voteMemory() {
+    return recovery.voteMemory();
   }
 
   void pruneBelow(long height) {

@@ -33,6 +33,7 @@ final class VoteLog {
 
   private static final String NAME = "votes";
   private static final String INTACT_MARK = "votes-intact";
+  private static final String COVERED_MARK = "votes-covered";
   private static final long SEGMENT_BYTES = 4 << 20;
   private static final int RESERVE_BYTES = 256 << 10;
   private static final int VERSION = 1;
@@ -74,7 +75,7 @@ final class VoteLog {
     }
     log.append(encode(new Entry.Formatted()));
     log.close();
-    writeMark(disk);
+    writeMark(disk, INTACT_MARK);
   }
 
   /** Whether it was found intact, and has not been marked as lost since. */
@@ -90,7 +91,16 @@ final class VoteLog {
   }
 
   void markIntact() {
-    writeMark(disk);
+    writeMark(disk, INTACT_MARK);
+  }
+
+  /** Notes that all survivors answered this disk, so that no later epoch had begun by then. */
+  void markCovered() {
+    writeMark(disk, COVERED_MARK);
+  }
+
+  boolean wasCovered() {
+    return disk.names().contains(COVERED_MARK);
   }
 
   void append(Entry entry) {
@@ -160,8 +170,8 @@ final class VoteLog {
     }
   }
 
-  private static void writeMark(Disk disk) {
-    try (Disk.File mark = disk.open(INTACT_MARK)) {
+  private static void writeMark(Disk disk, String name) {
+    try (Disk.File mark = disk.open(name)) {
       mark.sync();
     }
     disk.syncNames();

@@ -132,7 +132,11 @@ final class Voter {
         || !order.clocks().allowsStep(parent.timeMs(), cut.timeMs())) {
       return Optional.empty();
     }
-    return order.blocks().getAll(cut.blocks()).filter(_ -> hasRisingSequences(cut));
+    return order
+        .blocks()
+        .getAll(cut.blocks())
+        .filter(blocks -> blocks.stream().noneMatch(order.blocks()::isShunned))
+        .filter(_ -> hasRisingSequences(cut));
   }
 
   private boolean hasRisingSequences(Cut cut) {

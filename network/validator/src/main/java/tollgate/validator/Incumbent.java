@@ -1,5 +1,9 @@
 package tollgate.validator;
 
+import tollgate.consensus.VoteMemory;
+
+import tollgate.codec.Hash;
+
 import java.util.BitSet;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.Standing;
@@ -18,7 +22,7 @@ record Incumbent(
     Executor executor,
     Certifier certifier,
     Recovery recovery,
-    Snapshots snapshots,
+    Keeper keeper,
     Freshness freshness)
     implements Succession.Incumbent {
   @Override
@@ -29,14 +33,15 @@ record Incumbent(
   @Override
   public boolean isBusy() {
     return recovery.isLoading()
+        || keeper.writer.isWriting()
         || (executor.ledger().isPresent()
             && executor.finalHeight() > executor.executedHeight()
             && !executor.hasEnded());
   }
 
   @Override
-  public boolean remembersVotes() {
-    return consensus.isStarted() && consensus.status().standing() != Standing.LOST;
+  public VoteMemory voteMemory() {
+    return consensus.voteMemory();
   }
 
   @Override
@@ -57,12 +62,23 @@ record Incumbent(
 
   @Override
   public long savedHeight() {
-    return snapshots.newestHeight();
+    return keeper.snapshots.newestHeight();
   }
 
   @Override
   public void onPayloadWaiting() {
     consensus.offer();
+  }
+
+  @Override
+  public void syncCuts(Runnable done) {
+    consensus.syncCuts(done);
+  }
+
+  @Override
+  public void onEnded(Hash lastCut) {
+    consensus.onProvenFinal(lastCut);
+    recovery.onEpochEnded();
   }
 
   @Override

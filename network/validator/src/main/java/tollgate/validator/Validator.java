@@ -116,7 +116,7 @@ public final class Validator implements Network.Receiver {
         new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
     freshness = new Freshness(loop);
     var incumbent =
-        new Incumbent(consensus, executor, certifier, recovery, keeper.snapshots, freshness);
+        new Incumbent(consensus, executor, certifier, recovery, keeper, freshness);
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
@@ -153,7 +153,6 @@ public final class Validator implements Network.Receiver {
       halt();
       return;
     }
-    EpochDisk.clearBefore(host.disk(), committee);
     if (!committee.isFounding()) {
       onRules(Succession.RULES_MIN);
     }
@@ -303,12 +302,11 @@ public final class Validator implements Network.Receiver {
   private void onExecuted(Executed cut) {
     long height = cut.height();
     onRules(cut.checkpoint().rules());
-    consensus.signCheckpoint(height, cut.checkpoint().hash());
+    succession.onExecuted(cut);
     if (cut.applied().hasCarriedWork()) {
       consensus.hurry();
     }
     lane.onExecuted(cut);
-    succession.onExecuted(cut);
     if (cut.ending() != null) {
       keeper.writer.stopPacing();
     }
@@ -449,6 +447,11 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean isRestoring() {
       return executor.ledger().isEmpty();
+    }
+
+    @Override
+    public boolean shuns(Block block) {
+      return succession.isRival(block.payload());
     }
 
     @Override

@@ -1,5 +1,13 @@
 package tollgate.validator.epoch;
 
+import tollgate.protocol.Lineup;
+
+import tollgate.consensus.VoteMemory;
+
+import tollgate.codec.Hash;
+
+import tollgate.codec.Decoder;
+
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -39,11 +47,10 @@ public final class Succession {
   public interface Incumbent {
     int rules();
 
-    /** Whether it is loading its state, or has final cuts to run. */
+    /** Whether it is loading or saving its state, or has final cuts to run. */
     boolean isBusy();
 
-    /** Whether it is sure of every vote that its key has cast. */
-    boolean remembersVotes();
+    VoteMemory voteMemory();
 
     boolean isReadyToVote();
 
@@ -57,7 +64,13 @@ public final class Succession {
 
     void onPayloadWaiting();
 
+    /** See {@link Consensus#syncCuts}. */
+    void syncCuts(Runnable done);
+
     void sign(Checkpoint checkpoint);
+
+    /** Says that the epoch has ended with a cut, so that only its own disk can bring it there. */
+    void onEnded(Hash lastCut);
 
     void onCertificate(Certificate certificate);
   }
@@ -67,7 +80,13 @@ public final class Succession {
   private final Incumbent incumbent;
   private byte @Nullable [] toPropose;
   private boolean hasProposed;
+  private @Nullable Lineup recovery;
   private @Nullable Checkpoint last;
+
+  /** The last checkpoint, once its cut is on our disk. */
+  private @Nullable Checkpoint signed;
+
+  private boolean hasClearedEarlier;
   private @Nullable Handover handover;
   private long signedMicros;
   private long busyMicros;
@@ -92,12 +111,25 @@ public final class Succession {
   }
 
   /** Before the start: takes a recovery that has passed {@link CommitteeChange#check}. */
-  public void recover(CommitteeChange recovery) {
-    LOG.log(WARNING, "recovering from a disaster, on the disks of " + recovery.next().survivors());
-    queue(recovery);
+  public void recover(CommitteeChange order) {
+    recovery = order.next();
+    LOG.log(WARNING, "recovering from a disaster, on the disks of " + recovery.survivors());
+    queue(order);
     BitSet survivors = new BitSet();
-    recovery.next().survivors().forEach(it -> survivors.set(committee.indexOf(it).orElseThrow()));
+    recovery.survivors().forEach(it -> survivors.set(committee.indexOf(it).orElseThrow()));
     incumbent.relyOn(survivors);
+  }
+
+  /** Whether a payload is a change that would end a recovery in the place of its own. */
+  public boolean isRival(byte[] payload) {
+    if (recovery == null || !CommitteeChange.isPayload(payload)) {
+      return false;
+    }
+    try {
+      return !Decoder.whole(payload, CommitteeChange::decode).next().equals(recovery);
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   private void queue(CommitteeChange change) {
@@ -121,14 +153,27 @@ public final class Succession {
     return payload;
   }
 
+  /** Signs the cut's checkpoint. That of the last waits for the disk: its signers must replay it. */
   public void onExecuted(Executed cut) {
     if (toPropose != null) {
       incumbent.onPayloadWaiting();
     }
-    if (cut.ending() != null) {
-      last = cut.checkpoint();
-      signedMicros = host.loop().nowMicros();
+    if (cut.ending() == null) {
+      incumbent.sign(cut.checkpoint());
+      return;
     }
+    last = cut.checkpoint();
+    incumbent.syncCuts(() -> signLast(cut.checkpoint()));
+    if (handover != null) {
+      // A ledger that was dropped may have used the certificate up, and no peer sends it again.
+      onHandover(handover);
+    }
+  }
+
+  private void signLast(Checkpoint durable) {
+    signed = durable;
+    signedMicros = host.loop().nowMicros();
+    incumbent.sign(durable);
   }
 
   public void onCertified(Certified certified) {
@@ -152,13 +197,17 @@ public final class Succession {
 
   public void tick() {
     long now = host.loop().nowMicros();
-    if (handover != null && incumbent.isBusy()) {
-      busyMicros = now;
+    if (handover != null) {
+      incumbent.onEnded(handover.cutHash());
+      busyMicros = incumbent.isBusy() ? now : busyMicros;
     }
     // No later checkpoint will stand in for this one, if we could not vote when it was made.
-    if (last != null && handover == null && now - signedMicros >= SIGN_AGAIN_MICROS) {
-      signedMicros = now;
-      incumbent.sign(last);
+    if (signed != null && handover == null && now - signedMicros >= SIGN_AGAIN_MICROS) {
+      signLast(signed);
+    }
+    if (!hasClearedEarlier && incumbent.savedHeight() >= committee.start().height()) {
+      hasClearedEarlier = true;
+      EpochDisk.clearBefore(host.disk(), committee);
     }
   }
 
@@ -167,9 +216,8 @@ public final class Succession {
     if (handover == null) {
       return false;
     }
-    return handover.last().equals(last)
-        ? incumbent.savedHeight() == handover.last().height()
-        : host.loop().nowMicros() - busyMicros >= STRANDED_MICROS;
+    return incumbent.savedHeight() >= handover.last().height()
+        || (host.loop().nowMicros() - busyMicros >= STRANDED_MICROS && !incumbent.isBusy());
   }
 
   /**
@@ -189,13 +237,23 @@ public final class Succession {
     var disk = EpochDisk.of(host.disk(), later);
     disk.names().forEach(disk::delete);
     disk.syncNames();
-    if (incumbent.remembersVotes()) {
-      Consensus.format(disk);
+    if (!isSureOfNoLaterVote()) {
+      return false;
     }
+    Consensus.format(disk);
     return incumbent.isReadyToVote()
         && last != null
         && Math.abs(host.loop().wallMicros() - 1000 * last.timeMs()) < UNBROKEN_MICROS
         && last.hash().equals(later.start().checkpoint());
+  }
+
+  /** The survivors' word counts only where the handover shows that it was taken. */
+  private boolean isSureOfNoLaterVote() {
+    return switch (incumbent.voteMemory()) {
+      case OWN -> true;
+      case BORROWED -> handover != null && handover.next().isRecovery();
+      case NONE -> false;
+    };
   }
 
   private void learn(Handover ended) {
@@ -206,6 +264,12 @@ public final class Succession {
           INFO,
           "epoch %d ended at height %d"
               .formatted(committee.domain().epoch(), ended.last().height()));
+      if (recovery != null && !ended.next().isRecovery()) {
+        LOG.log(
+            WARNING,
+            "an earlier change ended the epoch, and not this recovery. Recover the next epoch if it"
+                + " has too few whole disks");
+      }
     }
   }
 }

@@ -32,8 +32,9 @@
  *       become ready it saw a quorum still at work in the old epoch, which an old disk that replays
  *       the handover later cannot. So no earlier run of its key has voted in the new one.
  *   <li><b>The state arrives.</b> Too few may leave for all honest signers of the last checkpoint
- *       to be among them. One who stays has the state, or replays to it before it moves on. A
- *       snapshot is certified, so a single server is enough.
+ *       to be among them. Each syncs the last cut before it signs, so one who stays has the
+ *       state, or replays to it before it moves on. A snapshot is certified, so a single server is
+ *       enough. An epoch's votes and cuts are deleted only once a later state is on the disk.
  * </ul>
  *
  * <h2>After a disaster</h2>
@@ -42,7 +43,9 @@
  * <i>survivors</i>: more than a quorum can leave out. Every validator is started with it, and links
  * only to others that were. One whose disk is lost takes the certificates of <i>all</i> survivors,
  * and then votes from the view after the highest. All propose the change, so the epoch soon ends in
- * the usual way, and its handover shows for ever that it was a recovery.
+ * the usual way, and its handover shows for ever that it was a recovery. None votes for any other
+ * change. One that was notarized before may be final, and then stands: the lost disks arrive lost
+ * in its epoch, which needs a recovery of its own.
  *
  * <p>A quorum voted to finalize any cut that a receipt rests on, so a survivor did, and had synced
  * its notarization first. No new vote is cast in that view or below, so it can never be skipped,

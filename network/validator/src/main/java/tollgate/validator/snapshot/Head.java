@@ -47,17 +47,16 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
 
   /** Throws {@link MalformedException} unless a quorum stands behind every part of this head. */
   Restorer beginRestoring(Committee committee, Storage storage, @Nullable SavedRoot base) {
-    requireCertified(anchor, certified, committee);
+    if (!isAnchored(anchor, certified, committee) || !certified.isValid(committee)) {
+      throw new MalformedException("the snapshot is not certified by this network");
+    }
     return Restorer.begin(certified.checkpoint(), manifest.array(), storage, base);
   }
 
-  static void requireCertified(Anchor anchor, CertifiedCheckpoint certified, Committee committee) {
+  static boolean isAnchored(Anchor anchor, CertifiedCheckpoint certified, Committee committee) {
     // The anchor where an epoch starts comes from its committee. The one before cannot go on there.
     long height = certified.checkpoint().height();
     boolean startsEpoch = height > 0 && committee.at(height + 1).start().height() == height;
-    if (!(startsEpoch || anchor.cut().hash().equals(certified.checkpoint().cutHash()))
-        || !certified.isValid(committee)) {
-      throw new MalformedException("the snapshot is not certified by this network");
-    }
+    return startsEpoch || anchor.cut().hash().equals(certified.checkpoint().cutHash());
   }
 }

@@ -63,6 +63,7 @@ public final class Recovery {
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
   private boolean isRepairingDrift;
+  private boolean hasEpochEnded;
   private @Nullable Scrubber scrubber;
   private @Nullable DamagedStateException damage;
 
@@ -88,8 +89,9 @@ public final class Recovery {
     snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty));
   }
 
+  /** Whether a ledger is on its way. */
   public boolean isLoading() {
-    return state == State.LOADING;
+    return state == State.LOADING || state == State.DAMAGED || transfer != null;
   }
 
   public boolean isFetching() {
@@ -104,6 +106,14 @@ public final class Recovery {
   public void onPresentReached() {
     search.forgetFailures();
     breakEven.onPresentReached();
+  }
+
+  /** Peers are leaving, and our own snapshot and cuts may be the only way to the last state. */
+  public void onEpochEnded() {
+    hasEpochEnded = true;
+    if (transfer != null) {
+      transfer.giveUp();
+    }
   }
 
   public void onHistoryGone() {
@@ -147,7 +157,9 @@ public final class Recovery {
         snapshots.saved().onDamage(damage);
         openNewest(/* mayWaitForPeers= */ true);
       }
-    } else if (state != State.LOADING && (state != State.RUNNING || isFarBehind())) {
+    } else if (state != State.LOADING
+        && !hasEpochEnded
+        && (state != State.RUNNING || isFarBehind())) {
       lookForSnapshot();
     } else {
       search.end();
@@ -156,7 +168,7 @@ public final class Recovery {
 
   private void openNewest(boolean mayWaitForPeers) {
     Optional<Snapshot> newest =
-        snapshots.saved().newest().filter(own -> own.height() >= epochHeight());
+        snapshots.saved().newestToOpen().filter(own -> own.height() >= epochHeight());
     if (newest.isPresent()) {
       open(newest.get(), this::scrub);
       return;
@@ -253,7 +265,7 @@ public final class Recovery {
       search.onFailure();
       snapshots
           .saved()
-          .newest()
+          .newestToOpen()
           .filter(own -> own.height() >= wantedHeightMin)
           .ifPresent(own -> open(own, this::scrub));
     }

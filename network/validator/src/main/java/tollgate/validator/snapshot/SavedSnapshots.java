@@ -77,6 +77,13 @@ public final class SavedSnapshots {
     return newestBelow(Long.MAX_VALUE);
   }
 
+  /** Not this epoch's last: it is kept for the next, and ours gets there by running its cut. */
+  Optional<Snapshot> newestToOpen() {
+    return byHeight.descendingMap().values().stream()
+        .filter(it -> Head.isAnchored(it.anchor(), it.certified(), committee))
+        .findFirst();
+  }
+
   Optional<Snapshot> newestBelow(long height) {
     return byHeight.headMap(height).values().stream().reduce((_, later) -> later);
   }
@@ -185,7 +192,9 @@ public final class SavedSnapshots {
   }
 
   private Snapshot checked(Snapshot snapshot) {
-    Head.requireCertified(snapshot.anchor(), snapshot.certified(), committee);
+    if (!snapshot.certified().isValid(committee)) {
+      throw new MalformedException("it is not certified by this network");
+    }
     if (snapshot.root().endOffset() > log.end()) {
       throw new MalformedException("the state's log ends before its root");
     }

@@ -110,6 +110,11 @@ public final class Transfer {
     advance();
   }
 
+  /** It ends at a later tick, once the pieces in hand are checked. */
+  void giveUp() {
+    isGivenUp = true;
+  }
+
   public void onPiece(int peer, Message.Piece piece) {
     if (piece.height() != height || !fetcher.isOwed(peer, piece.piece())) {
       return;

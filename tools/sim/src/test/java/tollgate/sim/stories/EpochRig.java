@@ -232,6 +232,14 @@ final class EpochRig {
       return Objects.requireNonNull(validator);
     }
 
+    MemoryDisk disk() {
+      return disk;
+    }
+
+    boolean hasSeenTheEnd() {
+      return isUp() && validator().succession().handover().isPresent();
+    }
+
     boolean isUp() {
       return loop.isAlive();
     }
@@ -370,7 +378,7 @@ final class EpochRig {
       };
     }
 
-    private void publish() {
+    void publish() {
       if (isUp()) {
         validator()
             .succession()
