@@ -48,4 +48,7 @@ public interface Disk {
   void delete(String name);
 
   void syncNames();
+
+  /** How much more can be written, by all who share the device. */
+  long freeBytes();
 }

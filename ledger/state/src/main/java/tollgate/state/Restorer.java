@@ -29,9 +29,31 @@ public final class Restorer {
   /** With a {@code base}, an earlier version in the same storage, only changes are needed. */
   public static Restorer begin(
       Checkpoint certified, byte[] manifest, Storage storage, @Nullable SavedRoot base) {
+    return begin(certified, manifest, storage, base, null);
+  }
+
+  /** It also builds on what an {@code unfinished} one has put in the same storage. */
+  public static Restorer begin(
+      Checkpoint certified,
+      byte[] manifest,
+      Storage storage,
+      @Nullable SavedRoot base,
+      @Nullable Restorer unfinished) {
+    StoreLoader earlier = unfinished == null ? null : unfinished.loader;
     return new Restorer(
         certified,
-        new StoreLoader(storage, base, certified.height(), certified.stateRoot(), manifest));
+        new StoreLoader(
+            storage, base, earlier, certified.height(), certified.stateRoot(), manifest));
+  }
+
+  /** See {@link StoreLoader#heldHeight}. */
+  public long heldHeight(int index) {
+    return loader.heldHeight(index);
+  }
+
+  /** Any thread may ask. */
+  public long keepFromOffset() {
+    return loader.keepFromOffset();
   }
 
   public boolean lacks(int index) {

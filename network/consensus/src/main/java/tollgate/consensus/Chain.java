@@ -1,7 +1,5 @@
 package tollgate.consensus;
 
-import tollgate.codec.Hash;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 
 /**

@@ -1,8 +1,7 @@
 package tollgate.consensus;
 
-import java.util.regex.Matcher;
-
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
@@ -29,7 +28,8 @@ public final class EpochDisk implements Disk {
     for (String name : committee.isFounding() ? List.<String>of() : disk.names()) {
       Matcher file = ANY_EPOCHS.matcher(name);
       if (file.matches()
-          && (file.group(1) == null || Long.parseLong(file.group(1)) < committee.domain().epoch())) {
+          && (file.group(1) == null
+              || Long.parseLong(file.group(1)) < committee.domain().epoch())) {
         disk.delete(name);
       }
     }
@@ -61,5 +61,10 @@ public final class EpochDisk implements Disk {
   @Override
   public void syncNames() {
     disk.syncNames();
+  }
+
+  @Override
+  public long freeBytes() {
+    return disk.freeBytes();
   }
 }

@@ -16,6 +16,10 @@ final class Placement {
   private static final long REPORT_LIFE_MICROS = 10_000_000;
   private static final double MARGIN = 1.2;
   private static final long MARGIN_MICROS = 10_000;
+
+  /** The least of fewer round trips may be all jitter, as when an epoch starts on cold caches. */
+  private static final int ROUND_TRIPS_MIN = 10;
+
   private static final long UNKNOWN = Long.MAX_VALUE / Committee.SIZE_MAX;
 
   private final Context context;
@@ -25,6 +29,7 @@ final class Placement {
 
   private final long[] reportsMicros;
   private final long[] reportedMicros;
+  private long roundTrips;
 
   Placement(Context context) {
     this.context = context;
@@ -40,6 +45,7 @@ final class Placement {
 
   void onRoundTrip(int peer, long micros) {
     int group = context.groups().of(peer);
+    roundTrips++;
     roundTripsMicros[group] = Math.min(micros, roundTripsMicros[group] + AGEING_MICROS);
   }
 
@@ -70,6 +76,6 @@ final class Placement {
             .filter(context.peers()::isLinked)
             .filter(peer -> reportsMicros[peer] * MARGIN + MARGIN_MICROS < ownMicros)
             .count();
-    return 5 * nearer > 2L * reportsMicros.length;
+    return roundTrips >= ROUND_TRIPS_MIN && 5 * nearer > 2L * reportsMicros.length;
   }
 }

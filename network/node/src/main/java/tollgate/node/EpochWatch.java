@@ -74,7 +74,8 @@ final class EpochWatch {
       hasSaidFarewell = true;
       LOG.log(
           Level.WARNING,
-          "this validator has left the committee. Stop it once the others are ready, and destroy its key");
+          "this validator has left the committee. The others may still fetch history from its API."
+              + " Stop it once all of them are ready, and destroy its key");
     }
   }
 

@@ -129,6 +129,7 @@ final class Node {
         0,
         () -> {
           validator.expectVoteIn(mark.read());
+          validator.inheritFrom(new LeaverApis(loop, LeaverApis.of(network)));
           recovery.ifPresent(validator.succession()::recover);
           if (before.isUnbroken()) {
             validator.succession().carryOn(network.handovers().getLast());

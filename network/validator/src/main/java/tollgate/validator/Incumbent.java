@@ -1,12 +1,9 @@
 package tollgate.validator;
 
-import tollgate.consensus.VoteMemory;
-
-import tollgate.codec.Hash;
-
 import java.util.BitSet;
+import tollgate.codec.Hash;
 import tollgate.consensus.Consensus;
-import tollgate.consensus.Standing;
+import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
@@ -14,7 +11,6 @@ import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.snapshot.Recovery;
-import tollgate.validator.snapshot.Snapshots;
 
 /** A validator's parts, as its succession sees them. */
 record Incumbent(

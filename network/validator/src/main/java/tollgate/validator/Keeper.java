@@ -50,7 +50,7 @@ final class Keeper {
       BooleanSupplier isServing) {
     history = new History(host, settings.retention());
     backfill = new Backfill(host, history, peers, metrics);
-    server = new HistoryServer(history, peers);
+    server = new HistoryServer(history, peers, backfill::lackAt);
     oldCertificates = new OldCertificates(host.loop(), history, peers, onOldCertificate);
     var saved = new SavedSnapshots(host, peers.committee(), settings.rulebook(), settings.state());
     snapshots = new Snapshots(host, peers, saved);

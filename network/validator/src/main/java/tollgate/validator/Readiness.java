@@ -3,6 +3,7 @@ package tollgate.validator;
 import static java.lang.System.Logger.Level.INFO;
 
 import tollgate.consensus.Consensus;
+import tollgate.protocol.Handover;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.snapshot.Recovery;
@@ -49,11 +50,16 @@ final class Readiness {
       return Phase.FORKED;
     }
     Phase phase = phaseInEpoch();
-    if (succession.handover().isEmpty() || phase.whyClosed().isPresent()) {
+    Handover handover = succession.handover().orElse(null);
+    if (handover == null) {
       return phase;
     }
     // A stale validator is believed about what it lacks, so it must have had everything.
-    return phase == Phase.READY ? Phase.STALE : Phase.CATCHING_UP;
+    if (phase == Phase.READY
+        || keeper.qualify(Phase.STALE, handover.last().height()) == Phase.STALE) {
+      return Phase.STALE;
+    }
+    return phase.whyClosed().isPresent() ? phase : Phase.CATCHING_UP;
   }
 
   /** The phase that a status shows, which also heeds the clock. */

@@ -43,6 +43,7 @@ import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
 import tollgate.validator.history.Backfill;
+import tollgate.validator.history.Leavers;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
@@ -115,8 +116,7 @@ public final class Validator implements Network.Receiver {
     recovery =
         new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
     freshness = new Freshness(loop);
-    var incumbent =
-        new Incumbent(consensus, executor, certifier, recovery, keeper, freshness);
+    var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper, freshness);
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
@@ -146,6 +146,11 @@ public final class Validator implements Network.Receiver {
   /** Before the start: see {@link Consensus#expectVoteIn}. */
   public void expectVoteIn(long view) {
     consensus.expectVoteIn(view);
+  }
+
+  /** Before the start: says which former validators may have history that no member has. */
+  public void inheritFrom(Leavers leavers) {
+    keeper.backfill.inheritFrom(leavers);
   }
 
   public void start() {

@@ -15,6 +15,7 @@ public final class MemoryDisk implements Disk {
   private Map<String, MemoryFile> files = new TreeMap<>();
   private Map<String, MemoryFile> syncedNames = new TreeMap<>();
   private boolean isFull;
+  private long capacityBytes = Long.MAX_VALUE;
 
   @Override
   public List<String> names() {
@@ -39,6 +40,16 @@ public final class MemoryDisk implements Disk {
   @Override
   public void syncNames() {
     syncedNames = new TreeMap<>(files);
+  }
+
+  @Override
+  public long freeBytes() {
+    return capacityBytes - sizeBytes();
+  }
+
+  /** It changes only what {@link #freeBytes} says. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   public long sizeBytes() {

@@ -6,6 +6,7 @@ import static tollgate.state.store.Section.RECORDS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -23,6 +24,8 @@ import tollgate.protocol.StateTree;
  * disk, and so may throw {@link DamagedStateException}.
  */
 public final class Store {
+  private record Piece(Hash key, int number, byte[] blob) {}
+
   private final Storage storage;
   private final Cache cache;
   private final Tree tree;
@@ -170,11 +173,24 @@ public final class Store {
             });
   }
 
-  /** All records of a kind, in the order of their keys. It reads only the pages that have some. */
+  /**
+   * All records of a kind, in the order of their keys. It reads only the pages that have some, and
+   * past the cache, which no commit would trim meanwhile.
+   */
   public List<byte[]> records(RecordKind kind) {
-    List<Hash> keys = new ArrayList<>();
-    collect(tree.root(), RECORDS.ordinal(), kind, keys);
-    return keys.stream().sorted().map(key -> Objects.requireNonNull(get(kind, key))).toList();
+    List<Piece> pieces = new ArrayList<>();
+    collect(tree.root(), RECORDS.ordinal(), kind, pieces);
+    pieces.sort(Comparator.comparing(Piece::key).thenComparingInt(Piece::number));
+    List<byte[]> records = new ArrayList<>();
+    Encoder value = new Encoder();
+    for (Piece piece : pieces) {
+      value.raw(piece.blob, Part.HEADER_BYTES, piece.blob.length - Part.HEADER_BYTES);
+      if (!Part.isFollowed(piece.blob, 0)) {
+        records.add(value.toArray());
+        value = new Encoder();
+      }
+    }
+    return records;
   }
 
   public void put(RecordKind kind, Hash key, byte[] value) {
@@ -296,20 +312,22 @@ public final class Store {
     }
   }
 
-  private void collect(Branch parent, int digit, RecordKind kind, List<Hash> keys) {
+  private void collect(Branch parent, int digit, RecordKind kind, List<Piece> pieces) {
     boolean isStale = (parent.staleChildren & 1 << digit) != 0;
     Node node =
-        isStale || Summary.has(parent.summaryOf(digit), kind) ? cache.child(parent, digit) : null;
+        isStale || Summary.has(parent.summaryOf(digit), kind)
+            ? parent.peek(digit, storage.log())
+            : null;
     if (node instanceof Branch branch) {
       branch.expectChildren(storage.log(), next -> Summary.has(branch.summaryOf(next), kind));
       for (int next = 0; next < FAN_OUT; next++) {
-        collect(branch, next, kind, keys);
+        collect(branch, next, kind, pieces);
       }
     } else if (node instanceof Page page) {
       for (int at = 0; at < page.length; at = page.next(at)) {
-        Part part = page.kindAt(at) == kind.ordinal() ? page.partAt(at) : null;
-        if (part != null && part.number() == 0) {
-          keys.add(part.key());
+        if (page.kindAt(at) == kind.ordinal()) {
+          Part part = page.partAt(at);
+          pieces.add(new Piece(part.key(), part.number(), page.blobAt(at, storage.log())));
         }
       }
     }

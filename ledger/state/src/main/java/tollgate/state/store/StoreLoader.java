@@ -4,7 +4,9 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -15,7 +17,7 @@ import tollgate.protocol.StateTree;
 /**
  * Rebuilds a store from a manifest and chunks, trusting nothing but the state root. Each chunk goes
  * to the log as it comes. What has not changed since a saved version, the <i>base</i>, is linked to
- * where it lies.
+ * where it lies. Each chunk of an unfinished loader is a base too, for the chunk in its place.
  */
 public final class StoreLoader {
   private static final Chunk.Shape[] SHAPES = Chunk.Shape.values();
@@ -27,6 +29,9 @@ public final class StoreLoader {
     }
   }
 
+  /** A chunk that is in the log, as it was at a height. */
+  private record Held(Branch parent, long height) {}
+
   private final Storage storage;
   private final Hash stateRoot;
   private final long height;
@@ -34,24 +39,39 @@ public final class StoreLoader {
   private final Branch root;
   private final Hasher hasher = new Hasher();
   private final List<Slot> chunks = new ArrayList<>();
+  private final List<String> paths = new ArrayList<>();
+  private final Map<String, Held> heldByPath = new HashMap<>();
   private final BitSet added = new BitSet();
   private int shapesLeft;
 
   /** Into memory, from nothing. */
   public StoreLoader(Hash stateRoot, byte[] manifest) {
-    this(Storage.MEMORY, null, 0, stateRoot, manifest);
+    this(Storage.MEMORY, null, null, 0, stateRoot, manifest);
   }
 
+  /** The log must still have all that lies from the {@code unfinished} one's offset on. */
   public StoreLoader(
-      Storage storage, @Nullable SavedRoot base, long height, Hash stateRoot, byte[] manifest) {
+      Storage storage,
+      @Nullable SavedRoot base,
+      @Nullable StoreLoader unfinished,
+      long height,
+      Hash stateRoot,
+      byte[] manifest) {
     this.storage = storage;
     this.stateRoot = stateRoot;
     this.height = height;
-    this.keepFromOffset = base == null ? storage.log().end() : base.keepFromOffset();
+    this.keepFromOffset =
+        Math.min(
+            base == null ? storage.log().end() : base.keepFromOffset(),
+            unfinished == null ? Long.MAX_VALUE : unfinished.keepFromOffset);
+    if (unfinished != null) {
+      heldByPath.putAll(unfinished.heldByPath);
+      heldByPath.values().removeIf(held -> held.height > height);
+    }
     this.root = Manifest.read(manifest, stateRoot);
     Branch baseRoot = base == null ? new Branch() : (Branch) Node.load(storage.log(), base.place());
     for (Section section : Section.values()) {
-      collect(new Slot(root, baseRoot, section.ordinal(), section, 0));
+      collect(new Slot(root, baseRoot, section.ordinal(), section, 0), section.name());
     }
   }
 
@@ -62,6 +82,17 @@ public final class StoreLoader {
   /** Whether a chunk has neither been added, nor is the same in the base. */
   public boolean lacks(int index) {
     return !added.get(index);
+  }
+
+  /** The height at which an unfinished loader had a chunk, or 0 if its base is the saved one. */
+  public long heldHeight(int index) {
+    Held held = heldByPath.get(paths.get(index));
+    return held == null ? 0 : held.height;
+  }
+
+  /** Where in the log the oldest part lies that it may link to. */
+  public long keepFromOffset() {
+    return keepFromOffset;
   }
 
   public boolean isComplete() {
@@ -87,6 +118,7 @@ public final class StoreLoader {
         trial.parent.unload(slot.digit);
       }
       slot.parent.share(slot.digit, trial.parent);
+      heldByPath.put(paths.get(index), new Held(trial.parent, height));
       added.set(index);
     }
   }
@@ -99,21 +131,24 @@ public final class StoreLoader {
     return new Store(storage, root, keepFromOffset, purseTotal);
   }
 
-  private void collect(Slot slot) {
+  private void collect(Slot slot, String path) {
     Hash hash = slot.parent.hashOf(slot.digit);
     if (slot.parent.loaded(slot.digit) instanceof Branch branch) {
       Branch base = baseBelow(slot);
       for (int digit = 0; digit < FAN_OUT; digit++) {
-        collect(slot.below(branch, base, digit));
+        collect(slot.below(branch, base, digit), path + digit);
       }
     } else if (hash.equals(Hash.ZERO)) {
       slot.parent.note(slot.digit, Summary.EMPTY, height);
     } else {
-      if (hash.equals(slot.base.hashOf(slot.digit))) {
-        slot.parent.share(slot.digit, slot.base);
+      Held held = heldByPath.get(path);
+      Branch base = held == null ? slot.base : held.parent;
+      if (hash.equals(base.hashOf(slot.digit))) {
+        slot.parent.share(slot.digit, base);
         added.set(chunks.size());
       }
-      chunks.add(slot);
+      chunks.add(new Slot(slot.parent, base, slot.digit, slot.section, slot.depth));
+      paths.add(path);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -193,7 +194,7 @@ class DiskTest {
           .forEach(_ -> model.changeAtRandom(store, random, keys, isShrinking));
       Hash root = store.commit();
       try (StoreView view = store.view()) {
-        StoreLoader loader = new StoreLoader(storage(0), base, height, root, view.manifest());
+        StoreLoader loader = new StoreLoader(storage(0), base, null, height, root, view.manifest());
         long sentBytes = 0;
         for (int i = 0; i < loader.chunkCount(); i++) {
           if (loader.lacks(i)) {
@@ -209,6 +210,48 @@ class DiskTest {
   }
 
   @Test
+  void aLoaderGoesOnFromTheChunksOfUnfinishedOnes() {
+    Store store = funded(100_000, 1 << 30);
+    StoreLoader loader = null;
+    long sentBytes = 0;
+    for (int height = 1; height <= 4; height++) {
+      store.beginHeight(height);
+      new Random(height).ints(40, 0, 100_000).forEach(i -> store.move(address(i), 0, 1));
+      Hash root = store.commit();
+      try (StoreView view = store.view()) {
+        loader = new StoreLoader(storage(0), null, loader, height, root, view.manifest());
+        for (int i = 0; i < loader.chunkCount() * height / 4; i++) {
+          long held = loader.heldHeight(i);
+          if (loader.lacks(i)) {
+            byte[] chunk = held == 0 ? view.chunk(i) : view.chunkSince(i, held);
+            sentBytes += chunk.length;
+            loader.add(i, chunk);
+          }
+        }
+      }
+    }
+    assertThat(sentBytes).isLessThan(100_000 * 40 * 5 / 4);
+    SavedRoot saved = save(Objects.requireNonNull(loader).finish(0));
+    List<Hash> all = purses(100_000).stream().map(Amount::purse).toList();
+    long[] balances = store.balances(all);
+    log.forgetBelow(saved.keepFromOffset());
+    assertThat(Store.open(storage(0), saved, 0).balances(all)).isEqualTo(balances);
+  }
+
+  @Test
+  void readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit() {
+    Store store = funded(10, 100_000);
+    IntStream.range(0, 5000).forEach(i -> store.put(RecordKind.MACHINE, address(i), new byte[99]));
+    store.put(RecordKind.MACHINE, address(5000), new byte[100_000]);
+    store.commit();
+
+    Store opened = Store.open(storage(100_000), save(store), 0);
+    assertThat(opened.records(RecordKind.MACHINE).stream().mapToInt(it -> it.length).sum())
+        .isEqualTo(5000 * 99 + 100_000);
+    assertThat(opened.cachedBytes()).isLessThanOrEqualTo(100_000);
+  }
+
+  @Test
   void falseChangesAreRefused() {
     Store store = funded(3000, 1 << 30);
     SavedRoot base = save(store);
@@ -216,7 +259,7 @@ class DiskTest {
     store.move(address(1), 0, 1);
     Hash root = store.commit();
     try (StoreView view = store.view()) {
-      StoreLoader loader = new StoreLoader(storage(0), base, 1, root, view.manifest());
+      StoreLoader loader = new StoreLoader(storage(0), base, null, 1, root, view.manifest());
       byte[] honest = view.chunkSince(0, 0);
       Random random = new Random(5);
       for (int at = 0; at < honest.length; at++) {

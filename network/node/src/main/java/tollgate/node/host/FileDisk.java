@@ -72,6 +72,11 @@ public final class FileDisk implements Disk {
     }
   }
 
+  @Override
+  public long freeBytes() {
+    return folder.toFile().getUsableSpace();
+  }
+
   private interface Action {
     void run() throws IOException;
   }

@@ -1,13 +1,5 @@
 package tollgate.validator.epoch;
 
-import tollgate.protocol.Lineup;
-
-import tollgate.consensus.VoteMemory;
-
-import tollgate.codec.Hash;
-
-import tollgate.codec.Decoder;
-
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -15,10 +7,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.Block;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
+import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
@@ -26,6 +21,7 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
 
@@ -153,7 +149,9 @@ public final class Succession {
     return payload;
   }
 
-  /** Signs the cut's checkpoint. That of the last waits for the disk: its signers must replay it. */
+  /**
+   * Signs the cut's checkpoint. That of the last waits for the disk: its signers must replay it.
+   */
   public void onExecuted(Executed cut) {
     if (toPropose != null) {
       incumbent.onPayloadWaiting();

@@ -1,15 +1,20 @@
 package tollgate.validator.history;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -27,8 +32,9 @@ import tollgate.validator.peers.Peers;
 
 /**
  * Fills history's gaps from peers, newest first and each from its top, one checked batch at a time.
- * A gap is given up once no peer has its top. An archive then goes on asking, slowly, for the top
- * and for heights inside, since a peer may return or have only a part.
+ * A gap is given up once the {@link Denials} of its top are complete, and no leaver has it. Even
+ * then it is asked for, slowly, at the top and at heights inside, since a peer may have only a
+ * part.
  */
 public final class Backfill {
   private static final System.Logger LOG = System.getLogger(Backfill.class.getName());
@@ -36,10 +42,10 @@ public final class Backfill {
   /** Checking a certificate takes over a millisecond, so only some are checked and kept. */
   public static final int HEIGHTS_PER_CERTIFICATE = 32;
 
-  static final int BATCH_BYTES_MAX = 64 << 20;
+  public static final int BATCH_BYTES_MAX = 64 << 20;
 
   /** A batch is decoded before it can be checked, and a liar's must not fill the heap. */
-  private static final int BATCH_ITEMS_MAX = 2 << 20;
+  public static final int BATCH_ITEMS_MAX = 2 << 20;
 
   private static final long TIMEOUT_MICROS = 2_000_000;
   private static final long LIAR_REST_MICROS = 600_000_000;
@@ -47,8 +53,11 @@ public final class Backfill {
   private static final long LACKER_REST_MICROS = 10_000_000;
   private static final long PROBE_GAP_MICROS = 500_000;
 
-  /** A gap is not given up until each linked peer has denied its top, or failed this often. */
-  private static final int FAILURES_MAX = 2;
+  private static final long ROUND_GAP_MICROS = 500_000;
+  private static final long LEAVER_PROBE_GAP_MICROS = 10_000_000;
+
+  /** For so long after a handover, an archive waits for leavers that do not answer. */
+  private static final long LEAVER_WAIT_MICROS = 600_000_000;
 
   /**
    * A batch from a height down. Its top record has the hash {@code wanted}, if we know the one
@@ -67,26 +76,42 @@ public final class Backfill {
   /** The tops of the gaps that were given up. */
   private final Set<Long> givenUp = new HashSet<>();
 
-  /** Who has denied the height that is being sought, and how often each has failed to answer. */
-  private final BitSet lacking = new BitSet();
-
-  private final int[] failures;
-
+  private final Map<Long, Denials> denialsByTop = new HashMap<>();
   private final Fetcher<Batch> fetcher;
+  private Leavers leavers = Leavers.NONE;
   private Encoder received = new Encoder();
-  private long soughtHeight = -1;
+  private long nextRoundMicros = Long.MIN_VALUE;
   private long nextProbeMicros = Long.MIN_VALUE;
+  private long nextLeaverProbeMicros = Long.MIN_VALUE;
+
+  /** The leaver that last served us, or -1. It is asked first, and waited for until it denies. */
+  private int testator = -1;
+
   private boolean mayAsk;
-  private boolean isStoring;
+
+  /** Whether a batch is with a leaver, or is being checked and stored. */
+  private boolean isBusy;
 
   public Backfill(Host host, History history, Peers peers, Metrics metrics) {
     this.loop = host.loop();
     this.random = host.random();
-    this.failures = new int[peers.committee().size()];
     this.history = history;
     this.peers = peers;
     this.metrics = metrics;
     this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
+  }
+
+  /** Before the first tick: says who else may be asked. */
+  public void inheritFrom(Leavers those) {
+    leavers = those;
+  }
+
+  /** What to tell a peer that asks for a height, if we turn out to lack it. */
+  public Lack lackAt(long height) {
+    if (!mayAsk || height > history.coverage().high()) {
+      return Lack.BEHIND;
+    }
+    return isDone() ? Lack.SETTLED : Lack.SEEKING;
   }
 
   /** Whether history is as long as the retention asks for, or as peers can make it. */
@@ -108,79 +133,116 @@ public final class Backfill {
     }
     int size = received.raw(slice.bytes().array()).size();
     if (slice.length() == 0) {
-      lacking.set(peer);
+      note(batch, denials -> denials.onLack(peer, Lack.of(slice.bytes())));
       fetcher.onAnswer(batch, 0);
       fetcher.rest(peer, LACKER_REST_MICROS);
       askIfIdle();
     } else if (size >= slice.length()) {
       fetcher.onAnswer(batch, size);
-      store(peer, batch, received.toArray());
+      byte[] bytes = received.toArray();
+      store(batch, () -> bytes, () -> onLie(peer, batch));
     } else if (slice.length() <= BATCH_BYTES_MAX
         && slice.bytes().length() == HistoryServer.SLICE_BYTES_MAX) {
       fetcher.onProgress(batch);
       peers.send(peer, new Message.HistoryRequest(batch.top(), size));
     } else {
       fetcher.onAnswer(batch, 0);
-      onLie(peer);
+      onLie(peer, batch);
     }
   }
 
   /** The newest span under which more is wanted, and may yet be had. */
   private Optional<Span> sought() {
-    return unfinished().stream().filter(span -> !givenUp.contains(span.low() - 1)).findFirst();
-  }
-
-  private List<Span> unfinished() {
-    return history.retention().unfinished(history.coverage());
+    return history.unfinished().stream()
+        .filter(span -> !givenUp.contains(span.low() - 1))
+        .findFirst();
   }
 
   private void askIfIdle() {
-    if (fetcher.owedCount() > 0 || isStoring) {
+    if (fetcher.owedCount() > 0 || isBusy) {
       return;
     }
-    givenUp.removeIf(top -> history.coverage().gapAt(top).isEmpty());
-    sought().ifPresentOrElse(this::askUnder, this::probe);
+    denialsByTop.keySet().removeIf(top -> !history.coverage().isTopOfGap(top));
+    // A peer that was away has denied nothing, so its return takes the gap up again.
+    givenUp.removeIf(
+        top -> !denialsByTop.containsKey(top) || !denialsOf(top).areComplete(peers.linked()));
+    if (mayAsk) {
+      sought().ifPresentOrElse(this::askUnder, this::probe);
+    }
   }
 
   private void askUnder(Span span) {
-    if (soughtHeight != span.low() - 1) {
-      soughtHeight = span.low() - 1;
-      lacking.clear();
-      Arrays.fill(failures, 0);
-    }
-    if (!undenying().isEmpty()) {
-      ask(new Batch(soughtHeight, span.below(), false));
-    } else if (isDenied()) {
-      givenUp.add(soughtHeight);
-      soughtHeight = -1;
+    Batch batch = new Batch(span.low() - 1, span.below(), false);
+    Denials denials = denialsOf(batch.top());
+    int leaver = leaversWhere(it -> !denials.hasAskedLeaver(it)).findFirst().orElse(-1);
+    if (testator >= 0 && !denials.hasAskedLeaver(testator)) {
+      askLeaver(testator, batch);
+    } else if (!denials.unasked(peers.linked()).isEmpty()) {
+      ask(batch);
+    } else if (leaver >= 0) {
+      askLeaver(leaver, batch);
+    } else if (denials.areComplete(peers.linked())
+        && leaversWhere(this::isAwaited).allMatch(denials::hasLeaverDenied)) {
+      giveUp(span);
+    } else if (loop.nowMicros() >= nextRoundMicros) {
+      nextRoundMicros = loop.nowMicros() + ROUND_GAP_MICROS;
+      denials.beginRound();
     }
   }
 
-  private boolean isDenied() {
-    return lacking.cardinality() >= peers.committee().quorum() - 1;
+  private void giveUp(Span above) {
+    Gap gap = history.coverage().gapUnder(above);
+    givenUp.add(gap.toHeight());
+    LOG.log(
+        history.retention().isArchive() || gap.fromHeight() > 0 ? WARNING : INFO,
+        "no validator in reach has the receipts of height %d, so history lacks heights %d to %d"
+            .formatted(gap.toHeight(), gap.fromHeight(), gap.toHeight()));
   }
 
-  private List<Integer> undenying() {
-    return peers.linked().stream()
-        .filter(peer -> !lacking.get(peer) && !(isDenied() && failures[peer] >= FAILURES_MAX))
-        .toList();
+  private IntStream leaversWhere(IntPredicate test) {
+    return IntStream.range(0, leavers.count()).filter(test);
+  }
+
+  private boolean isAwaited(int leaver) {
+    long epochMicros = loop.wallMicros() - 1000 * peers.committee().start().timeMs();
+    return leaver == testator
+        || (history.retention().isArchive() && epochMicros < LEAVER_WAIT_MICROS);
+  }
+
+  private Denials denialsOf(long top) {
+    return denialsByTop.computeIfAbsent(
+        top, _ -> new Denials(peers.committee(), history.retention().isArchive()));
+  }
+
+  /** What is said to a probe reopens nothing. */
+  private void note(Batch batch, Consumer<Denials> answer) {
+    if (!batch.isProbe()) {
+      answer.accept(denialsOf(batch.top()));
+    }
   }
 
   /** Heights near a gap's bottom are tried most, since a peer that has a part mostly has those. */
   private void probe() {
-    List<Span> spans = history.retention().isArchive() ? unfinished() : List.of();
-    if (spans.isEmpty() || loop.nowMicros() < nextProbeMicros || peers.linked().isEmpty()) {
+    List<Span> spans = history.unfinished();
+    if (spans.isEmpty() || loop.nowMicros() < nextProbeMicros) {
       return;
     }
     nextProbeMicros = loop.nowMicros() + PROBE_GAP_MICROS;
     Span above = anyOf(spans);
     Gap gap = history.coverage().gapUnder(above);
-    if (random.nextBoolean()) {
-      ask(new Batch(gap.toHeight(), above.below(), true));
-    } else {
+    // Any other would soon prune what lies far under its oldest span.
+    boolean wantsInside = history.retention().isArchive() || gap.fromHeight() > 0;
+    Batch batch = new Batch(gap.toHeight(), above.below(), true);
+    if (wantsInside && random.nextBoolean()) {
       double length = gap.toHeight() - gap.fromHeight() + 1.0;
       long offset = (long) StrictMath.pow(length, random.nextDouble()) - 1;
-      ask(new Batch(gap.fromHeight() + offset, null, true));
+      batch = new Batch(gap.fromHeight() + offset, null, true);
+    }
+    if (leavers.count() > 0 && loop.nowMicros() >= nextLeaverProbeMicros) {
+      nextLeaverProbeMicros = loop.nowMicros() + LEAVER_PROBE_GAP_MICROS;
+      askLeaver(random.nextInt(leavers.count()), batch);
+    } else if (!peers.linked().isEmpty()) {
+      ask(batch);
     }
   }
 
@@ -189,21 +251,47 @@ public final class Backfill {
   }
 
   private void ask(Batch batch) {
-    if (mayAsk) {
-      fetcher.wantOnly(Set.of(batch));
-      fetcher.advance(1, 1);
-    }
+    fetcher.wantOnly(Set.of(batch));
+    fetcher.advance(1, 1);
   }
 
-  private void store(int server, Batch batch, byte[] bytes) {
-    isStoring = true;
+  private void askLeaver(int leaver, Batch batch) {
+    isBusy = true;
+    leavers.fetch(leaver, batch.top(), answer -> onLeaver(leaver, batch, answer));
+  }
+
+  /** One that lies is taken to have denied, so that it is neither asked again nor waited for. */
+  private void onLeaver(int leaver, Batch batch, Optional<List<CutRecord>> answer) {
+    List<CutRecord> records = answer.orElse(List.of());
+    Runnable onNone =
+        () -> {
+          note(batch, denials -> denials.onLeaver(leaver, answer.isPresent()));
+          testator = leaver == testator && answer.isPresent() ? -1 : testator;
+        };
+    if (records.isEmpty()) {
+      onNone.run();
+      resume();
+      return;
+    }
+    testator = leaver;
+    Supplier<byte[]> bytes =
+        () -> {
+          Encoder out = new Encoder();
+          records.forEach(record -> record.encode(out));
+          return out.toArray();
+        };
+    store(batch, bytes, onNone);
+  }
+
+  private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie) {
+    isBusy = true;
     loop.work(
         Loop.Worker.BULK,
-        () -> check(bytes, batch.wanted(), peers.committee()),
+        () -> check(bytes.get(), batch.wanted(), peers.committee()),
         checked -> {
           if (checked.isEmpty()) {
-            isStoring = false;
-            onLie(server);
+            isBusy = false;
+            onLie.run();
             return;
           }
           metrics.count(Count.HEIGHTS_BACKFILLED, checked.get().size());
@@ -212,14 +300,14 @@ public final class Backfill {
   }
 
   private void resume() {
-    isStoring = false;
+    isBusy = false;
     askIfIdle();
   }
 
-  private void onLie(int server) {
+  private void onLie(int server, Batch batch) {
     LOG.log(WARNING, "validator {0} served history that does not match its checkpoints", server);
     metrics.count(Count.BAD_SERVERS);
-    failures[server]++;
+    note(batch, denials -> denials.onFailure(server));
     fetcher.rest(server, LIAR_REST_MICROS);
   }
 
@@ -262,7 +350,11 @@ public final class Backfill {
   private final class Requests implements Fetcher.Kind<Batch> {
     @Override
     public List<Integer> servers(Batch batch, int attempt) {
-      return batch.isProbe() ? List.of(anyOf(peers.linked())) : undenying();
+      List<Integer> linked = peers.linked();
+      if (!batch.isProbe()) {
+        return denialsOf(batch.top()).unasked(linked);
+      }
+      return linked.isEmpty() ? linked : List.of(anyOf(linked));
     }
 
     @Override
@@ -278,7 +370,7 @@ public final class Backfill {
 
     @Override
     public void onSilence(int server, Batch batch) {
-      failures[server]++;
+      note(batch, denials -> denials.onFailure(server));
     }
   }
 }

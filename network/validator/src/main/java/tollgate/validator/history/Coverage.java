@@ -49,6 +49,10 @@ public record Coverage(List<Span> spans) {
         .map(this::gapUnder);
   }
 
+  boolean isTopOfGap(long height) {
+    return spans.stream().anyMatch(span -> span.low() == height + 1);
+  }
+
   /** The gaps between spans, rising. */
   public List<Gap> gaps() {
     return spans.stream().skip(1).map(this::gapUnder).toList();

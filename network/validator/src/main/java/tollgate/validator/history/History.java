@@ -50,6 +50,13 @@ public final class History {
     return retention;
   }
 
+  /** The spans under which more is wanted, newest first. What was pruned would only be again. */
+  List<Span> unfinished() {
+    return retention.unfinished(coverage).stream()
+        .filter(span -> span.low() - 1 > shelf.prunedHeight())
+        .toList();
+  }
+
   /** Adds certified records, of which the last to be added at the top has votes. */
   public void add(List<CutRecord> records, Runnable done) {
     change(() -> records.forEach(shelf::add), done);

@@ -2,6 +2,7 @@ package tollgate.validator.history;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
@@ -24,14 +25,19 @@ public final class HistoryServer {
 
   private final Shelf shelf;
   private final Peers peers;
+  private final LongFunction<Lack> lackAt;
 
-  public HistoryServer(History history, Peers peers) {
+  /** {@code lackAt} says why we would lack a height. */
+  public HistoryServer(History history, Peers peers, LongFunction<Lack> lackAt) {
+    this.lackAt = lackAt;
     this.shelf = history.shelf();
     this.peers = peers;
   }
 
   public void onRequest(int peer, Message.HistoryRequest request) {
-    serve(peer, () -> Optional.of(slice(request.top(), request.offset())));
+    long top = request.top();
+    Message denial = new Message.HistorySlice(top, request.offset(), 0, lackAt.apply(top).code());
+    serve(peer, () -> Optional.of(shelf.holds(top) ? slice(top, request.offset()) : denial));
   }
 
   public void onRequest(int peer, Message.CertificateRequest request) {

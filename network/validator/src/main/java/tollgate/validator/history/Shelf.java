@@ -32,6 +32,7 @@ final class Shelf {
   private long salt;
   private long nextSerial;
   private Coverage coverage = Coverage.NONE;
+  private volatile long prunedHeight = -1;
 
   Shelf(Disk disk, Retention retention, long salt) {
     this.disk = disk;
@@ -62,6 +63,11 @@ final class Shelf {
 
   Coverage coverage() {
     return coverage;
+  }
+
+  /** The greatest height that this run has pruned, or -1. Any thread may ask. */
+  long prunedHeight() {
+    return prunedHeight;
   }
 
   /** The volumes that may have a receipt with this id or topic, rising. */
@@ -133,9 +139,13 @@ final class Shelf {
   }
 
   private void prune() {
-    while (byLowHeight.size() > 1
-        && retention.mayPrune(byLowHeight.firstEntry().getValue().span(), coverage)) {
-      drop(byLowHeight.firstEntry().getValue());
+    while (byLowHeight.size() > 1) {
+      Volume oldest = byLowHeight.firstEntry().getValue();
+      if (!retention.mayPrune(oldest.span(), coverage, disk::freeBytes)) {
+        return;
+      }
+      prunedHeight = Math.max(prunedHeight, oldest.span().high());
+      drop(oldest);
     }
   }
 

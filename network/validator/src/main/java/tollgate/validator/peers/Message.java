@@ -38,7 +38,7 @@ public sealed interface Message {
   /** Asks for a batch of records from {@code top} down, skipping the bytes already received. */
   record HistoryRequest(long top, int offset) implements Message {}
 
-  /** Part of a batch, or none: with a {@code length} of 0, the sender does not keep {@code top}. */
+  /** Part of a batch. With a {@code length} of 0 the sender lacks {@code top}, and says why. */
   record HistorySlice(long top, int offset, int length, Bytes bytes) implements Message {}
 
   /** Asks for the certificate of the first checkpoint at or above a height that has one. */

@@ -24,11 +24,6 @@ public final class Peers {
 
   public static final int UPLOADS_PER_PEER_MAX = 32;
 
-  /** A peer may fetch a whole disk quickly, but cannot keep doing so. */
-  private static final long PEER_BURST_BYTES = 1L << 30;
-
-  private static final int PEER_BYTES_PER_SECOND = 1 << 20;
-
   /** What a reply costs beyond its bytes, so that tiny requests are not free. */
   private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
 
@@ -37,7 +32,6 @@ public final class Peers {
   private final int self;
   private final List<Integer> nearestFirst;
   private final TokenBucket total;
-  private final List<TokenBucket> byPeer;
 
   /** What each peer waits for, the one being read included. The first peer has the turn. */
   private final SequencedMap<Integer, Queue<Supplier<Optional<Message>>>> uploads =
@@ -49,10 +43,6 @@ public final class Peers {
     this.self = self;
     long now = host.loop().nowMicros();
     this.total = new TokenBucket(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
-    this.byPeer =
-        committee.members().stream()
-            .map(_ -> new TokenBucket(PEER_BYTES_PER_SECOND, PEER_BURST_BYTES, now))
-            .toList();
     List<Integer> others = new ArrayList<>();
     IntStream.range(0, committee.size()).filter(peer -> peer != self).forEach(others::add);
     Collections.shuffle(others, host.random());
@@ -85,11 +75,8 @@ public final class Peers {
     host.network().send(peer, message.toFrame());
   }
 
-  /** Sends what {@code reply} reads on the bulk worker, unless the peer has had its share. */
+  /** Sends what {@code reply} reads on the bulk worker, in turn with other peers' requests. */
   public void serve(int peer, Supplier<Optional<Message>> reply) {
-    if (byPeer.get(peer).left(host.loop().nowMicros()) < 0) {
-      return;
-    }
     boolean wasIdle = uploads.isEmpty();
     var queue = uploads.computeIfAbsent(peer, _ -> new ArrayDeque<>());
     if (queue.size() < UPLOADS_PER_PEER_MAX) {
@@ -117,7 +104,6 @@ public final class Peers {
     }
     int cost = REPLY_OVERHEAD_BYTES + frame.map(bytes -> bytes.length).orElse(0);
     total.spend(cost, host.loop().nowMicros());
-    byPeer.get(peer).spend(cost, host.loop().nowMicros());
     frame.ifPresent(bytes -> host.network().send(peer, bytes));
     if (!uploads.isEmpty()) {
       serveNext();

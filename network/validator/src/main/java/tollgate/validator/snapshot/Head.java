@@ -46,11 +46,15 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
   }
 
   /** Throws {@link MalformedException} unless a quorum stands behind every part of this head. */
-  Restorer beginRestoring(Committee committee, Storage storage, @Nullable SavedRoot base) {
+  Restorer beginRestoring(
+      Committee committee,
+      Storage storage,
+      @Nullable SavedRoot base,
+      @Nullable Restorer unfinished) {
     if (!isAnchored(anchor, certified, committee) || !certified.isValid(committee)) {
       throw new MalformedException("the snapshot is not certified by this network");
     }
-    return Restorer.begin(certified.checkpoint(), manifest.array(), storage, base);
+    return Restorer.begin(certified.checkpoint(), manifest.array(), storage, base, unfinished);
   }
 
   static boolean isAnchored(Anchor anchor, CertifiedCheckpoint certified, Committee committee) {

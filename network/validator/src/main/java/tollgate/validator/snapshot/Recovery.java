@@ -105,6 +105,7 @@ public final class Recovery {
   /** What went wrong on the way here says little about the next absence. */
   public void onPresentReached() {
     search.forgetFailures();
+    snapshots.saved().setUnfinished(null);
     breakEven.onPresentReached();
   }
 
@@ -262,6 +263,7 @@ public final class Recovery {
           patient.networkHeight() - fetched.height());
       open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));
     } else {
+      LOG.log(INFO, "the fetch ended unfinished, as no peer served the rest in time");
       search.onFailure();
       snapshots
           .saved()

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
@@ -16,6 +17,7 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
+import tollgate.state.Restorer;
 import tollgate.state.Rulebook;
 import tollgate.state.store.DamagedStateException;
 import tollgate.state.store.Storage;
@@ -32,6 +34,7 @@ public final class SavedSnapshots {
   private final StateLog log;
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
+  private @Nullable Restorer unfinished;
   private boolean isSyncing;
   private long lentFromOffset = Long.MAX_VALUE;
 
@@ -105,7 +108,7 @@ public final class SavedSnapshots {
   /** Makes a snapshot durable. It replaces those above it, and those that were only ours. */
   void add(Snapshot snapshot, Runnable done) {
     long height = snapshot.height();
-    remove(other -> other.height() >= height);
+    remove(other -> other.height() >= height, snapshot.root().keepFromOffset());
     loop.work(
         Loop.Worker.BULK,
         () -> write(snapshot),
@@ -116,6 +119,15 @@ public final class SavedSnapshots {
         });
   }
 
+  /** What the last fetch had got when it failed, for as long as the log has it. */
+  @Nullable Restorer unfinished() {
+    return unfinished;
+  }
+
+  void setUnfinished(@Nullable Restorer restorer) {
+    unfinished = restorer;
+  }
+
   /** Keeps the log from an offset on, for views that no snapshot names. */
   void keepLogFrom(long offset) {
     lentFromOffset = offset;
@@ -123,6 +135,10 @@ public final class SavedSnapshots {
 
   /** Deletes snapshots, and then the part of the log that only they needed. */
   void remove(Predicate<Snapshot> isUnwanted) {
+    remove(isUnwanted, Long.MAX_VALUE);
+  }
+
+  private void remove(Predicate<Snapshot> isUnwanted, long neededOffset) {
     List<Snapshot> removed = byHeight.values().stream().filter(isUnwanted).toList();
     if (removed.isEmpty()) {
       return;
@@ -130,7 +146,10 @@ public final class SavedSnapshots {
     byHeight.values().removeAll(removed);
     long keepFrom =
         byHeight.values().stream().mapToLong(it -> it.root().keepFromOffset()).min().orElse(0);
-    long freedOffset = Math.min(keepFrom, lentFromOffset);
+    long freedOffset = Math.min(keepFrom, Math.min(lentFromOffset, neededOffset));
+    if (unfinished != null && unfinished.keepFromOffset() < freedOffset) {
+      unfinished = null;
+    }
     onBulk(
         () -> {
           removed.forEach(snapshot -> disk.delete(snapshot.fileName()));
@@ -141,11 +160,15 @@ public final class SavedSnapshots {
   void onDamage(DamagedStateException damage) {
     LOG.log(WARNING, damage.getMessage() + ". Dropping the snapshots that may need that part");
     log.endSegment();
+    unfinished = null;
     remove(snapshot -> snapshot.root().endOffset() > damage.offset());
   }
 
-  /** Frees the end of the log that no snapshot names. There must be no ledger that needs it. */
+  /** Frees the end of the log that no snapshot or fetch needs. No ledger may need it either. */
   void discardUnnamed() {
+    if (unfinished != null) {
+      return;
+    }
     long from = byHeight.values().stream().mapToLong(it -> it.root().endOffset()).max().orElse(0);
     long to = log.end();
     onBulk(() -> log.deleteWithin(from, to));

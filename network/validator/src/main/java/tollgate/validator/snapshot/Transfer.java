@@ -29,7 +29,7 @@ import tollgate.validator.peers.Peers;
  * Fetches one snapshot onto the disk from several peers at once, or only what has changed since one
  * that we have. A server gets its next piece when it has delivered the last, so the fast ones do
  * most. One that lies or falls silent is dropped. A live snapshot is given up when it seems that
- * only liars still serve it.
+ * only liars still serve it. The next transfer goes on from what a failed one had got.
  */
 public final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
@@ -45,8 +45,8 @@ public final class Transfer {
 
   private record Request(int server, boolean isForChanges) {}
 
-  /** What exists once the head has been checked. */
-  private record Target(Head head, Restorer restorer, long sinceHeight) {}
+  /** What exists once the head has been checked, with the height that we have of each chunk. */
+  private record Target(Head head, Restorer restorer, List<Long> sinceHeights) {}
 
   private final Host host;
   private final Peers peers;
@@ -143,6 +143,7 @@ public final class Transfer {
 
   private void takeHead(Request request, byte[] bytes) {
     Optional<Snapshot> earlier = snapshots.saved().newestBelow(height);
+    Restorer unfinished = snapshots.saved().unfinished();
     check(
         request,
         0,
@@ -156,14 +157,22 @@ public final class Transfer {
               head.beginRestoring(
                   peers.committee(),
                   snapshots.saved().storage(),
-                  base.map(Snapshot::root).orElse(null));
+                  base.map(Snapshot::root).orElse(null),
+                  head.isServedAsChanges() ? unfinished : null);
+          long baseHeight = base.map(Snapshot::height).orElse(0L);
+          List<Long> sinceHeights =
+              IntStream.range(0, restorer.chunkCount())
+                  .mapToLong(restorer::heldHeight)
+                  .mapToObj(held -> held > 0 ? held : baseHeight)
+                  .toList();
           List<Integer> lacking =
               IntStream.rangeClosed(1, restorer.chunkCount())
                   .filter(piece -> restorer.lacks(piece - 1))
                   .boxed()
                   .toList();
           return () -> {
-            target = new Target(head, restorer, base.map(Snapshot::height).orElse(0L));
+            target = new Target(head, restorer, sinceHeights);
+            snapshots.saved().setUnfinished(restorer);
             lacking.forEach(fetcher::want);
           };
         });
@@ -228,7 +237,9 @@ public final class Transfer {
   }
 
   private long sinceHeightOf(int piece) {
-    return target == null || wantedWhole.get(piece) ? 0 : target.sinceHeight();
+    return target == null || piece == 0 || wantedWhole.get(piece)
+        ? 0
+        : target.sinceHeights().get(piece - 1);
   }
 
   /** It is not asked again. */
@@ -258,6 +269,7 @@ public final class Transfer {
       done.accept(false);
       return;
     }
+    snapshots.saved().setUnfinished(null);
     LOG.log(
         INFO,
         "fetched %d MiB in %d ms, of %d chunks"

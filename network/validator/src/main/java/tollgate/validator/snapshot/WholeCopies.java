@@ -26,7 +26,7 @@ final class WholeCopies {
         List<Long> offsets =
             Decoder.whole(file.directory(), in -> in.list(in.remaining(), Decoder::nat));
         Head head = Decoder.whole(file.read(offsets.getFirst()), Head::decode);
-        Restorer restorer = head.beginRestoring(committee, storage, null);
+        Restorer restorer = head.beginRestoring(committee, storage, null, null);
         for (int chunk = 0; chunk < restorer.chunkCount(); chunk++) {
           restorer.add(chunk, file.read(offsets.get(1 + chunk)));
         }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -28,6 +32,8 @@ class BackfillTest {
   private final Records records = Records.upTo(99);
   private final List<History> histories = new ArrayList<>();
   private final List<Backfill> backfills = new ArrayList<>();
+  private Retention retention = Retention.ARCHIVE;
+  private Lack lack = Lack.SETTLED;
 
   @Test
   void aRecordLargerThanAFrameArrivesInSlices() {
@@ -68,12 +74,109 @@ class BackfillTest {
     join(1, records.all.subList(90, 100));
     join(2, records.all.subList(90, 100));
     runSeconds(10);
-    assertThat(backfills.getFirst().isDone()).isTrue();
+    assertThat(backfills.getFirst().isDone()).isFalse();
     assertThat(histories.getFirst().coverage().gaps()).containsExactly(new Gap(31, 89));
 
     join(3, without(records.all, 61, 90));
     runSeconds(600);
     assertThat(histories.getFirst().coverage().gaps()).containsExactly(new Gap(61, 89));
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEEKING", "BEHIND"})
+  void peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway(Lack theirs) {
+    retention = Retention.STANDARD;
+    lack = theirs;
+    List.of(0, 1, 2).forEach(member -> join(member, records.all.subList(90, 100)));
+    runSeconds(60);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    join(3, records.all);
+    runSeconds(2);
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @Test
+  void aHeightThatAllAreSeekingIsGivenUpOnceNoneIsReplaying() {
+    lack = Lack.BEHIND;
+    joinAll(records, 90, 90);
+    runSeconds(30);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    lack = Lack.SEEKING;
+    runSeconds(2);
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @Test
+  void aValidatorSaysThatItsLackIsSettledOnlyOnceItHasCaughtUpAndGivenUp() {
+    List.of(0, 1, 2).forEach(member -> join(member, records.all.subList(90, 100)));
+    Backfill own = backfills.getFirst();
+    world.runFor(1_000_000);
+    assertThat(own.lackAt(50)).isEqualTo(Lack.BEHIND);
+    runSeconds(1);
+    assertThat(own.lackAt(50)).isEqualTo(Lack.SEEKING);
+    join(3, records.all.subList(90, 100));
+    runSeconds(1);
+    assertThat(own.lackAt(50)).isEqualTo(Lack.SETTLED);
+    assertThat(own.lackAt(100)).isEqualTo(Lack.BEHIND);
+  }
+
+  @Test
+  void whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns() {
+    retention = Retention.STANDARD;
+    List.of(0, 1, 2).forEach(member -> join(member, records.all.subList(90, 100)));
+    runSeconds(2);
+    assertThat(backfills.getFirst().isDone()).isTrue();
+
+    join(3, records.all);
+    runSeconds(1);
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @Test
+  void whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed() {
+    joinAll(records, 90, 90);
+    boolean[] isUp = {true};
+    backfills
+        .getFirst()
+        .inheritFrom(
+            new Leavers() {
+              @Override
+              public int count() {
+                return 1;
+              }
+
+              @Override
+              public void fetch(int leaver, long top, Consumer<Optional<List<CutRecord>>> answer) {
+                var one = Optional.of(List.of(records.all.get((int) top)));
+                world.after(100_000, () -> answer.accept(one.filter(_ -> isUp[0])));
+              }
+            });
+    runSeconds(3);
+    isUp[0] = false;
+    runSeconds(60);
+    assertThat(histories.getFirst().span().low()).isBetween(1L, 89L);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    isUp[0] = true;
+    runSeconds(15);
+    assertThat(histories.getFirst().span().low()).isZero();
+  }
+
+  @Test
+  void aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain() {
+    Effects large =
+        new Effects(List.of("x".repeat(3 << 20)), List.of(), List.of(), List.of(), List.of());
+    records.add(List.of(Records.receipt(Records.id(100, 0), Receipt.Status.EXECUTED, 100, large)));
+    IntStream.range(0, 20).forEach(_ -> records.add(List.of()));
+    retention = new Retention(1, 1 << 20);
+    join(0, records.all.subList(101, 121));
+    retention = Retention.ARCHIVE;
+    List.of(1, 2, 3).forEach(member -> join(member, records.all));
+    runSeconds(10);
+    assertThat(backfills.getFirst().isDone()).isTrue();
   }
 
   @Test
@@ -207,8 +310,8 @@ class BackfillTest {
     FakeLoop loop = new FakeLoop(world);
     Host host = new Host(loop, links.networkOf(member), new MemoryDisk(), world.random());
     Peers peers = new Peers(host, Records.COMMITTEE, member);
-    History history = new History(host, Retention.ARCHIVE);
-    HistoryServer server = new HistoryServer(history, peers);
+    History history = new History(host, retention);
+    HistoryServer server = new HistoryServer(history, peers, _ -> lack);
     Backfill backfill = new Backfill(host, history, peers, new Metrics());
     history.add(held, () -> {});
     histories.add(history);

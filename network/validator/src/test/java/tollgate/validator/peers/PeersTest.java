@@ -51,6 +51,15 @@ class PeersTest {
   }
 
   @Test
+  void aPeerIsServedHoweverMuchItHasHad() {
+    for (int sent = 1; sent <= 1500; sent++) {
+      serve(1);
+      world.runFor(50_000);
+    }
+    assertThat(received[1]).isEqualTo(1500);
+  }
+
+  @Test
   void ourOwnRegionIsAskedFirst() {
     assertThat(peers.linked().subList(0, 3)).containsExactlyInAnyOrder(2, 4, 6);
   }

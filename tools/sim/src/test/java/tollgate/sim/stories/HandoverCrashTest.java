@@ -173,9 +173,7 @@ final class HandoverCrashTest {
 
   /** Some of them lose power, three times over. */
   private static void crashAtRandom(
-      EpochRig rig,
-      List<Machine> machines,
-      @Nullable CommitteeChange order) {
+      EpochRig rig, List<Machine> machines, @Nullable CommitteeChange order) {
     for (int round = 0; round < 3; round++) {
       rig.world.runFor(rig.world.random().nextLong(round == 0 ? SECOND / 4 : 3 * SECOND));
       machines.forEach(Machine::publish);

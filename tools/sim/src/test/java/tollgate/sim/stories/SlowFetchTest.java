@@ -131,6 +131,33 @@ class SlowFetchTest {
     rig.assertHasAllSaved(0);
   }
 
+  @Test
+  void aFetchThatEveryServerInterruptsKeepsWhatItHasGot() {
+    Rig rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(10_000), LARGE);
+    rig.payFor(15);
+    int[] allowance = {0};
+    rig.members()
+        .skip(1)
+        .forEach(
+            member ->
+                rig.lie(
+                    member,
+                    said ->
+                        said instanceof Message.Piece it
+                                && it.bytes().length() > 100_000
+                                && allowance[0]-- <= 0
+                            ? null
+                            : said));
+    rig.wipe(0);
+    for (int round = 0; round < 12 && rig.count(0, Count.SNAPSHOTS_FETCHED) == 0; round++) {
+      allowance[0] = 20;
+      rig.payFor(10);
+    }
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isPositive();
+    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED)).isLessThan(250_000 * 40 * 2);
+    rig.assertHasAllSaved(0);
+  }
+
   private static void assertIsBackAfterOneFetch(Rig rig) {
     assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
     rig.assertHasAllSaved(0);

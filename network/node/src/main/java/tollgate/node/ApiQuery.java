@@ -1,0 +1,53 @@
+package tollgate.node;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import tollgate.schema.MediaType;
+
+/** Asks the API of a validator that no link reaches. Nothing that it says is verified here. */
+final class ApiQuery {
+  private static final int SILENCE_MS_MAX = 2_000;
+
+  private ApiQuery() {}
+
+  /**
+   * A connection's timeouts are for each read, so a liar could drip its answer for ever. What ends
+   * that is interrupting a virtual thread, which closes its socket.
+   */
+  static <T> T within(Duration timeMax, Callable<T> queries) throws IOException {
+    FutureTask<T> answer = new FutureTask<>(queries);
+    Thread.ofVirtual().start(answer);
+    try {
+      return answer.get(timeMax.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      throw new IOException("no answer: " + e, e);
+    } finally {
+      answer.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  /** The binary answer, or none if it has been pruned. */
+  static Optional<byte[]> get(URI api, String path, int bytesMax) throws IOException {
+    var http = (HttpURLConnection) URI.create(api + path).toURL().openConnection();
+    http.setInstanceFollowRedirects(false);
+    http.setConnectTimeout(SILENCE_MS_MAX);
+    http.setReadTimeout(SILENCE_MS_MAX);
+    http.setRequestProperty("Accept", MediaType.BINARY);
+    if (http.getResponseCode() == HttpURLConnection.HTTP_GONE) {
+      http.disconnect();
+      return Optional.empty();
+    }
+    try (InputStream body = http.getInputStream()) {
+      return Optional.of(body.readNBytes(bytesMax));
+    }
+  }
+}

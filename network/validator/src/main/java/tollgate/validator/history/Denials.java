@@ -1,0 +1,85 @@
+package tollgate.validator.history;
+
+import java.util.BitSet;
+import java.util.List;
+import tollgate.crypto.Committee;
+
+/**
+ * What peers have said of one height. They are asked in rounds, each once a round, until one serves
+ * it or the denials are <i>complete</i>: all have denied it in one round, or a quorum has pruned it
+ * and no linked peer is left to ask. An archive may be the only one to have what a quorum has
+ * pruned, so another archive waits for all.
+ */
+final class Denials {
+  /** Once a quorum has pruned the height, a peer that fails so often is passed over. */
+  private static final int FAILURES_MAX = 2;
+
+  private final Committee committee;
+  private final boolean needsAll;
+  private final BitSet settled = new BitSet();
+  private final BitSet denied = new BitSet();
+  private final BitSet asked = new BitSet();
+  private final BitSet askedLeavers = new BitSet();
+  private final BitSet denyingLeavers = new BitSet();
+  private final int[] failures;
+
+  Denials(Committee committee, boolean needsAll) {
+    this.committee = committee;
+    this.needsAll = needsAll;
+    this.failures = new int[committee.size()];
+  }
+
+  void onLack(int peer, Lack lack) {
+    if (lack == Lack.BEHIND) {
+      onFailure(peer);
+      return;
+    }
+    asked.set(peer);
+    denied.set(peer);
+    settled.set(peer, lack == Lack.SETTLED);
+  }
+
+  /** It was silent, or lied. */
+  void onFailure(int peer) {
+    asked.set(peer);
+    failures[peer]++;
+  }
+
+  void onLeaver(int leaver, boolean hasDenied) {
+    askedLeavers.set(leaver);
+    denyingLeavers.set(leaver, hasDenied);
+  }
+
+  boolean hasAskedLeaver(int leaver) {
+    return askedLeavers.get(leaver);
+  }
+
+  boolean hasLeaverDenied(int leaver) {
+    return denyingLeavers.get(leaver);
+  }
+
+  /** Those of the linked peers who are still to be asked in this round. */
+  List<Integer> unasked(List<Integer> linked) {
+    return linked.stream().filter(peer -> !asked.get(peer) && !isPassedOver(peer)).toList();
+  }
+
+  boolean areComplete(List<Integer> linked) {
+    return denied.cardinality() == committee.size() - 1
+        || (isPruned() && linked.stream().allMatch(peer -> denied.get(peer) || isPassedOver(peer)));
+  }
+
+  /** Forgets all but the answers that cannot change. */
+  void beginRound() {
+    asked.and(settled);
+    denied.and(settled);
+    askedLeavers.and(denyingLeavers);
+  }
+
+  private boolean isPassedOver(int peer) {
+    return isPruned() && failures[peer] >= FAILURES_MAX;
+  }
+
+  private boolean isPruned() {
+    return !needsAll && settled.cardinality() >= committee.quorum() - 1;
+  }
+}
