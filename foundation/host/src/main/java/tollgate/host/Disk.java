@@ -27,6 +27,14 @@ public interface Disk {
     /** Says that some bytes will soon be read. It does not wait for them. */
     default void expect(long offset, int length) {}
 
+    /**
+     * Syncs, and has later reads come from the device. After a failed sync the operating system may
+     * go on showing bytes that the device never got, even to another process.
+     */
+    default void settle() {
+      sync();
+    }
+
     void truncate(long size);
 
     /** Makes durable all that was appended before the call. */

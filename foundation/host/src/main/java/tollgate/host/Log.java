@@ -163,6 +163,8 @@ public final class Log {
         throw new MalformedException(file + " was written by a later release");
       }
     }
+    // What a killed process wrote may still be only in the page cache.
+    segments.values().forEach(Disk.File::settle);
     long position = segments.isEmpty() ? 0 : segments.firstKey();
     for (Map.Entry<Long, Disk.File> segment : segments.entrySet()) {
       if (segment.getKey() != position) {
@@ -171,7 +173,6 @@ public final class Log {
       position = RecordHeader.scan(segment.getValue(), position, reader);
     }
     cutAt(position, onDamage);
-    // What a killed process wrote may still be only in the page cache.
     segments.values().forEach(Disk.File::sync);
     disk.syncNames();
     written = position;

@@ -64,8 +64,11 @@ record RecordHeader(int length, long synced, int checksum) {
   private static Optional<RecordHeader> decode(byte[] bytes, int offset, long position) {
     ByteBuffer in = ByteBuffer.wrap(bytes, offset, BYTES);
     RecordHeader header = new RecordHeader(in.getInt(), in.getLong(), in.getInt());
+    int seal = in.getInt();
     boolean isPlausible = header.length >= 0 && header.synced >= 0 && header.synced <= position;
-    return isPlausible && in.getInt() == seal(bytes, offset, position)
+    // At one position in 2^32, reserved zeros would pass for an empty record.
+    boolean isBlank = header.length == 0 && header.synced == 0 && seal == 0;
+    return isPlausible && !isBlank && seal == seal(bytes, offset, position)
         ? Optional.of(header)
         : Optional.empty();
   }

@@ -89,6 +89,34 @@ final class LogTest {
   }
 
   @Test
+  void whatAFailedSyncLeftInTheCacheIsNotTakenForDurable() {
+    Log log = open();
+    log.append("synced".getBytes(UTF_8));
+    log.sync();
+    log.append("failed".getBytes(UTF_8));
+    log.flush();
+    disk.failSync(disk.names().getFirst());
+
+    log = open();
+    log.append("later".getBytes(UTF_8));
+    log.sync();
+    List<String> trusted = List.copyOf(read);
+    disk.losePower(new SplittableRandom(1));
+    open();
+    assertThat(isDamaged).isFalse();
+    assertThat(trusted).containsExactly("synced");
+    assertThat(read).containsExactly("synced", "later");
+  }
+
+  /** The position is the checksum of a header of zeros. */
+  @Test
+  void reservedZerosAreNoRecordAtAnyPosition() {
+    disk.open("log-v1-0000000001114675946").append(new byte[64]);
+    assertThat(open().end()).isEqualTo(1_114_675_946);
+    assertThat(read).isEmpty();
+  }
+
+  @Test
   void aLaterReleasesLogIsRefusedAndLeftAlone() {
     disk.open("log-v2-0").append(new byte[] {1});
     assertThatThrownBy(this::open).hasMessageContaining("later release");

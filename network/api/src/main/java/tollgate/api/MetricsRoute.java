@@ -57,7 +57,8 @@ final class MetricsRoute {
   }
 
   private static void addStatus(Text text, ValidatorStatus status, Phase phase) {
-    text.gauge("ready", "1 if this validator serves", phase == Phase.READY ? 1 : 0);
+    text.gauge(
+        "ready", "1 if this validator serves", status.forOperators(phase) == Phase.READY ? 1 : 0);
     text.gauge("executed_height", "the last cut executed", status.executedHeight());
     text.gauge("certified_height", "the last cut certified", status.height());
     text.gauge("age_seconds", "since the last certified cut", seconds(status.ageMs() * 1000));

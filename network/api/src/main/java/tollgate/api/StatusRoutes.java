@@ -47,7 +47,7 @@ final class StatusRoutes {
   }
 
   private void ready(Exchange exchange) {
-    Phase phase = validator.phase();
+    Phase phase = validator.status().forOperators(validator.phase());
     if (phase == Phase.READY) {
       exchange.replyJson(Json.object("ok", true));
     } else {
@@ -63,7 +63,9 @@ final class StatusRoutes {
     Phase phase = validator.phase();
     boolean hasCaughtUp = phase == Phase.READY || phase == Phase.STALE;
     int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
-    exchange.reply(code, MediaType.JSON, Json.toBytes(summarize(validator.status(), phase)));
+    ValidatorStatus status = validator.status();
+    exchange.reply(
+        code, MediaType.JSON, Json.toBytes(summarize(status, status.forOperators(phase))));
   }
 
   private Status summarize(ValidatorStatus status, Phase phase) {

@@ -221,6 +221,7 @@ final class Agreement {
       newsMicros = context.nowMicros() - REMIND_MICROS / 2;
       context.peers().send(context.peers().pickAny(), Ask.NEWS);
     }
+    wasVoting &= recovery.mayVote();
     if (recovery.mayVote() && !wasVoting) {
       wasVoting = true;
       pacemaker.restart();

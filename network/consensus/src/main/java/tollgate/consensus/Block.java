@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.Comparator;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -22,7 +23,19 @@ public final class Block {
    * A block's name in a cut. A lane's sequence numbers rise, and may leave gaps. The size is here
    * so that a cut can be held to its limit before any block is fetched.
    */
-  public record Id(int lane, long sequence, int payloadBytes, Hash hash) {
+  public record Id(int lane, long sequence, int payloadBytes, Hash hash) implements Comparable<Id> {
+    private static final Comparator<Id> ORDER =
+        Comparator.comparing(Id::hash)
+            .thenComparingInt(Id::lane)
+            .thenComparingLong(Id::sequence)
+            .thenComparingInt(Id::payloadBytes);
+
+    /** A leader chooses the ids in its cut, and hash tables order those that collide. */
+    @Override
+    public int compareTo(Id other) {
+      return ORDER.compare(this, other);
+    }
+
     /** What the block counts for in every budget. */
     int sizeBytes() {
       return OVERHEAD_BYTES + payloadBytes;

@@ -21,6 +21,7 @@ public final class Consensus {
   private @Nullable Run run;
   private long votedView;
   private boolean isUnbroken;
+  private boolean isCopy;
   private final BitSet survivors = new BitSet();
 
   public Consensus(
@@ -52,7 +53,7 @@ public final class Consensus {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor);
-    run.begin(votedView, survivors, isUnbroken);
+    run.begin(votedView, survivors, isUnbroken, isCopy);
   }
 
   /**
@@ -61,6 +62,14 @@ public final class Consensus {
    */
   public void expectVoteIn(long view) {
     votedView = view;
+  }
+
+  /**
+   * Before the start: says that the disk is a copy, and so may be old. In a stall, no wait then
+   * stands in for the answers of silent peers.
+   */
+  public void doubtDisk() {
+    isCopy = true;
   }
 
   /**

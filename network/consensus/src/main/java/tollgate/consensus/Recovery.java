@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Answer;
 import tollgate.consensus.Message.Ask;
@@ -30,6 +31,9 @@ final class Recovery {
   /** At an epoch's start, how long a quorum waits for a leader that has yet to move on. */
   private static final long FIRST_LEADER_MICROS = 150_000;
 
+  /** How long after the last sign of a twin we stay out. */
+  private static final long TWIN_MICROS = 10_000_000;
+
   /** How far history has come here. */
   interface Progress {
     /** Whether all up to a view is delivered, run and durable, and little is left beyond it. */
@@ -43,7 +47,7 @@ final class Recovery {
   private final Certificates certificates;
   private final VoteLog voteLog;
   private final BitSet answered = new BitSet();
-  private final long nonce;
+  private long nonce;
   private final long startMicros;
   private final BitSet answeredReady = new BitSet();
   private final BitSet answeredUnlost = new BitSet();
@@ -54,6 +58,8 @@ final class Recovery {
   private @Nullable Long passingView;
   private boolean isTrustingDisk;
   private boolean isUnbroken;
+  private boolean isCopy;
+  private long twinMicros = Peers.LONG_AGO;
   private final BitSet unheardSurvivors = new BitSet();
   private boolean reliesOnSurvivors;
   private long firstVotableView;
@@ -116,9 +122,39 @@ final class Recovery {
     isUnbroken = standing == Standing.INTACT;
   }
 
+  /** See {@link Consensus#doubtDisk}. */
+  void doubtDisk() {
+    isCopy = true;
+  }
+
+  /**
+   * Whether a vote of our key's in a view, which we did not cast, is too late for an earlier run.
+   */
+  boolean isTwinsVote(long view) {
+    return standing == Standing.READY
+        || hasTwin()
+        || (!reliesOnSurvivors && context.terms().passes(view, fence));
+  }
+
+  /** Stops voting. Once the other process has gone quiet, all is as after a restart. */
+  void onTwin() {
+    twinMicros = context.nowMicros();
+    standing = standing == Standing.READY ? Standing.INTACT : standing;
+    isTrustingDisk = false;
+    isUnbroken = false;
+    fence = NO_FENCE;
+    passingView = null;
+    nonce--;
+    Stream.of(answered, answeredReady, answeredUnlost, asked).forEach(BitSet::clear);
+  }
+
+  private boolean hasTwin() {
+    return context.microsSince(twinMicros) < TWIN_MICROS;
+  }
+
   /** Whether a term of ours would pass before we may vote. */
   boolean shouldResign() {
-    return standing != Standing.READY && hasUnlostQuorum() && !isUnbroken;
+    return standing != Standing.READY && (hasUnlostQuorum() || hasTwin()) && !isUnbroken;
   }
 
   /** Counts an answer whose certificates we have already taken in. */
@@ -164,7 +200,7 @@ final class Recovery {
   }
 
   void onTick(Progress progress) {
-    if (standing == Standing.READY) {
+    if (standing == Standing.READY || hasTwin()) {
       return;
     }
     if (standing == Standing.LOST && isCoveredBySurvivors()) {
@@ -226,13 +262,13 @@ final class Recovery {
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
-    if (hasEpochJustBegun()) {
+    if (hasEpochJustBegun() && !isCopy) {
       return hasUnlostQuorum() && progress.hasCaughtUp();
     }
     return context.microsSince(finalizedMicros) > STALL_MICROS
         && hasUnlostQuorum()
         && progress.hasCaughtUp()
-        && (hasHeardEveryQuorum() || context.microsSince(quorumMicros) > DOUBT_MICROS);
+        && (hasHeardEveryQuorum() || (!isCopy && context.microsSince(quorumMicros) > DOUBT_MICROS));
   }
 
   /** The waits are for disks that were restored from a backup, which takes longer than this. */

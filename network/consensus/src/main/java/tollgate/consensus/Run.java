@@ -72,10 +72,14 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
-  void begin(long votedView, BitSet survivors, boolean isUnbroken) {
+  void begin(long votedView, BitSet survivors, boolean isUnbroken, boolean isCopy) {
     recovery.relyOn(survivors);
     isAfterDisaster = !survivors.isEmpty();
     safetyWatch.expectVoteIn(votedView);
+    // In a recovery the operators say which disks count, and some members may never answer.
+    if (isCopy && !isAfterDisaster) {
+      recovery.doubtDisk();
+    }
     if (isUnbroken) {
       recovery.carryOn();
     }

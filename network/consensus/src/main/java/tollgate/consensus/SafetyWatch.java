@@ -40,7 +40,7 @@ final class SafetyWatch {
     this.recovery = recovery;
     this.record = record;
     sightings = new Sightings(context.committee().size());
-    twins = new Twins(context);
+    twins = new Twins(context, recovery::onTwin);
   }
 
   VoteRecord record() {
@@ -77,11 +77,10 @@ final class SafetyWatch {
   void onCertificate(Certificate certificate) {
     sightings.onCertificate(certificate);
     if (record.lacks(certificate.votes())) {
-      if (recovery.standing() == Standing.READY) {
+      if (recovery.isTwinsVote(certificate.ballot().number())) {
         twins.onOwn("a certificate holds a vote that this process did not cast");
-      } else {
-        recovery.onOldDisk("a certificate holds a vote that the disk lacks");
       }
+      recovery.onOldDisk("a certificate holds a vote that the disk lacks");
     }
     if (recovery.mayVote()) {
       record.forgetUpTo(order.certificates().finalView());

@@ -11,14 +11,17 @@ final class Twins {
   private static final long MEMORY_MICROS = 60_000_000;
 
   private final Context context;
+  private final Runnable onOwn;
   private final long[] noticedMicros;
   private final long[] loggedMicros;
 
   /** When each peer last said that we have a twin. */
   private final long[] toldMicros;
 
-  Twins(Context context) {
+  /** {@code onOwn} hears of each sign that our own key is one. */
+  Twins(Context context, Runnable onOwn) {
     this.context = context;
+    this.onOwn = onOwn;
     noticedMicros = new long[context.committee().size()];
     Arrays.fill(noticedMicros, Peers.LONG_AGO);
     loggedMicros = noticedMicros.clone();
@@ -41,12 +44,15 @@ final class Twins {
   void onTold(int peer) {
     toldMicros[peer] = context.nowMicros();
     if (recentIn(toldMicros).count() > context.committee().faultsMax()) {
+      // Or one liar could go on from what honest peers said, after the twin has gone.
+      Arrays.fill(toldMicros, Peers.LONG_AGO);
       onOwn("its peers are linked to by two processes");
     }
   }
 
   void onOwn(String evidence) {
     notice(context.self(), "this validator's own", evidence);
+    onOwn.run();
   }
 
   private void notice(int member, String whose, String evidence) {
@@ -55,7 +61,7 @@ final class Twins {
       loggedMicros[member] = context.nowMicros();
       LOG.log(
           Level.ERROR,
-          "TWIN: %s key runs in two places: %s. It may vote twice, so stop one of them"
+          "TWIN: %s key runs in two places: %s. Neither votes once it knows, so stop one of them"
               .formatted(whose, evidence));
     }
   }

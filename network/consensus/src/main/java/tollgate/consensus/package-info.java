@@ -51,7 +51,10 @@
  *       lost, and a quorum less one have answered that they are not lost: vote from the current
  *       view on, bound by the log. This is how a network restarts after a power cut everywhere. It
  *       is also where old disks can fork history, so it waits 10 s more unless everyone has
- *       answered, or more are ready than a quorum can leave out.
+ *       answered, or more are ready than a quorum can leave out. A disk that is known to be a copy
+ *       waits for one of those, however long that takes.
+ *   <li>On a sign that another process has our key, stop voting. After 10 s without one, start
+ *       again from the third rule.
  *   <li>A process that was ready in the epoch before, and ran its last cut within the last 5 s, is
  *       ready at once. A fence guards against an earlier run's votes, and an earlier run cannot
  *       have reached an epoch that had not begun when this one saw the last epoch's present.

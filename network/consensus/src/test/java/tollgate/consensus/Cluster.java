@@ -227,6 +227,8 @@ final class Cluster {
     private final Map<Long, Long> waiting = new HashMap<>();
     private final Map<Long, Long> heights = new HashMap<>();
 
+    boolean isCopy;
+
     Member(int index) {
       this.index = index;
     }
@@ -259,6 +261,9 @@ final class Cluster {
                   }));
       if (isUpgraded) {
         consensus.upgrade();
+      }
+      if (isCopy) {
+        consensus.doubtDisk();
       }
       consensus.start(snapshot);
       collectGarbage();

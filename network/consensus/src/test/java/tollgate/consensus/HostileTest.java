@@ -121,6 +121,7 @@ final class HostileTest {
         new Message.Vote(
             new Votes(ballot, voters, cluster.committee.scheme().add(votes).orElseThrow())));
     assertThat(victim.consensus.status().warnings().twins()).containsExactly(4);
+    assertThat(victim.consensus.status().standing()).isEqualTo(Standing.LOST);
   }
 
   /** Release 0.3.0 asks with a nonce that is not negative. */

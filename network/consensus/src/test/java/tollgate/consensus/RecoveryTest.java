@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.consensus.Cluster.SECOND;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,56 @@ final class RecoveryTest {
     cluster.world.runUntil(member.consensus::isReady, 10 * SECOND);
     assertThat(member.consensus.isReady()).isTrue();
     assertThat(member.executedHeight).isGreaterThan(height);
+  }
+
+  @Test
+  void disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter() {
+    Cluster cluster = busy(4);
+    cluster.get(1).loop.kill();
+    List<Member> restored = List.of(cluster.get(2), cluster.get(3));
+    List<MemoryDisk> backups = restored.stream().map(member -> member.disk.copy()).toList();
+    cluster.load(100, 5);
+    cluster.members.forEach(member -> member.loop.kill());
+    for (int i = 0; i < 2; i++) {
+      restored.get(i).disk = backups.get(i);
+      restored.get(i).isCopy = true;
+    }
+    cluster.members.subList(1, 4).forEach(Member::start);
+    cluster.world.runFor(120 * SECOND);
+    assertThat(restored).allMatch(member -> member.consensus.status().votedView() == 0);
+
+    cluster.get(0).start();
+    cluster.world.runFor(5 * SECOND);
+    assertThat(restored).allMatch(member -> member.consensus.status().standing() == Standing.LOST);
+  }
+
+  @Test
+  void copiesThatAreCurrentGoOnOnceAllHaveAnswered() {
+    Cluster cluster = busy(4);
+    cluster.members.forEach(Member::losePower);
+    cluster.members.forEach(member -> member.isCopy = true);
+    cluster.members.forEach(Member::start);
+    cluster.awaitReady();
+  }
+
+  @Test
+  void aTwinStopsVotingUntilTheOtherHasGone() {
+    Cluster cluster = busy(4);
+    Member twin = cluster.get(2);
+    long votedView = 0;
+    for (int second = 0; second < 30; second++) {
+      List.of(0, 1).forEach(peer -> cluster.get(peer).consensus.onTwin(twin.index));
+      cluster.load(10, 1);
+      votedView = second == 0 ? twin.consensus.status().votedView() : votedView;
+    }
+    assertThat(twin.consensus.status().votedView()).isEqualTo(votedView);
+    assertThat(twin.consensus.isReady()).isFalse();
+
+    cluster.awaitReady();
+    cluster.get(0).loop.kill();
+    long height = cluster.height();
+    cluster.load(10, 5);
+    assertThat(cluster.height()).isGreaterThan(height);
   }
 
   @Test

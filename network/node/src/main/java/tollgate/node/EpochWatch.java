@@ -27,7 +27,7 @@ final class EpochWatch {
   private static final int ASKING_MAX = 4;
 
   /** The network in its later epoch, and whether to {@link Succession#carryOn} there. */
-  record Move(NetworkFile network, boolean isUnbroken) {}
+  record Move(NetworkFile network, boolean isUnbroken, boolean isStateChecked) {}
 
   private final Loop loop;
   private final Validator validator;
@@ -56,7 +56,8 @@ final class EpochWatch {
     }
     if (succession.mayMoveOn()) {
       if (newest.indexOf(files.key().identity()).isPresent()) {
-        moveOn.accept(new Move(newest, succession.prepareFor(newest.newCommittee())));
+        boolean isUnbroken = succession.prepareFor(newest.newCommittee());
+        moveOn.accept(new Move(newest, isUnbroken, validator.status().isStateChecked()));
         return;
       }
       sayFarewell();

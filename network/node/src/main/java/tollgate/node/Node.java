@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
 import tollgate.codec.Hash;
+import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
@@ -36,6 +37,7 @@ import tollgate.node.config.ReferenceRegions;
 import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
+import tollgate.node.host.CopyWatch;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.host.UnpackedLibraries;
@@ -59,7 +61,7 @@ final class Node {
   private static final long MARK_MICROS = 1_000_000;
 
   /** What the epoch before, in this process, leaves to this one. */
-  private record Legacy(boolean isUnbroken, KeptLinks links) {}
+  private record Legacy(boolean isUnbroken, boolean isStateChecked, KeptLinks links) {}
 
   private final DataFolder data;
   private final ThreadLoop loop;
@@ -96,7 +98,7 @@ final class Node {
     Hash fingerprint =
         recovery.map(it -> it.next().seal(network.fingerprint())).orElse(network.fingerprint());
     mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), before.links());
-    InetSocketAddress peerAddress = config.listen().peers().orElse(peers.get(files.index()));
+    InetSocketAddress peerAddress = config.listen().peersOf(files.seat());
     mesh.bind(Addresses.resolve(peerAddress));
 
     Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
@@ -125,6 +127,8 @@ final class Node {
                 network.currentEpoch(),
                 config.data()));
     VoteMark mark = files.voteMark();
+    CopyWatch copyWatch = data.copyWatch();
+    boolean isCopy = copyWatch.isCopy();
     loop.after(
         0,
         () -> {
@@ -133,6 +137,13 @@ final class Node {
           recovery.ifPresent(validator.succession()::recover);
           if (before.isUnbroken()) {
             validator.succession().carryOn(network.handovers().getLast());
+          }
+          if (before.isStateChecked()) {
+            validator.trustState();
+          }
+          if (isCopy) {
+            validator.doubtDisk();
+            clearOnceReady(copyWatch);
           }
           validator.start();
           keepMarking(mark);
@@ -143,7 +154,7 @@ final class Node {
     api = listenForClients(files);
     LOG.log(
         Level.INFO,
-        "peers on "
+        NodeMain.LISTENING
             + Addresses.toText(peerAddress)
             + ", API on "
             + Addresses.toText(api.address()));
@@ -155,7 +166,7 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      return new Node(files, new Legacy(false, KeptLinks.none()), interposer, halt);
+      return new Node(files, new Legacy(false, false, KeptLinks.none()), interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -177,7 +188,8 @@ final class Node {
     silence();
     Set<PublicKey> staying =
         move.network().members().stream().map(Member::identity).collect(Collectors.toSet());
-    Legacy legacy = new Legacy(move.isUnbroken(), mesh.leave(staying::contains));
+    Legacy legacy =
+        new Legacy(move.isUnbroken(), move.isStateChecked(), mesh.leave(staying::contains));
     loop.close();
     loop.awaitClosed();
     EnteredEpoch.write(config.data(), move.network());
@@ -185,11 +197,10 @@ final class Node {
     return new Node(NodeFiles.read(config), legacy, interposer, halt);
   }
 
-  /** Stops serving, lets the validator put its files in order, and releases everything. */
-  void stop() throws IOException, InterruptedException {
+  /** For the end of the process: stops serving, and lets the validator put its files in order. */
+  void stop() throws InterruptedException {
     silence();
     loop.close();
-    data.close();
   }
 
   private void silence() throws InterruptedException {
@@ -201,20 +212,29 @@ final class Node {
     }
   }
 
+  private void clearOnceReady(CopyWatch copyWatch) {
+    Status consensus = validator.status().consensus();
+    if (consensus != null && consensus.standing() == Standing.READY) {
+      loop.work(Loop.Worker.BULK, copyWatch::clear, () -> {});
+    } else {
+      loop.after(MARK_MICROS / 10, () -> clearOnceReady(copyWatch));
+    }
+  }
+
   private void keepMarking(VoteMark mark) {
     long view =
         Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
     loop.work(
         Loop.Worker.BULK,
         () -> mark.write(view),
-        () -> loop.after(MARK_MICROS, () -> keepMarking(mark)));
+        () -> loop.after(view == 0 ? MARK_MICROS / 20 : MARK_MICROS, () -> keepMarking(mark)));
   }
 
   private ApiServer listenForClients(NodeFiles files) throws IOException {
     NodeConfig.Listen listen = files.config().listen();
     ApiServer.Options options =
         new ApiServer.Options(
-            Addresses.resolve(listen.api().orElse(Addresses.of(files.seat().api()))),
+            Addresses.resolve(listen.apiOf(files.seat())),
             new ApiServer.Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class),
             listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
             OpenFiles.fit(Limits.DEFAULT, OpenFiles.limit(), files.network().validators().size()));

@@ -13,6 +13,9 @@ import tollgate.state.UnsupportedRulesException;
 
 /** The life of a validator's process. */
 public final class NodeMain {
+  /** Begins the line that a validator logs once both of its ports are its own. */
+  public static final String LISTENING = "peers on ";
+
   private static final int EXIT_CANNOT_START = 1;
   private static final int EXIT_HALTED = 70;
 
@@ -71,7 +74,7 @@ public final class NodeMain {
     try {
       node.stop();
       Logs.lastWords("INFO", "stopped");
-    } catch (IOException | InterruptedException e) {
+    } catch (InterruptedException e) {
       halt(e);
     }
   }

@@ -65,7 +65,7 @@ final class Keeper {
 
   /** What is left of a phase once history is considered, which must reach a height. */
   Phase qualify(Phase phase, long neededHeight) {
-    if (history.span().high() < neededHeight) {
+    if (history.span().high() < neededHeight || history.hasLostItsTop()) {
       return Phase.CATCHING_UP;
     }
     if (backfill.isDone()) {

@@ -12,7 +12,8 @@ public enum Phase {
    * It serves, but is not called ready: operators replace the next disk once it is, and could so
    * lose old receipts everywhere.
    */
-  FILLING("this validator serves new deployments, and is still fetching old receipts"),
+  FILLING(
+      "this validator serves new deployments, and is still fetching old receipts or checking its state"),
   READY("this validator is ready"),
   STALE("this validator has seen no certified cut for some seconds, and may be cut off"),
   DRIFTED("this validator's result differed from the network's, and it is rebuilding its state"),

@@ -148,6 +148,16 @@ public final class Validator implements Network.Receiver {
     consensus.expectVoteIn(view);
   }
 
+  /** Before the start: see {@link Consensus#doubtDisk}. */
+  public void doubtDisk() {
+    consensus.doubtDisk();
+  }
+
+  /** Before the start: see {@link Recovery#trustState}. */
+  public void trustState() {
+    recovery.trustState();
+  }
+
   /** Before the start: says which former validators may have history that no member has. */
   public void inheritFrom(Leavers leavers) {
     keeper.backfill.inheritFrom(leavers);
@@ -223,7 +233,7 @@ public final class Validator implements Network.Receiver {
 
   /**
    * Runs a query between two cuts, at or above a height, and answers once that very height is
-   * certified. The query must be brief, change nothing and throw nothing.
+   * certified. The query must be brief, and change nothing. If it throws, the answer is withheld.
    */
   public <T> void read(
       long minHeight, Function<Ledger, T> query, Consumer<Answer<Reading<T>>> answer) {
@@ -252,6 +262,7 @@ public final class Validator implements Network.Receiver {
     return new ValidatorStatus(
         self,
         readiness.shownPhase(),
+        recovery.isChecked(),
         freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
         executor.executedHeight(),
         freshness.ageMs(),

@@ -14,6 +14,7 @@ import tollgate.validator.rules.RulesStatus;
  * Where a validator stands.
  *
  * @param phase stale also while the checkpoint is old by the clock, though the door is open then
+ * @param isStateChecked whether it has read through the state that it found on its disk
  * @param checkpoint the last that it has both computed and seen certified, if any since it started
  * @param ageMs how old that checkpoint's cut is, by this machine's clock
  * @param consensus absent while the validator loads its snapshot
@@ -25,6 +26,7 @@ import tollgate.validator.rules.RulesStatus;
 public record ValidatorStatus(
     int index,
     Phase phase,
+    boolean isStateChecked,
     @Nullable Checkpoint checkpoint,
     long executedHeight,
     long ageMs,
@@ -39,6 +41,13 @@ public record ValidatorStatus(
 
   public Warnings warnings() {
     return consensus == null ? Warnings.NONE : consensus.warnings();
+  }
+
+  /**
+   * What operators are told. They take others out once it is ready, so it must be sound by then.
+   */
+  public Phase forOperators(Phase serving) {
+    return serving == Phase.READY && !isStateChecked ? Phase.FILLING : serving;
   }
 
   /** The certified height, or 0. */

@@ -1,8 +1,8 @@
 package tollgate.launch;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -13,11 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import tollgate.node.NodeMain;
 import tollgate.node.host.SetupException;
 
 /** The validators that one folder runs on this machine. */
 public final class Fleet {
-  private static final int PROBE_MILLIS_MAX = 1_000;
   private static final Duration PROBE_PAUSE = Duration.ofMillis(50);
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(3);
   private static final int LOG_TAIL_LINES = 12;
@@ -26,6 +26,9 @@ public final class Fleet {
 
   /** Those started from here. Just after a start, only the child itself tells if it is alive. */
   private final Map<ValidatorProcess, Process> children = new HashMap<>();
+
+  /** Where each child's log began. Until it says that it listens, another may be at its port. */
+  private final Map<ValidatorProcess, Long> unheardLogs = new HashMap<>();
 
   Fleet(List<ValidatorProcess> validators) {
     this.validators =
@@ -50,8 +53,10 @@ public final class Fleet {
   void start(ValidatorProcess validator, Class<?> main, List<Integer> cores) throws IOException {
     if (validator.isRunning()) {
       children.remove(validator);
+      unheardLogs.remove(validator);
     } else {
       int evenShare = Runtime.getRuntime().availableProcessors() / validators.size();
+      unheardLogs.put(validator, validator.logFile().toFile().length());
       children.put(
           validator, validator.start(main, cores, cores.isEmpty() ? evenShare : cores.size()));
     }
@@ -66,7 +71,7 @@ public final class Fleet {
   /** Waits until all answer, ready or not: they may depend on hosts that have yet to start. */
   public void awaitListening(Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
-    await(validator -> probe(validator) > 0, timeout, progress);
+    await(validator -> ReadyProbe.statusOf(validator) > 0, timeout, progress);
   }
 
   /** Shuts all down, and kills any that do not go. */
@@ -82,7 +87,7 @@ public final class Fleet {
   }
 
   public static boolean isReady(ValidatorProcess validator) {
-    return probe(validator) == HttpURLConnection.HTTP_OK;
+    return ReadyProbe.statusOf(validator) == HttpURLConnection.HTTP_OK;
   }
 
   private void await(Predicate<ValidatorProcess> isDone, Duration timeout, Consumer<String> news)
@@ -92,7 +97,7 @@ public final class Fleet {
     List<ValidatorProcess> awaited = new ArrayList<>(members());
     while (!awaited.isEmpty()) {
       ValidatorProcess next = awaited.getFirst();
-      if (isDone.test(next)) {
+      if (ownsItsPorts(next) && isDone.test(next)) {
         awaited.removeFirst();
         continue;
       }
@@ -114,22 +119,17 @@ public final class Fleet {
     }
   }
 
-  /** The status of the readiness endpoint, or 0 if there is no answer. */
-  private static int probe(ValidatorProcess validator) {
-    try {
-      HttpURLConnection connection =
-          (HttpURLConnection)
-              validator.api().resolve("/v1/ready").toURL().openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(PROBE_MILLIS_MAX);
-      connection.setReadTimeout(PROBE_MILLIS_MAX);
-      try {
-        return connection.getResponseCode();
-      } finally {
-        connection.disconnect();
+  private boolean ownsItsPorts(ValidatorProcess validator) throws IOException {
+    Long from = unheardLogs.get(validator);
+    if (from != null) {
+      try (InputStream log = Files.newInputStream(validator.logFile())) {
+        log.skipNBytes(from);
+        if (new String(log.readAllBytes(), StandardCharsets.UTF_8).contains(NodeMain.LISTENING)) {
+          unheardLogs.remove(validator);
+        }
       }
-    } catch (IOException e) {
-      return 0;
     }
+    return !unheardLogs.containsKey(validator);
   }
 
   private static SetupException failure(String code, ValidatorProcess validator, String what)

@@ -17,9 +17,10 @@ import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ValidatorKeyFile;
+import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
-import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.TextFile;
 import tollgate.validator.history.Retention;
 
 /**
@@ -30,13 +31,13 @@ public final class HostFolder {
   private static final String EVERY_ADDRESS = "0.0.0.0";
 
   /**
-   * How to run the validators.
+   * How to run the validators. What is absent or false stays as each one's config file has it.
    *
    * @param listen the address to listen on
    * @param coresEach how many cores to pin each validator to, or 0 to pin none
    */
   public record Options(
-      Path data, String listen, int coresEach, boolean archive, boolean regionDelays) {}
+      Path data, Optional<String> listen, int coresEach, boolean archive, boolean regionDelays) {}
 
   private static final String KEY_ENDING = ".key";
 
@@ -75,15 +76,17 @@ public final class HostFolder {
         .toList();
   }
 
-  /** Formats the disks of keys that have never run, and returns their folders. */
+  /** Formats the disks of keys that have never run, or none of them, and returns their folders. */
   public List<Path> format(Path data, List<String> names) throws IOException {
-    List<Path> formatted = new ArrayList<>();
+    List<NodeFiles> all = new ArrayList<>();
     for (String name : names) {
-      NodeConfig config = config(name, new Options(data, EVERY_ADDRESS, 0, false, false));
-      NodeFiles.read(config, network).format();
-      formatted.add(config.data());
+      all.add(NodeFiles.read(firstConfig(name, data), network));
+      all.getLast().checkNeverRun();
     }
-    return formatted;
+    for (NodeFiles files : all) {
+      files.format();
+    }
+    return all.stream().map(files -> files.config().data()).toList();
   }
 
   /** Starts the validators that are not running, and does not wait. */
@@ -97,10 +100,11 @@ public final class HostFolder {
     }
     Path real = Files.createDirectories(logs).toRealPath();
     for (String name : members()) {
-      ValidatorProcess validator = validator(real, name, options.listen());
+      NodeConfig kept = keptConfig(real, name).orElse(firstConfig(name, options.data()));
+      ValidatorProcess validator = validator(real, name, kept);
       if (!validator.isRunning()) {
         Files.createDirectories(validator.folder());
-        Files.writeString(validator.configFile(), config(name, options).toText());
+        TextFile.replace(validator.configFile(), updated(name, kept, options).toText());
       }
     }
     Fleet fleet = fleet(logs);
@@ -117,12 +121,7 @@ public final class HostFolder {
     Path real = logs.toRealPath();
     List<ValidatorProcess> validators = new ArrayList<>();
     for (String name : tenures.keySet()) {
-      Path configFile = validator(real, name, EVERY_ADDRESS).configFile();
-      if (Files.exists(configFile)) {
-        var api = NodeConfig.read(configFile).listen().api();
-        validators.add(
-            validator(real, name, api.map(InetSocketAddress::getHostString).orElse(EVERY_ADDRESS)));
-      }
+      keptConfig(real, name).ifPresent(config -> validators.add(validator(real, name, config)));
     }
     if (validators.isEmpty()) {
       throw new SetupException(
@@ -142,30 +141,67 @@ public final class HostFolder {
     return tenure;
   }
 
-  private ValidatorProcess validator(Path logs, String name, String listen) {
+  private ValidatorProcess validator(Path logs, String name, NodeConfig config) {
     Tenure tenure = tenureOf(name);
-    String host = listen.equals(EVERY_ADDRESS) ? LoopbackPorts.HOST : listen;
-    URI api = URI.create("http://" + Addresses.toText(at(host, Addresses.of(tenure.seat().api()))));
-    return new ValidatorProcess(tenure, api, logs.resolve(name));
+    InetSocketAddress api = config.listen().apiOf(tenure.seat());
+    String address =
+        api.getHostString().equals(EVERY_ADDRESS)
+            ? LoopbackPorts.HOST + ":" + api.getPort()
+            : Addresses.toText(api);
+    String scheme = config.listen().apiTls().isPresent() ? "https://" : "http://";
+    return new ValidatorProcess(tenure, URI.create(scheme + address), logs.resolve(name));
   }
 
-  private NodeConfig config(String name, Options options) {
-    Seat seat = tenureOf(name).seat();
+  private static Optional<NodeConfig> keptConfig(Path logs, String name) throws IOException {
+    Path file = logs.resolve(name).resolve(NodeConfig.NAME);
+    return Files.exists(file) ? Optional.of(NodeConfig.read(file)) : Optional.empty();
+  }
+
+  private NodeConfig firstConfig(String name, Path data) {
+    tenureOf(name);
     return new NodeConfig(
         folder.resolve(NetworkFile.NAME),
         folder.resolve(name + KEY_ENDING),
-        options.data().toAbsolutePath().resolve(name),
-        new NodeConfig.Listen(
-            Optional.of(at(options.listen(), Addresses.parse(seat.peer()))),
-            Optional.of(at(options.listen(), Addresses.of(seat.api()))),
-            Optional.empty()),
-        options.archive() ? Retention.ARCHIVE : Retention.STANDARD,
+        data.toAbsolutePath().resolve(name).normalize(),
+        NodeConfig.Listen.AS_LISTED,
+        Retention.STANDARD,
         Optional.empty(),
-        new NodeConfig.Development(options.regionDelays(), Optional.empty()));
+        NodeConfig.Development.OFF);
   }
 
-  private static InetSocketAddress at(String host, InetSocketAddress listed) {
-    return Addresses.parse(host + ":" + listed.getPort());
+  /** The command says where the files are. All else is the operator's, unless it is given anew. */
+  private NodeConfig updated(String name, NodeConfig kept, Options options) {
+    NodeConfig files = firstConfig(name, options.data());
+    if (DataFolder.isUnused(files.data()) && !DataFolder.isUnused(kept.data())) {
+      throw new SetupException(
+          "data-elsewhere",
+          "the data of %s is in %s, and %s has none. Correct --data, or move the old folder"
+              .formatted(name, kept.data(), files.data()));
+    }
+    return new NodeConfig(
+        files.network(),
+        files.key(),
+        files.data(),
+        updated(kept.listen(), options.listen()),
+        options.archive() ? Retention.ARCHIVE : kept.retention(),
+        kept.switchWait(),
+        new NodeConfig.Development(
+            options.regionDelays() || kept.development().regionDelays(),
+            kept.development().partitionFile()));
+  }
+
+  /** A file with no host is of a release before 0.5.0, which wrote the listed ports into it. */
+  private static NodeConfig.Listen updated(NodeConfig.Listen kept, Optional<String> wanted) {
+    String host =
+        wanted
+            .or(kept::host)
+            .or(() -> kept.api().map(Addresses::toText).map(it -> it.replaceFirst(":[0-9]+$", "")))
+            .orElse(EVERY_ADDRESS);
+    return new NodeConfig.Listen(
+        Optional.of(Addresses.checkHost(host)),
+        kept.host().flatMap(_ -> kept.peers()),
+        kept.host().flatMap(_ -> kept.api()),
+        kept.apiTls());
   }
 
   /** The cores that this process may use, from a list such as {@code 0-3,8}. */

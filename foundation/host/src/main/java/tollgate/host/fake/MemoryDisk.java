@@ -70,6 +70,13 @@ public final class MemoryDisk implements Disk {
     files.values().forEach(file -> file.tear(random));
   }
 
+  /** Fails a file's sync as Linux does: the bytes still read back, but will never be written. */
+  public void failSync(String name) {
+    MemoryFile file = Objects.requireNonNull(files.get(name), name);
+    file.unwrittenFrom = file.syncedSize;
+    file.unwrittenTo = file.size;
+  }
+
   /** Flips one bit of a file, synced or not. */
   public void corrupt(String name, int offset) {
     Objects.requireNonNull(files.get(name), name).bytes[offset] ^= 1;
@@ -92,6 +99,8 @@ public final class MemoryDisk implements Disk {
     private byte[] bytes = new byte[0];
     private int size;
     private int syncedSize;
+    private int unwrittenFrom;
+    private int unwrittenTo;
 
     @Override
     public long size() {
@@ -128,9 +137,21 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public void settle() {
+      sync();
+      dropUnwritten();
+    }
+
+    @Override
     public void close() {}
 
+    private void dropUnwritten() {
+      Arrays.fill(bytes, unwrittenFrom, unwrittenTo, (byte) 0);
+      unwrittenTo = unwrittenFrom;
+    }
+
     private void tear(RandomGenerator random) {
+      dropUnwritten();
       size = random.nextBoolean() ? syncedSize : random.nextInt(syncedSize, size + 1);
       if (size > syncedSize && random.nextBoolean()) {
         int from = random.nextInt(syncedSize, size);

@@ -54,4 +54,10 @@ public final class Addresses {
   public static String toText(InetSocketAddress address) {
     return address.getHostString() + ":" + address.getPort();
   }
+
+  /** Returns a host that has no port, and that one can be added to. */
+  public static String checkHost(String host) {
+    parse(host + ":1");
+    return host;
+  }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile.Seat;
 import tollgate.validator.history.Retention;
 
 /**
@@ -32,11 +33,30 @@ public record NodeConfig(
   private static final String FORMAT = "tollgate-node";
   private static final int VERSION = 1;
 
-  /** Where to listen, if not on the validator's own addresses in the network file. */
+  /**
+   * Where to listen, if not on the validator's own addresses in the network file.
+   *
+   * @param host where to listen at the listed ports, which may change at a handover
+   */
   public record Listen(
-      Optional<InetSocketAddress> peers, Optional<InetSocketAddress> api, Optional<Pem> apiTls) {
+      Optional<String> host,
+      Optional<InetSocketAddress> peers,
+      Optional<InetSocketAddress> api,
+      Optional<Pem> apiTls) {
     public static final Listen AS_LISTED =
-        new Listen(Optional.empty(), Optional.empty(), Optional.empty());
+        new Listen(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+
+    public InetSocketAddress peersOf(Seat seat) {
+      return peers.orElseGet(() -> instead(Addresses.parse(seat.peer())));
+    }
+
+    public InetSocketAddress apiOf(Seat seat) {
+      return api.orElseGet(() -> instead(Addresses.of(seat.api())));
+    }
+
+    private InetSocketAddress instead(InetSocketAddress listed) {
+      return host.map(it -> Addresses.parse(it + ":" + listed.getPort())).orElse(listed);
+    }
   }
 
   /** A certificate chain and its PKCS #8 key. */
@@ -79,6 +99,8 @@ public record NodeConfig(
             key,
             "data",
             data,
+            "listen",
+            listen.host(),
             "peerListen",
             listen.peers().map(Addresses::toText),
             "apiListen",
@@ -101,10 +123,11 @@ public record NodeConfig(
     json.checkFormat(FORMAT, VERSION);
     refuseOthers(
         json,
-        "format version network key data peerListen apiListen apiTls archive historyMiB "
+        "format version network key data listen peerListen apiListen apiTls archive historyMiB "
             + "switchWaitSeconds development");
     Listen listen =
         new Listen(
+            json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
             json.find("peerListen").map(text -> text.textAs(Addresses::parse)),
             json.find("apiListen").map(text -> text.textAs(Addresses::parse)),
             json.find("apiTls").map(tls -> readPem(tls, path)));

@@ -1,6 +1,8 @@
 package tollgate.node.config;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalInt;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.PublicKey;
@@ -61,13 +63,25 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
    */
   public void format() throws IOException {
     try (DataFolder data = openData()) {
-      if (!data.disk().names().isEmpty()) {
-        throw new SetupException(
-            "already-formatted",
-            config.data() + " is in use. Format only once, before a new validator's first start.");
-      }
-      voteMark().delete();
+      checkNeverRun();
       Validator.format(EpochDisk.of(data.disk(), network.newCommittee()));
+    }
+  }
+
+  /** Throws what {@link #format} would, and changes nothing. */
+  public void checkNeverRun() throws IOException {
+    if (!DataFolder.isUnused(config.data())) {
+      throw new SetupException(
+          "already-formatted",
+          config.data() + " is in use. Format only once, before a new validator's first start.");
+    }
+    Optional<Path> mark = VoteMark.anyOf(config.key(), network.fingerprint());
+    if (mark.isPresent()) {
+      throw new SetupException(
+          "already-voted",
+          "this key has voted (see %s), so it must not be formatted. If %s is not mounted, mount it."
+                  .formatted(mark.get(), config.data())
+              + " If its disk is lost, start the validator without formatting.");
     }
   }
 }

@@ -4,9 +4,14 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.schema.TextFile;
 
 /**
  * A file beside the key that says how far the key has voted. A data folder that is restored from a
@@ -45,10 +50,16 @@ public final class VoteMark {
     if (view <= writtenView) {
       return;
     }
+    boolean isFirst = writtenView == 0;
     writtenView = view;
     try {
       Path draft = path.resolveSibling(path.getFileName() + ".new");
-      Files.move(Files.writeString(draft, prefix + view + "\n"), path, ATOMIC_MOVE);
+      if (isFirst) {
+        // That the key has voted at all must outlast a power cut.
+        TextFile.replace(path, prefix + view + "\n");
+      } else {
+        Files.move(Files.writeString(draft, prefix + view + "\n"), path, ATOMIC_MOVE);
+      }
     } catch (IOException e) {
       if (!hasFailed) {
         LOG.log(
@@ -59,10 +70,17 @@ public final class VoteMark {
     }
   }
 
-  /** For a network that starts afresh. */
-  void delete() throws IOException {
-    if (read() > 0) {
-      Files.delete(path);
+  /** A mark of any epoch that shows a vote on this network. One that is torn may be such a mark. */
+  static Optional<Path> anyOf(Path keyFile, Hash network) throws IOException {
+    String name = Pattern.quote(keyFile.getFileName() + ".voted") + "(-[0-9]+)?";
+    try (Stream<Path> files = Files.list(keyFile.toAbsolutePath().resolveSibling("."))) {
+      for (Path file : files.filter(it -> ("" + it.getFileName()).matches(name)).toList()) {
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        if (!text.startsWith("network ") || text.contains(network.toString())) {
+          return Optional.of(file.normalize());
+        }
+      }
     }
+    return Optional.empty();
   }
 }

@@ -30,10 +30,12 @@ public final class DataFolder implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lock;
+  private final FileDisk store;
 
   private DataFolder(Path path, FileChannel lock) {
     this.path = path;
     this.lock = lock;
+    this.store = new FileDisk(path.resolve("store"));
   }
 
   /**
@@ -60,11 +62,18 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Disk disk() {
-    return new FileDisk(path.resolve("store"));
+    return store;
   }
 
+  /** Tells whether the folder has been copied or restored since its validator last ran. */
+  public CopyWatch copyWatch() {
+    return new CopyWatch(path, path.resolve(stampsOn(new FileDisk(path)).getFirst()));
+  }
+
+  /** Closes the store's files too, so no thread may still use them. */
   @Override
   public void close() throws IOException {
+    store.closeFiles();
     lock.close();
     HELD_HERE.remove(path);
   }
@@ -85,7 +94,7 @@ public final class DataFolder implements AutoCloseable {
   private void claim(Hash network, PublicKey identity) {
     Disk top = new FileDisk(path);
     String ours = STAMP_PREFIX + String.join("-", LAYOUT_VERSION, "" + network, "" + identity);
-    List<String> stamps = top.names().stream().filter(n -> n.startsWith(STAMP_PREFIX)).toList();
+    List<String> stamps = stampsOn(top);
     for (String stamp : stamps) {
       if (!stamp.equals(ours)) {
         throw new SetupException(
@@ -98,6 +107,10 @@ public final class DataFolder implements AutoCloseable {
       top.open(ours).close();
       top.syncNames();
     }
+  }
+
+  private static List<String> stampsOn(Disk top) {
+    return top.names().stream().filter(name -> name.startsWith(STAMP_PREFIX)).toList();
   }
 
   private static String difference(String stamp, Hash network) {

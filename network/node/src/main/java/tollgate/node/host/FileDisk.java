@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.host.Disk;
@@ -26,6 +28,7 @@ public final class FileDisk implements Disk {
   static final int TRANSFER_BYTES_MAX = 128 << 10;
 
   private final Path folder;
+  private final Set<OpenFile> openFiles = ConcurrentHashMap.newKeySet();
 
   public FileDisk(Path folder) {
     this.folder = folder;
@@ -44,7 +47,9 @@ public final class FileDisk implements Disk {
   public File open(String name) {
     Path path = folder.resolve(name);
     try {
-      return new OpenFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+      OpenFile file = new OpenFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+      openFiles.add(file);
+      return file;
     } catch (IOException e) {
       throw failure("open", path, e);
     }
@@ -77,6 +82,11 @@ public final class FileDisk implements Disk {
     return folder.toFile().getUsableSpace();
   }
 
+  /** Closes whatever is still open. No thread may use those files any more. */
+  void closeFiles() {
+    openFiles.forEach(OpenFile::close);
+  }
+
   private interface Action {
     void run() throws IOException;
   }
@@ -93,7 +103,7 @@ public final class FileDisk implements Disk {
     return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
   }
 
-  private static final class OpenFile implements File {
+  private final class OpenFile implements File {
     private final Path path;
     private final FileChannel channel;
     private volatile long size;
@@ -162,6 +172,14 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void settle() {
+      sync();
+      try (ReadAhead cache = new ReadAhead(path)) {
+        cache.forget();
+      }
+    }
+
+    @Override
     public void truncate(long newSize) {
       attempt("truncate", path, () -> channel.truncate(newSize));
       size = Math.min(size, newSize);
@@ -176,6 +194,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public synchronized void close() {
+      openFiles.remove(this);
       if (readAhead != null) {
         readAhead.close();
         readAhead = null;

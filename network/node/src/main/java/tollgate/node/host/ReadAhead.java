@@ -19,6 +19,7 @@ final class ReadAhead implements AutoCloseable {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_WILLNEED = 3;
 
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = function("close", JAVA_INT);
   private static final MethodHandle ADVISE =
@@ -36,8 +37,17 @@ final class ReadAhead implements AutoCloseable {
   }
 
   void fetch(long offset, long length) {
+    advise(offset, length, POSIX_FADV_WILLNEED);
+  }
+
+  /** The opposite: has the kernel drop all of the file's pages that are clean. */
+  void forget() {
+    advise(0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  private void advise(long offset, long length, int advice) {
     try {
-      int _ = (int) ADVISE.invokeExact(descriptor, offset, length, POSIX_FADV_WILLNEED);
+      int _ = (int) ADVISE.invokeExact(descriptor, offset, length, advice);
     } catch (Throwable e) {
       throw new LinkageError("cannot call posix_fadvise", e);
     }

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tollgate.codec.Workers;
@@ -32,6 +34,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final WorkerPool assistants = WorkerPool.forThisMachine();
   private final Consumer<Throwable> halt;
   private final long originNanos = System.nanoTime();
+  private final AtomicBoolean hasFailed = new AtomicBoolean();
   private volatile boolean stopped;
 
   /** Makes a loop that hands whatever escapes a task to {@code halt}, and runs no task after it. */
@@ -130,8 +133,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     workers.values().forEach(ExecutorService::close);
   }
 
+  /** Closing may break a job under way. But a disk that fails one must not go unreported. */
   private void fail(Throwable cause) {
-    if (!stopped) {
+    if ((!stopped || cause instanceof UncheckedIOException) && !hasFailed.getAndSet(true)) {
       stopped = true;
       halt.accept(cause);
     }

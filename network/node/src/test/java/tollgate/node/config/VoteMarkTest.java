@@ -24,4 +24,14 @@ class VoteMarkTest {
     Files.write(folder.resolve("key.voted"), new byte[] {0, -1});
     assertThat(mark.read()).isZero();
   }
+
+  @Test
+  void aVoteInAnyEpochOfThisNetworkShows() throws IOException {
+    Path key = folder.resolve("key");
+    new VoteMark(folder.resolve("other-key"), Hash.ZERO, 0).write(5);
+    new VoteMark(key, Hash.ofText("another"), 0).write(5);
+    assertThat(VoteMark.anyOf(key, Hash.ZERO)).isEmpty();
+    new VoteMark(key, Hash.ZERO, 2).write(5);
+    assertThat(VoteMark.anyOf(key, Hash.ZERO)).contains(folder.resolve("key.voted-2"));
+  }
 }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
@@ -34,6 +37,61 @@ class DataFolderTest {
           .hasMessageContaining("another validator is running");
     }
     DataFolder.open(folder, Hash.ZERO, KEY).close();
+  }
+
+  @Test
+  void closingItClosesTheStoresFiles() throws IOException {
+    try (DataFolder opened = DataFolder.open(folder, Hash.ZERO, KEY)) {
+      opened.disk().open("state").expect(0, 1);
+      assertThat(descriptorsOn(folder.resolve("store/state"))).isEqualTo(2);
+    }
+    assertThat(descriptorsOn(folder.resolve("store/state"))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"rm -r data; cp -a backup data", "cp -r backup/. data", "cp -a backup/store data"})
+  void aRestoredFolderIsACopyUntilThatIsCleared(String restore) throws Exception {
+    Path data = folder.resolve("data");
+    assertThat(isCopyAtAStartThatVotes(data)).isFalse();
+    shell("cp -a data backup");
+    assertThat(isCopyAtAStartThatVotes(data)).isFalse();
+
+    shell("sleep 0.1; " + restore + "; sleep 0.1");
+    assertThat(isCopyAtAStartThatVotes(data)).isTrue();
+    assertThat(isCopyAtAStartThatVotes(data)).isTrue();
+    try (DataFolder opened = DataFolder.open(data, Hash.ZERO, KEY)) {
+      opened.copyWatch().clear();
+    }
+    assertThat(isCopyAtAStartThatVotes(data)).isFalse();
+  }
+
+  private static boolean isCopyAtAStartThatVotes(Path data) throws IOException {
+    try (DataFolder opened = DataFolder.open(data, Hash.ZERO, KEY)) {
+      boolean isCopy = opened.copyWatch().isCopy();
+      opened.disk().open("votes-v1-0").append(new byte[1]);
+      return isCopy;
+    }
+  }
+
+  private void shell(String script) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder("sh", "-ec", script).directory(folder.toFile()).start();
+    assertThat(process.waitFor()).isZero();
+  }
+
+  private static long descriptorsOn(Path file) throws IOException {
+    Path real = file.toRealPath();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors.filter(it -> real.toString().equals(targetOf(it))).count();
+    }
+  }
+
+  private static String targetOf(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).toString();
+    } catch (IOException closedMeanwhile) {
+      return "";
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package tollgate.node.host;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,25 @@ class ThreadLoopTest {
     long start = loop.nowMicros();
     loop.after(20_000, () -> fired.complete(loop.nowMicros()));
     assertThat(fired.get(60, SECONDS) - start).isGreaterThanOrEqualTo(20_000);
+  }
+
+  @Test
+  void aDiskThatFailsAJobWhileTheLoopClosesIsReported() throws Exception {
+    var failure = new UncheckedIOException(new IOException("cannot sync"));
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    loop.eventLoop().terminationFuture().addListener(_ -> closed.complete(null));
+    Runnable failing =
+        () -> {
+          begun.complete(null);
+          closed.join();
+          throw failure;
+        };
+    loop.work(Worker.SYNC, failing, () -> {});
+    begun.get(60, SECONDS);
+    loop.close();
+    loop.awaitClosed();
+    assertThat(halt).isCompletedWithValue(failure);
   }
 
   @Test

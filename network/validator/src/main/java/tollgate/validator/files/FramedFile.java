@@ -71,6 +71,11 @@ public final class FramedFile implements AutoCloseable {
     unsyncedBytes = 0;
   }
 
+  /** See {@link Disk.File#settle}. */
+  public void settle() {
+    file.settle();
+  }
+
   /** Makes the file durable under its name less {@link #UNSEALED}, and closes it. */
   public void seal(byte[] directory) {
     write(ByteBuffer.allocate(Long.BYTES).putLong(append(directory)).array());

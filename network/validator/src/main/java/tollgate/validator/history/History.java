@@ -1,5 +1,6 @@
 package tollgate.validator.history;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -12,6 +13,7 @@ import tollgate.validator.pace.Errands;
 
 /** The loop's way to the history on disk. A question sees all that was added before it. */
 public final class History {
+  private static final System.Logger LOG = System.getLogger(History.class.getName());
   private static final long QUESTION_MICROS_PER_SECOND = 600_000;
 
   private static final Unavailable DAMAGED =
@@ -22,7 +24,11 @@ public final class History {
   private final Shelf shelf;
   private final Lookups lookups;
   private final Errands questions;
-  private Coverage coverage = Coverage.NONE;
+  private Kept kept = new Kept(Coverage.NONE, 0);
+  private long highestKept = Span.NONE.high();
+
+  /** What the shelf had after a job, and how many volumes it had lost to damage by then. */
+  private record Kept(Coverage coverage, int losses) {}
 
   public History(Host host, Retention retention) {
     this.loop = host.loop();
@@ -38,12 +44,17 @@ public final class History {
 
   /** The newest run of heights that has no gap, as of the last finished job. */
   public Span span() {
-    return coverage.newest();
+    return coverage().newest();
   }
 
   /** All the heights that are kept, as of the last finished job. */
   public Coverage coverage() {
-    return coverage;
+    return kept.coverage();
+  }
+
+  /** Whether damage has taken the newest heights, so that no gap shows what is missing. */
+  public boolean hasLostItsTop() {
+    return coverage().high() < highestKept;
   }
 
   Retention retention() {
@@ -52,7 +63,7 @@ public final class History {
 
   /** The spans under which more is wanted, newest first. What was pruned would only be again. */
   List<Span> unfinished() {
-    return retention.unfinished(coverage).stream()
+    return retention.unfinished(coverage()).stream()
         .filter(span -> span.low() - 1 > shelf.prunedHeight())
         .toList();
   }
@@ -70,10 +81,11 @@ public final class History {
   public <T> void ask(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
     Consumer<Result<T>> done =
         result -> {
-          coverage = result.coverage();
+          note(result.kept());
           answer.accept(result.answer());
         };
-    if (!questions.add(() -> answerNow(question), done)) {
+    int knownLosses = kept.losses();
+    if (!questions.add(() -> new Result<>(answerNow(question, knownLosses), look()), done)) {
       answer.accept(new Answer.Withheld<>(Unavailable.BUSY));
     }
   }
@@ -83,13 +95,21 @@ public final class History {
     return shelf;
   }
 
-  private record Result<T>(Answer<T> answer, Coverage coverage) {}
+  private record Result<T>(Answer<T> answer, Kept kept) {}
 
-  private <T> Result<T> answerNow(Function<Lookups, T> question) {
+  /** The asker takes what is missing to be pruned, unless it knew of the damage that took it. */
+  private <T> Answer<T> answerNow(Function<Lookups, T> question, int knownLosses) {
     try {
-      return new Result<>(new Answer.Given<>(question.apply(lookups)), shelf.coverage());
+      return shelf.losses() > knownLosses
+          ? new Answer.Withheld<>(DAMAGED)
+          : new Answer.Given<>(question.apply(lookups));
     } catch (MalformedException damage) {
-      return new Result<>(new Answer.Withheld<>(DAMAGED), shelf.coverage());
+      return new Answer.Withheld<>(DAMAGED);
+    } catch (UncheckedIOException failedDisk) {
+      throw failedDisk;
+    } catch (RuntimeException bug) {
+      LOG.log(System.Logger.Level.ERROR, "a read of history failed. This is a bug", bug);
+      return new Answer.Withheld<>(DAMAGED);
     }
   }
 
@@ -98,11 +118,20 @@ public final class History {
         Loop.Worker.BULK,
         () -> {
           job.run();
-          return shelf.coverage();
+          return look();
         },
         changed -> {
-          coverage = changed;
+          note(changed);
           done.run();
         });
+  }
+
+  private Kept look() {
+    return new Kept(shelf.coverage(), shelf.losses());
+  }
+
+  private void note(Kept now) {
+    kept = now;
+    highestKept = Math.max(highestKept, now.coverage().high());
   }
 }

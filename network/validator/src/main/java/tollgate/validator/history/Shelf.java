@@ -33,6 +33,7 @@ final class Shelf {
   private long nextSerial;
   private Coverage coverage = Coverage.NONE;
   private volatile long prunedHeight = -1;
+  private int losses;
 
   Shelf(Disk disk, Retention retention, long salt) {
     this.disk = disk;
@@ -68,6 +69,11 @@ final class Shelf {
   /** The greatest height that this run has pruned, or -1. Any thread may ask. */
   long prunedHeight() {
     return prunedHeight;
+  }
+
+  /** How many volumes this run has found damaged, since it opened them. */
+  int losses() {
+    return losses;
   }
 
   /** The volumes that may have a receipt with this id or topic, rising. */
@@ -166,6 +172,7 @@ final class Shelf {
 
   private void dropDamaged(Volume volume, MalformedException damage) {
     LOG.log(WARNING, "{0}; peers will replace it", damage.getMessage());
+    losses++;
     drop(volume);
   }
 

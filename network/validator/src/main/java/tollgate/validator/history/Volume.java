@@ -49,6 +49,9 @@ final class Volume {
     Volume volume = new Volume(disk, serial, salt);
     FramedFile file = new FramedFile(disk, volume.name + FramedFile.UNSEALED);
     volume.unsealed = new Unsealed(file, new Index());
+    if (file.size() > 0) {
+      file.settle();
+    }
     long end = 0;
     try {
       while (end < file.size()) {

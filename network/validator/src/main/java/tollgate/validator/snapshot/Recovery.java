@@ -64,6 +64,10 @@ public final class Recovery {
   private long wantedHeightMin;
   private boolean isRepairingDrift;
   private boolean hasEpochEnded;
+
+  /** Whether this process has written or read all of the newest state on the disk. */
+  private boolean isChecked;
+
   private @Nullable Scrubber scrubber;
   private @Nullable DamagedStateException damage;
 
@@ -102,11 +106,23 @@ public final class Recovery {
     return isRepairingDrift;
   }
 
+  public boolean isChecked() {
+    return isChecked;
+  }
+
+  /** Before the start: says that this process has checked the state, in the epoch before. */
+  public void trustState() {
+    isChecked = true;
+  }
+
   /** What went wrong on the way here says little about the next absence. */
   public void onPresentReached() {
     search.forgetFailures();
     snapshots.saved().setUnfinished(null);
     breakEven.onPresentReached();
+    if (scrubber != null) {
+      scrubber.hurry();
+    }
   }
 
   /** Peers are leaving, and our own snapshot and cuts may be the only way to the last state. */
@@ -132,6 +148,7 @@ public final class Recovery {
   public void onDamage(DamagedStateException found) {
     metrics.count(Count.DAMAGED_STATES);
     damage = found;
+    isChecked = false;
     dropLedger(State.DAMAGED);
   }
 
@@ -142,6 +159,11 @@ public final class Recovery {
   }
 
   public void tick() {
+    if (scrubber != null && scrubber.hasEnded()) {
+      LOG.log(INFO, "the state on the disk has been checked");
+      scrubber = null;
+      isChecked = true;
+    }
     if (state == State.RUNNING) {
       breakEven.onProgress(
           host.loop().nowMicros(), patient.executedHeight(), patient.networkHeight());
@@ -171,7 +193,7 @@ public final class Recovery {
     Optional<Snapshot> newest =
         snapshots.saved().newestToOpen().filter(own -> own.height() >= epochHeight());
     if (newest.isPresent()) {
-      open(newest.get(), this::scrub);
+      open(newest.get(), () -> {});
       return;
     }
     patient.restartAt(Anchor.genesis(peers.committee()));
@@ -184,9 +206,11 @@ public final class Recovery {
     }
   }
 
-  private void scrub() {
-    scrubber = new Scrubber(host.loop(), snapshots.saved(), this::onDamage);
-    scrubber.step();
+  private void scrubUnlessChecked() {
+    if (!isChecked) {
+      scrubber = new Scrubber(host.loop(), snapshots.saved(), this::onDamage);
+      scrubber.step();
+    }
   }
 
   private boolean isHistoryGone() {
@@ -239,6 +263,8 @@ public final class Recovery {
     LOG.log(INFO, "fetching the snapshot at height " + height);
     want();
     snapshots.saved().discardUnnamed();
+    // A fetch of changes links to what is on the disk, unread.
+    isChecked |= snapshots.saved().newest().isEmpty();
     long begunMicros = host.loop().nowMicros();
     transfer =
         new Transfer(
@@ -269,7 +295,7 @@ public final class Recovery {
           .saved()
           .newestToOpen()
           .filter(own -> own.height() >= wantedHeightMin)
-          .ifPresent(own -> open(own, this::scrub));
+          .ifPresent(own -> open(own, () -> {}));
     }
   }
 
@@ -283,6 +309,7 @@ public final class Recovery {
     breakEven.forgetPace();
     if (scrubber != null) {
       scrubber.stop();
+      scrubber = null;
     }
     patient.dropLedger();
   }
@@ -296,12 +323,13 @@ public final class Recovery {
               snapshot.height() == epochHeight()
                   ? Anchor.genesis(peers.committee())
                   : snapshot.anchor());
+          scrubUnlessChecked();
           onOpened.run();
         });
   }
 
   private void buildGenesis() {
-    load(() -> snapshots.saved().ledgerAt(genesis.get()), () -> {});
+    load(() -> snapshots.saved().ledgerAt(genesis.get()), () -> isChecked = true);
   }
 
   private void load(Supplier<Ledger> open, Runnable beforeInstalling) {

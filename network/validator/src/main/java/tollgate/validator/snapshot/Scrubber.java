@@ -17,14 +17,18 @@ final class Scrubber {
   /** A state of more chunks would not be read in that time, and its replay needs the disk. */
   private static final int SMALL_CHUNKS_MAX = 1024;
 
-  /** After that it takes a tenth of the bulk worker's time, and so of a cold disk's. */
+  /** After that it takes a tenth of the bulk worker's time, and half once the replay is over. */
   private static final int REST_PER_WORK = 9;
+
+  private static final long RETRY_MICROS = 100_000;
 
   private final Loop loop;
   private final SavedSnapshots saved;
   private final Consumer<DamagedStateException> onDamage;
   private final long eagerUntilMicros;
   private boolean isStopped;
+  private boolean isHurried;
+  private boolean hasEnded;
 
   // Only the bulk worker uses these.
   private @Nullable LedgerView view;
@@ -40,7 +44,11 @@ final class Scrubber {
   /** Each step takes the newest snapshot, which shares all that is unchanged with the first. */
   void step() {
     Snapshot snapshot = saved.newest().orElse(null);
-    if (isStopped || snapshot == null) {
+    if (isStopped) {
+      return;
+    }
+    if (snapshot == null) {
+      loop.after(RETRY_MICROS, this::step);
       return;
     }
     long begunMicros = loop.nowMicros();
@@ -49,12 +57,23 @@ final class Scrubber {
         () -> {
           try {
             int chunks = readNextChunk(snapshot);
-            return nextChunk < chunks ? () -> restAndStep(begunMicros, chunks) : () -> {};
+            return nextChunk < chunks
+                ? () -> restAndStep(begunMicros, chunks)
+                : () -> hasEnded = true;
           } catch (DamagedStateException damage) {
             return () -> report(snapshot, damage);
           }
         },
         Runnable::run);
+  }
+
+  /** Whether it has read everything, and found it whole. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  void hurry() {
+    isHurried = true;
   }
 
   void stop() {
@@ -75,7 +94,7 @@ final class Scrubber {
   private void restAndStep(long begunMicros, int chunks) {
     long now = loop.nowMicros();
     boolean isEager = chunks <= SMALL_CHUNKS_MAX && now < eagerUntilMicros;
-    loop.after(isEager ? 0 : REST_PER_WORK * (now - begunMicros), this::step);
+    loop.after(isEager ? 0 : (isHurried ? 1 : REST_PER_WORK) * (now - begunMicros), this::step);
   }
 
   private void report(Snapshot snapshot, DamagedStateException damage) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,13 +65,16 @@ final class HostCommand {
     @Option(names = "--data", required = true, paramLabel = "D", description = DATA)
     Path data;
 
-    @Option(names = "--listen", paramLabel = "ADDRESS", description = "Default: 0.0.0.0.")
-    String listen = "0.0.0.0";
+    @Option(
+        names = "--listen",
+        paramLabel = "ADDRESS",
+        description = "Default: as before, or 0.0.0.0.")
+    Optional<String> listen = Optional.empty();
 
     @Option(names = "--cores", paramLabel = "N", description = "Pin each to N cores of its own.")
     int cores;
 
-    @Option(names = "--archive", description = "Keep all history.")
+    @Option(names = "--archive", description = "Keep all history, from now on.")
     boolean archive;
 
     @Option(names = "--region-delays", description = "For tests: imitate the reference delays.")

@@ -3,8 +3,10 @@ package tollgate.cli.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.codec.Hash;
+import tollgate.node.config.NodeConfig;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.protocol.Amount;
 import tollgate.schema.NetworkFile;
@@ -126,6 +129,58 @@ class FoundingCommandsTest {
     assertThat(DevnetCommandTest.states(host("status", "--logs", logs)))
         .containsExactly("stopped", "stopped");
     assertThat(host("format", "--data", data).errorCode()).isEqualTo("already-formatted");
+  }
+
+  @Test
+  void aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted() throws IOException {
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 1);
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    Path config = logs.resolve("validator-0/config.json");
+    host("format", "--data", data);
+    try {
+      host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--archive");
+      host("stop", "--logs", logs);
+      Files.writeString(
+          config, Files.readString(config).replaceFirst("\\{", "{\"switchWaitSeconds\": 60,"));
+      NodeConfig edited = NodeConfig.read(config);
+      assertThat(edited.listen().api()).as("the port, which a handover may change").isEmpty();
+
+      assertThat(host("start", "--data", data, "--logs", logs, "--ready").exitCode()).isZero();
+      assertThat(NodeConfig.read(config)).isEqualTo(edited);
+      assertThat(edited.retention().isArchive()).isTrue();
+    } finally {
+      host("stop", "--logs", logs);
+    }
+    Path unmounted = dir.resolve("unmounted");
+    assertThat(host("start", "--data", unmounted, "--logs", logs).errorCode())
+        .isEqualTo("data-elsewhere");
+    assertThat(host("format", "--data", unmounted).errorCode()).isEqualTo("already-voted");
+    assertThat(unmounted).doesNotExist();
+  }
+
+  @Test
+  void aHostDoesNotTakeAnotherProcessAtItsPortForItsValidator() throws IOException {
+    int port = freePortPair();
+    inventory("host,region\nlocalhost,here\n", port, 1);
+    HttpServer other =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1), 0);
+    other.start();
+    try {
+      Call start =
+          host(
+              "start",
+              "--data",
+              dir.resolve("data"),
+              "--logs",
+              dir.resolve("logs"),
+              "--listen",
+              "127.0.0.1");
+      assertThat(start.errorCode()).isEqualTo("validator-exited");
+    } finally {
+      other.stop(0);
+      host("stop", "--logs", dir.resolve("logs"));
+    }
   }
 
   private Path card(String name) {

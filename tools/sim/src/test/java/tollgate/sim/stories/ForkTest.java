@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
@@ -51,6 +52,17 @@ class ForkTest {
     ALL.forEach(rig::start);
     rig.world.runFor(30 * SECOND);
     assertAllHaveStopped();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-images-fork.md",
+      withExceptions = AssertionError.class)
+  void restoredImagesNeverStartASecondBranch() {
+    rollBackAfter(3);
+    SECOND_BRANCH.forEach(rig::start);
+    rig.world.runFor(30 * SECOND);
+    assertThat(RESTORED).noneMatch(member -> standingOf(member) == Standing.READY);
   }
 
   @Test

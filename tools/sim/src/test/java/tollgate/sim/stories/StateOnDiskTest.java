@@ -3,13 +3,17 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
+import tollgate.host.Loop.Worker;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Genesis;
+import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
@@ -71,6 +75,28 @@ class StateOnDiskTest {
     }
     rig.start(1);
     rig.awaitReady(1);
+
+    assertThat(rig.count(1, Count.DAMAGED_STATES)).isPositive();
+    rig.assertHasAllSaved(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 400})
+  void aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches(int secondsAway) {
+    Rig rig = new Rig(10, 4, Rig.SETTINGS, LARGE);
+    rig.payFor(5);
+    rig.kill(1);
+    MemoryDisk disk = rig.member(1).disk();
+    String largest =
+        Collections.max(
+            rig.files(1, "state-"), Comparator.comparingLong(it -> disk.open(it).size()));
+    disk.corrupt(largest, (int) disk.open(largest).size() * 3 / 4);
+    rig.world.runFor(secondsAway * SECOND);
+    rig.start(1);
+    rig.member(1).loop().setJobMicros(worker -> worker == Worker.BULK ? 100_000 : 1_000);
+    rig.await(
+        "operators see it ready",
+        () -> rig.at(1).status().forOperators(rig.at(1).phase()) == Phase.READY);
 
     assertThat(rig.count(1, Count.DAMAGED_STATES)).isPositive();
     rig.assertHasAllSaved(1);

@@ -1,0 +1,61 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.validator.Trail;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.history.Retention;
+
+/** A validator that finds its history damaged must not say that a payment never ran. */
+class DamagedHistoryTest {
+  private final Rig rig =
+      new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(3_600_000, 400_000)));
+  private final List<Answer<Trail>> answers = new ArrayList<>();
+
+  @Test
+  void aReadThatWaitsBehindTheDiscoveryIsWithheld() {
+    Hash paid = damageTheNewestFile();
+    rig.at(0).receipts().find(paid, answers::add);
+    rig.at(0).receipts().find(paid, answers::add);
+    rig.world.runFor(SECOND);
+    assertThat(answers).hasSize(2).allMatch(Answer.Withheld.class::isInstance);
+    rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void aStaleValidatorThatHasLostItsNewestHeightsAnswersNothing() {
+    Hash paid = damageTheNewestFile();
+    List.of(2, 3).forEach(rig::kill);
+    rig.world.runFor(6 * SECOND);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      rig.at(0).receipts().find(paid, answers::add);
+      rig.world.runFor(SECOND);
+    }
+    assertThat(answers).hasSize(2).allMatch(Answer.Withheld.class::isInstance);
+    List.of(2, 3).forEach(rig::start);
+    rig.assertHasAllSaved(0);
+  }
+
+  /** Returns a payment whose receipt is in it. */
+  private Hash damageTheNewestFile() {
+    rig.payFor(15);
+    int files = rig.files(0, "history-").size();
+    while (rig.files(0, "history-").size() == files) {
+      rig.payFor(1);
+    }
+    Hash paid = rig.deploy(1, rig.payment()).receipt().id();
+    rig.world.runFor(SECOND);
+    MemoryDisk disk = rig.member(0).disk();
+    String newest = rig.files(0, "history-").getLast();
+    for (int at = 0; at < disk.open(newest).size(); at += 20) {
+      disk.corrupt(newest, at);
+    }
+    return paid;
+  }
+}
