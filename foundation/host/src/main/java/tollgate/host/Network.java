@@ -22,4 +22,9 @@ public interface Network {
 
   /** Whether a link seems to be up. A paused or cut-off peer can seem linked for a while. */
   boolean isLinked(int peer);
+
+  /** Whether a linked peer has left a question unanswered for seconds, as a paused one does. */
+  default boolean isSilent(int peer) {
+    return false;
+  }
 }

@@ -35,6 +35,11 @@ public final class DelayedNetwork implements Network {
   }
 
   @Override
+  public boolean isSilent(int peer) {
+    return wire.isSilent(peer);
+  }
+
+  @Override
   public boolean isLinked(int peer) {
     return wire.isLinked(peer);
   }

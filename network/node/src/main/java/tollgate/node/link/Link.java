@@ -22,6 +22,8 @@ import tollgate.host.Network;
 final class Link extends ChannelInboundHandlerAdapter {
   static final int NOBODY = -1;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   /** One TLS record: BoringSSL encrypts no more at a time. */
   private static final int WRITE_BYTES_MAX = 16 << 10;
 
@@ -29,6 +31,10 @@ final class Link extends ChannelInboundHandlerAdapter {
 
   /** Says that the sender has left the epoch, and that its next frame is a hello in a later one. */
   private static final byte[] FAREWELL = "~tollgate/farewell".getBytes(StandardCharsets.US_ASCII);
+
+  // Releases before 0.5.0 ignore a ping, and send neither.
+  private static final byte[] PING = "~tollgate/ping".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] PONG = "~tollgate/pong".getBytes(StandardCharsets.US_ASCII);
 
   /** What a link reports. */
   interface Owner {
@@ -38,6 +44,9 @@ final class Link extends ChannelInboundHandlerAdapter {
     void onLinked(Link link, byte[] certificate);
 
     void onFrame(int peer, byte[] frame);
+
+    /** What pays for reading from a peer, or from {@link #NOBODY}. */
+    Allowance allowanceOf(int peer);
 
     /** Called once, whether or not the link ever reached a peer. */
     void onClosed(Link link, String reason);
@@ -50,6 +59,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   private final SslHandler tls;
   private final Inbox inbox;
   private final Outbox outbox;
+  private final Throttle throttle;
   private Owner owner;
   private int dialedPeer;
   private long openedMicros;
@@ -64,6 +74,8 @@ final class Link extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> deadline;
   private boolean closed;
   private boolean flushing;
+  private boolean answersPings;
+  private long pingedMicros = NEVER;
 
   /** Takes over a connection, dialed to reach {@code dialedPeer} or accepted from NOBODY. */
   Link(Shared shared, Channel channel, int dialedPeer, long nowMicros) {
@@ -75,12 +87,13 @@ final class Link extends ChannelInboundHandlerAdapter {
     inbox = new Inbox(shared.inboxes(), () -> close("its frame took too long to arrive"));
     outbox = new Outbox(shared.outboxes());
     outbox.offer(shared.hello().array());
+    throttle = new Throttle(() -> owner.allowanceOf(peer == NOBODY ? this.dialedPeer : peer));
   }
 
   void start() {
     channel.closeFuture().addListener(_ -> close("the connection closed"));
     tls.handshakeFuture().addListener(_ -> flush());
-    channel.pipeline().addLast(tls, this);
+    channel.pipeline().addLast(throttle, tls, this);
   }
 
   /** Says farewell, and lets go of the loop. The connection stays open, and is not read. */
@@ -92,6 +105,8 @@ final class Link extends ChannelInboundHandlerAdapter {
     }
     flush();
     farewellsAhead--;
+    pingedMicros = NEVER;
+    throttle.forgetPause();
     channel.config().setAutoRead(false);
     return channel.deregister();
   }
@@ -139,6 +154,19 @@ final class Link extends ChannelInboundHandlerAdapter {
     return outbox;
   }
 
+  /** Asks for a sign of life, unless the last request is unanswered. */
+  void ping(long nowMicros) {
+    if (pingedMicros == NEVER && farewellsAhead == 0 && outbox.offer(PING)) {
+      pingedMicros = nowMicros;
+      flush();
+    }
+  }
+
+  /** Whether nothing has come since a ping that was sent before a moment. */
+  boolean isSilentSince(long micros) {
+    return answersPings && pingedMicros < micros;
+  }
+
   /** Writes queued frames while the socket takes them. */
   void flush() {
     // A write can change writability, which calls back here.
@@ -179,6 +207,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
+    pingedMicros = NEVER;
     try {
       while (!closed) {
         boolean awaitsHello = farewellsAhead > 0 || (farewellsAhead == 0 && peer == NOBODY);
@@ -192,13 +221,25 @@ final class Link extends ChannelInboundHandlerAdapter {
         } else if (Arrays.equals(frame, FAREWELL)) {
           farewellsAhead++;
         } else if (farewellsAhead == 0) {
-          owner.onFrame(peer, frame);
+          onFrame(frame);
         }
       }
     } catch (MalformedException e) {
       refuse(e);
     } finally {
       in.release();
+    }
+  }
+
+  private void onFrame(byte[] frame) {
+    if (Arrays.equals(frame, PING)) {
+      answersPings = true;
+      outbox.offer(PONG);
+      flush();
+    } else if (Arrays.equals(frame, PONG)) {
+      answersPings = true;
+    } else {
+      owner.onFrame(peer, frame);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -45,6 +46,12 @@ public final class Mesh implements Network {
   /** A link crossed with another if it opened no later than this after the other came up. */
   private static final long CROSSING_MICROS = 3_000_000;
 
+  /** One peer is pinged at a time, and each at most once in a round. */
+  private static final long PING_MICROS = 100_000;
+
+  private static final long PING_ROUND_MICROS_MIN = 1_000_000;
+  private static final long SILENT_MICROS = 4_000_000;
+
   private final ThreadLoop loop;
   private final Roster roster;
   private final int self;
@@ -53,6 +60,8 @@ public final class Mesh implements Network {
   private final Link.Shared shared;
   private final LinkReport report;
   private final Processes processes;
+  private final Allowance strangers;
+  private final List<Allowance> allowances;
   private final @Nullable Link[] links;
   private final long[] linkedMicros;
   private final @Nullable Link[] retired;
@@ -76,6 +85,9 @@ public final class Mesh implements Network {
     linkedMicros = new long[committee.size()];
     retired = new Link[committee.size()];
     processes = new Processes(committee.size());
+    strangers = Allowance.ofStrangers(committee.size(), loop::nowMicros);
+    allowances =
+        Stream.generate(() -> Allowance.ofMember(loop::nowMicros)).limit(committee.size()).toList();
     SplittableRandom random = new SplittableRandom();
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
     report = new LinkReport(loop, this, self, committee.size());
@@ -94,7 +106,8 @@ public final class Mesh implements Network {
 
   /** Takes the port, and accepts nothing until {@link #start}. Not to be called on the loop. */
   public void bind(InetSocketAddress address) {
-    ChannelFuture bound = sockets.listen(address, this::accept).awaitUninterruptibly();
+    ChannelFuture bound =
+        sockets.listen(address, new Throttle(() -> strangers), this::accept).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new SetupException(
           "cannot-listen", "cannot listen for peers on " + address + ": " + bound.cause());
@@ -114,6 +127,7 @@ public final class Mesh implements Network {
           link.resume(shared, loop.eventLoop(), peer, loop.nowMicros());
         });
     toResume.clear();
+    pingInTurn(self);
   }
 
   /** Takes the links to those who stay off the loop, before it closes. Not to be called on it. */
@@ -172,6 +186,23 @@ public final class Mesh implements Network {
   @Override
   public boolean isLinked(int peer) {
     return links[peer] != null;
+  }
+
+  @Override
+  public boolean isSilent(int peer) {
+    Link link = links[peer];
+    return link != null && link.isSilentSince(loop.nowMicros() - SILENT_MICROS);
+  }
+
+  /** This also keeps every link too busy for the kernel's probes, of which none may be lost. */
+  private void pingInTurn(int peer) {
+    Link link = links[peer];
+    if (link != null) {
+      link.ping(loop.nowMicros());
+    }
+    loop.after(
+        Math.max(PING_MICROS, PING_ROUND_MICROS_MIN / links.length),
+        () -> pingInTurn((peer + 1) % links.length));
   }
 
   private void flush() {
@@ -262,6 +293,7 @@ public final class Mesh implements Network {
         report.onLinked();
       }
       endHandshake(link);
+      link.ping(loop.nowMicros());
       if (spare != null && isAnother) {
         // If that process lives, it will dial again, and so show itself.
         spare.close("another process has linked with its key");
@@ -276,6 +308,11 @@ public final class Mesh implements Network {
     @Override
     public void onFrame(int peer, byte[] frame) {
       loop.guard(() -> receiver.onFrame(peer, frame));
+    }
+
+    @Override
+    public Allowance allowanceOf(int peer) {
+      return peer == Link.NOBODY ? strangers : allowances.get(peer);
     }
 
     @Override

@@ -54,12 +54,13 @@ final class Sockets {
     resolvers.allowCoreThreadTimeOut(true);
   }
 
-  ChannelFuture listen(InetSocketAddress address, Consumer<Channel> accepted) {
+  ChannelFuture listen(InetSocketAddress address, Throttle throttle, Consumer<Channel> accepted) {
     return new ServerBootstrap()
         .group(eventLoop)
         .channel(EpollServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.AUTO_READ, false)
+        .handler(throttle)
         .childHandler(configuring(accepted))
         .bind(address);
   }

@@ -12,9 +12,10 @@
  * <p><b>Staying linked.</b> A validator that starts dials everyone, and whoever misses a link dials
  * again. A new link replaces the old one, which may be half dead; of two that crossed, both sides
  * keep the one that the pair's <em>caller</em> dialed, and read the other a while longer, so that
- * no frame is lost. The kernel breaks a link whose bytes go unacknowledged. There are no
- * heartbeats. Dials keep to a {@link tollgate.node.link.DialPace}, and patience grows with the
- * committee ({@link tollgate.node.link.Deadlines}).
+ * no frame is lost. The kernel breaks a link whose bytes go unacknowledged. Peers are pinged in
+ * turn, which shows one that is paused, and breaks no link. Dials keep to a {@link
+ * tollgate.node.link.DialPace}, and patience grows with the committee ({@link
+ * tollgate.node.link.Deadlines}).
  *
  * <p><b>Epochs.</b> A link outlives a handover. Each side says farewell as it moves on, and then a
  * hello for the new epoch. Frames are delivered only between a hello and a farewell of the same
@@ -22,6 +23,9 @@
  *
  * <p><b>Twins.</b> A link from another process with the same key closes the old one at once. If
  * both live they take turns, which {@link tollgate.node.link.Processes} notices.
+ *
+ * <p><b>Time.</b> Each member, and all strangers together, have an {@link
+ * tollgate.node.link.Allowance} of the loop's time.
  *
  * <p><b>Memory</b> is bounded for each link and for all together, in both directions: see {@link
  * tollgate.node.link.Outbox} and {@link tollgate.node.link.Inbox}.

@@ -8,6 +8,7 @@ import static tollgate.node.link.Station.key;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -152,6 +153,41 @@ class MeshTest {
     }
     awaitLog("whose queue is full");
     pair.get(0).awaitLinked(1, false);
+  }
+
+  @Test
+  void aPausedPeerIsFoundSilentThoughItsLinkStays() throws Exception {
+    List<Station> pair = linkedPair(Station.roster(2));
+    Station watcher = pair.get(0);
+    pair.get(1).reach(0, watcher);
+    freeze(pair.get(1));
+    Station.await(() -> watcher.onLoop(() -> watcher.mesh.isSilent(1)));
+    assertThat(watcher.onLoop(() -> watcher.mesh.isLinked(1))).isTrue();
+    opened.getFirst().close();
+    Station.await(() -> watcher.onLoop(() -> !watcher.mesh.isSilent(1)));
+  }
+
+  /** Each frame burns 100 ms, and fills a read. Two seconds are saved up, and then half accrues. */
+  @Test
+  void aMemberGetsNoMoreThanItsShareOfTheLoop() throws Exception {
+    Roster roster = Station.roster(2);
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    CountDownLatch unread = new CountDownLatch(60);
+    station(roster, 0)
+        .start(
+            (_, _) -> {
+              long untilNanos = threads.getCurrentThreadCpuTime() + 100_000_000;
+              while (threads.getCurrentThreadCpuTime() < untilNanos) {
+                Thread.onSpinWait();
+              }
+              unread.countDown();
+            });
+    Station flooder = keep(new Station(roster, key(1), elsewhere())).start();
+    flooder.awaitLinked(0, true);
+    long begunNanos = System.nanoTime();
+    IntStream.range(0, 60).forEach(_ -> flooder.send(0, new byte[32 << 10]));
+    assertThat(unread.await(2 * PATIENCE_SECONDS, SECONDS)).isTrue();
+    assertThat(System.nanoTime() - begunNanos).isGreaterThan(SECONDS.toNanos(7));
   }
 
   @Test

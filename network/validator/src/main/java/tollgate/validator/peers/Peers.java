@@ -66,9 +66,12 @@ public final class Peers {
     return nearestFirst.stream().filter(host.network()::isLinked).toList();
   }
 
-  /** The others, rising. */
+  /** The others, and those who have gone silent, rising. */
   public List<Integer> unlinked() {
-    return nearestFirst.stream().filter(peer -> !host.network().isLinked(peer)).sorted().toList();
+    return nearestFirst.stream()
+        .filter(peer -> !host.network().isLinked(peer) || host.network().isSilent(peer))
+        .sorted()
+        .toList();
   }
 
   public void send(int peer, Message message) {
