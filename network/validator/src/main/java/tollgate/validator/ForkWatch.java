@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.consensus.Fork;
 import tollgate.crypto.Ballot;
-import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -94,14 +93,12 @@ final class ForkWatch {
   }
 
   /**
-   * Takes what a peer shows as a checkpoint's certificate. A short one counts only in its own
-   * epoch, or a third of some retired committee's keys could stop every later one.
+   * Takes what a peer shows as a checkpoint's certificate. A short one counts only if we served it,
+   * or a third of the keys could stop every validator for good.
    */
   void onClaim(int peer, Votes theirs) {
     long height = theirs.ballot().number();
-    Committee voters = peers.committee().at(height);
-    if (voters.domain().epoch() < peers.committee().domain().epoch()
-        && theirs.count() < voters.quorum()) {
+    if (theirs.count() < peers.committee().at(height).quorum()) {
       return;
     }
     Ours ours = recent.get(height);

@@ -131,7 +131,7 @@ class ShortReceiptsTest {
 
   /** One drifts, and two liars sign its result for it alone: one fault more than the limit. */
   @Test
-  void aFullCertificateThatContradictsAShortOneStopsEveryone() {
+  void aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt() {
     Rig rig = Rig.worldwide(6, 7);
     rig.member(0).tamper();
     rig.member(0)
@@ -149,7 +149,8 @@ class ShortReceiptsTest {
     rig.world.runFor(10 * SECOND);
 
     assertThat(waits).allMatch(Wait::wasShort);
-    assertThat(rig.members()).allMatch(member -> rig.at(member).phase() == Phase.FORKED);
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.FORKED);
+    assertThat(rig.members().skip(1)).allMatch(member -> rig.at(member).isReady());
   }
 
   /** Only a restart ends such a split, so the contradiction always comes after one. */
@@ -164,8 +165,10 @@ class ShortReceiptsTest {
     rig.members().forEach(rig::start);
     rig.world.runFor(30 * SECOND);
 
-    assertThat(rig.members().mapToObj(member -> rig.at(member).phase()))
+    assertThat(drifted.stream().map(member -> rig.at(member).phase()))
         .containsOnly(hasWrongSideServed ? Phase.FORKED : Phase.READY);
+    assertThat(rig.members().skip(drifted.size()).mapToObj(member -> rig.at(member).phase()))
+        .containsOnly(hasWrongSideServed ? Phase.CATCHING_UP : Phase.READY);
     assertThat(rig.members())
         .allMatch(member -> rig.files(member, "short-").isEmpty() || hasWrongSideServed);
   }
