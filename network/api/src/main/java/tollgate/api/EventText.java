@@ -48,6 +48,10 @@ final class EventText {
     mark(id, out);
   }
 
+  static void comment(String line, OutputStream out) throws IOException {
+    out.write((": " + line + "\n\n").getBytes(UTF_8));
+  }
+
   /** Sets where a client that reconnects resumes. */
   static void mark(String id, OutputStream out) throws IOException {
     out.write(("id: " + id + "\n\n").getBytes(UTF_8));

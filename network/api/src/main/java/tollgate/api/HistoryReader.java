@@ -5,6 +5,8 @@ import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
@@ -25,26 +27,33 @@ final class HistoryReader {
    */
   record Batch(List<News> news, Cursor cursor, boolean more) {}
 
-  /** What to read, and how much at a time. */
-  record Query(Subject subject, Order order, int limit) {}
+  /** What to read, from where, and how much at a time. */
+  record Query(Subject subject, Order order, Cursor from, int limit) {}
 
   private final ValidatorProxy validator;
   private final RecentNews recent;
   private final Exchange exchange;
   private final Query query;
+  private final Consumer<Unavailable> withhold;
   private final Alarm alarm;
   private Cursor cursor;
 
   /** Whether it has read all that was certified, and has had no news since. */
   private boolean isCurrent;
 
+  /** {@code withhold} ends the exchange, if the validator cannot say what comes next. */
   HistoryReader(
-      ValidatorProxy validator, Watchers watchers, Exchange exchange, Query query, Cursor cursor) {
+      ValidatorProxy validator,
+      Watchers watchers,
+      Exchange exchange,
+      Query query,
+      Consumer<Unavailable> withhold) {
     this.validator = validator;
     this.recent = watchers.recent();
     this.exchange = exchange;
     this.query = query;
-    this.cursor = cursor;
+    this.cursor = query.from();
+    this.withhold = withhold;
     this.alarm = new Alarm(exchange);
     if (query.order() == Order.OLDEST_FIRST) {
       watchers.watch(exchange, query.subject(), this::onNews);
@@ -77,11 +86,16 @@ final class HistoryReader {
     if (isCurrent) {
       skipTo(Cursor.endOf(recent.top()));
     }
-    // A validator that cannot serve says so in answer to a search, and its client moves on.
-    boolean isServing = validator.phase().whyClosed().isEmpty() || validator.phase() == Phase.STALE;
-    if (query.order() == Order.OLDEST_FIRST && isServing && recent.reaches(cursor)) {
+    Phase phase = validator.phase();
+    boolean isInMemory = query.order() == Order.OLDEST_FIRST && recent.reaches(cursor);
+    if (isInMemory && phase.whyClosed().isEmpty()) {
       then.accept(fromMemory());
+    } else if (isInMemory
+        && phase == Phase.STALE
+        && recent.after(query.subject(), cursor).isEmpty()) {
+      withhold.accept(phase.whyClosed().orElseThrow());
     } else {
+      // A validator that cannot serve says so in answer to a search, and its client moves on.
       isCurrent = false;
       exchange.afterPaying(SEARCH_MICROS, () -> search(then));
     }
@@ -100,7 +114,13 @@ final class HistoryReader {
     validator.<Page>lookUp(
         exchange,
         (kept, reply) -> kept.about(query.subject(), from, query.order(), query.limit(), reply),
-        Replies.given(exchange, page -> onPage(page, then)));
+        exchange.guard(
+            answer -> {
+              switch (answer) {
+                case Answer.Given<Page>(Page page) -> onPage(page, then);
+                case Answer.Withheld<Page>(Unavailable why) -> withhold.accept(why);
+              }
+            }));
   }
 
   private void onPage(Page page, Consumer<Batch> then) {

@@ -1,6 +1,8 @@
 package tollgate.api;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import tollgate.api.http.Draft;
 import tollgate.api.http.Exchange;
@@ -11,6 +13,7 @@ import tollgate.codec.MalformedException;
 import tollgate.protocol.Topics;
 import tollgate.schema.History;
 import tollgate.schema.MediaType;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Subject;
@@ -18,6 +21,7 @@ import tollgate.validator.history.Subject;
 /** The receipts about a purse, a published name or a deployment, in pages or as a stream. */
 final class HistoryRoutes {
   private static final int ITEMS_USUAL = 50;
+  private static final String NOW = "now";
 
   private final ValidatorProxy validator;
   private final Watchers watchers;
@@ -48,9 +52,17 @@ final class HistoryRoutes {
         request.find("cursor", this::parseCursor).orElse(isForward ? Cursor.START : Cursor.END);
     int limit = (int) Math.max(1, request.number("limit", ITEMS_USUAL, History.ITEMS_MAX));
     long waitMs = isForward ? Replies.waitMs(request) : 0;
-    new HistoryReader(
-            validator, watchers, exchange, new HistoryReader.Query(subject, order, limit), cursor)
-        .read(waitMs, batch -> reply(batch, request, exchange));
+    if (request.find("cursor", NOW::equals).orElse(false) && !knowsNow(exchange)) {
+      return;
+    }
+    var query = new HistoryReader.Query(subject, order, cursor, limit);
+    var reader =
+        new HistoryReader(
+            validator, watchers, exchange, query, why -> Replies.withhold(exchange, why));
+    watchers.onceReached(
+        exchange,
+        isForward ? 0 : order.heightPast(cursor),
+        () -> reader.read(waitMs, batch -> reply(batch, request, exchange)));
   }
 
   private void reply(HistoryReader.Batch batch, Request request, Exchange exchange) {
@@ -65,16 +77,33 @@ final class HistoryRoutes {
   }
 
   private void stream(Subject subject, Request request, Exchange exchange) {
-    Cursor cursor =
-        request
-            .header("last-event-id")
-            .map(this::parseCursor)
-            .or(() -> request.find("cursor", this::parseCursor))
-            .orElseGet(this::now);
-    if (exchange.becomeStream()) {
-      var query = new HistoryReader.Query(subject, Order.OLDEST_FIRST, ITEMS_USUAL);
-      relay(new HistoryReader(validator, watchers, exchange, query, cursor), exchange, 0);
+    Optional<String> lastEventId = request.header("last-event-id");
+    String from = lastEventId.or(() -> request.find("cursor", Function.identity())).orElse(NOW);
+    var query =
+        new HistoryReader.Query(subject, Order.OLDEST_FIRST, parseCursor(from), ITEMS_USUAL);
+    if ((!from.equals(NOW) || knowsNow(exchange)) && exchange.becomeStream()) {
+      boolean isResumed = lastEventId.isPresent();
+      Consumer<Unavailable> end = why -> end(exchange, why, isResumed);
+      relay(new HistoryReader(validator, watchers, exchange, query, end), exchange, 0);
     }
+  }
+
+  /** A browser gives up for good on an error, and comes back to a stream that has ended. */
+  private static void end(Exchange exchange, Unavailable why, boolean isResumed) {
+    if (isResumed || exchange.hasWritten()) {
+      exchange.end(
+          new Draft(
+              MediaType.EVENTS, Weight.NONE, 1, out -> EventText.comment(why.message(), out)));
+    } else {
+      Replies.withhold(exchange, why);
+    }
+  }
+
+  /** Refuses the request, unless this validator's height is the present one. */
+  private boolean knowsNow(Exchange exchange) {
+    Optional<Unavailable> closed = validator.phase().whyClosed();
+    closed.ifPresent(why -> Replies.withhold(exchange, why));
+    return closed.isEmpty();
   }
 
   private static void relay(HistoryReader reader, Exchange exchange, long waitMs) {
@@ -105,12 +134,8 @@ final class HistoryRoutes {
     return Weight.sum(news.stream().map(each -> each.weight).toList());
   }
 
-  private Cursor now() {
-    return Cursor.endOf(validator.status().height());
-  }
-
   private Cursor parseCursor(String text) {
-    return text.equals("now") ? now() : Cursors.parse(text);
+    return text.equals(NOW) ? Cursor.endOf(validator.status().height()) : Cursors.parse(text);
   }
 
   private static Order parseOrder(String text) {

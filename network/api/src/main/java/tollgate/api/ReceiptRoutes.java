@@ -28,10 +28,6 @@ import tollgate.validator.history.CutRecord;
 
 /** Reads what has been certified: receipts by id, checkpoints, and whole cuts. */
 final class ReceiptRoutes {
-  /** A client that has heard of a height from one validator may find the next just short of it. */
-  private static final long CATCH_UP_MS = 2_000;
-
-  private static final long CATCH_UP_HEIGHTS = 40;
   private static final int CUTS_USUAL = 20;
   private static final long LOOKUP_MICROS = 100;
   private static final long PAGE_MICROS = 5_000;
@@ -61,7 +57,7 @@ final class ReceiptRoutes {
         id,
         exchange,
         trail -> {
-          if (waitMs == 0 || hasFinal(trail)) {
+          if (waitMs == 0 || trail.hasFinal()) {
             reply.accept(trail);
             return;
           }
@@ -75,7 +71,7 @@ final class ReceiptRoutes {
     Consumer<CertifiedReceipt> onFinal =
         proof -> {
           exchange.cancelTimer();
-          runs.reply(proof, List.of(), request, exchange);
+          runs.reply(proof, RunReplies.FollowUps.NONE, request, exchange);
         };
     Subscription wait =
         validator.await(
@@ -97,14 +93,15 @@ final class ReceiptRoutes {
                 exchange, (kept, reply) -> kept.find(id, reply), Replies.given(exchange, then)));
   }
 
-  private static boolean hasFinal(Trail trail) {
-    return trail.receipts().stream().anyMatch(each -> each.receipt().status().isFinal());
-  }
-
   private void replyWith(Trail trail, Request request, Exchange exchange) {
     List<CertifiedReceipt> receipts = trail.receipts();
-    if (!receipts.isEmpty()) {
-      runs.reply(receipts.getFirst(), receipts.subList(1, receipts.size()), request, exchange);
+    if (trail.followUps() == Trail.FollowUps.AWAITED && !request.wantsBinary()) {
+      exchange.fail(Replies.notReady(Phase.FILLING));
+    } else if (!receipts.isEmpty()) {
+      var followUps =
+          new RunReplies.FollowUps(
+              receipts.subList(1, receipts.size()), trail.followUps() != Trail.FollowUps.ALL);
+      runs.reply(receipts.getFirst(), followUps, request, exchange);
     } else if (trail.isPending()) {
       exchange.fail(Problem.PENDING);
     } else {
@@ -211,15 +208,8 @@ final class ReceiptRoutes {
         "receipts", Json.each(record.receipts(), Shapes::of));
   }
 
-  /** Reads once a height is certified, or once it is plain that it will not be soon. */
   private void onceReached(long height, Exchange exchange, long costMicros, Runnable read) {
-    long shortBy = height - validator.status().height();
-    if (shortBy <= 0 || shortBy > CATCH_UP_HEIGHTS || validator.phase() != Phase.READY) {
-      exchange.afterPaying(costMicros, read);
-      return;
-    }
-    watchers.awaitHeight(
-        exchange, height, CATCH_UP_MS, () -> exchange.afterPaying(costMicros, read));
+    watchers.onceReached(exchange, height, () -> exchange.afterPaying(costMicros, read));
   }
 
   private Problem lacking(long height) {

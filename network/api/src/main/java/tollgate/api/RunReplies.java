@@ -25,6 +25,10 @@ import tollgate.validator.history.Subject;
 final class RunReplies {
   private static final long SEARCH_MICROS = 1_000;
 
+  record FollowUps(List<CertifiedReceipt> newest, boolean mayHaveMore) {
+    static final FollowUps NONE = new FollowUps(List.of(), false);
+  }
+
   private final ValidatorProxy validator;
 
   RunReplies(ValidatorProxy validator) {
@@ -32,21 +36,20 @@ final class RunReplies {
   }
 
   /** A run that does not fit one page of history is left to the receipt's link. */
-  void reply(
-      CertifiedReceipt last, List<CertifiedReceipt> followUps, Request request, Exchange exchange) {
+  void reply(CertifiedReceipt last, FollowUps followUps, Request request, Exchange exchange) {
     Receipt receipt = last.receipt();
     if (request.wantsBinary()) {
       exchange.reply(Replies.binary(Weights.of(last), () -> last.encode(new Encoder()).toArray()));
-    } else if (receipt.hasEarlier()) {
+    } else if (receipt.hasEarlier() && receipt.status().isFinal()) {
       findEarlier(last, followUps, exchange);
     } else {
       replyInJson(List.of(last), followUps, exchange);
     }
   }
 
-  private void findEarlier(
-      CertifiedReceipt last, List<CertifiedReceipt> followUps, Exchange exchange) {
-    Runnable release = exchange.hold(Weight.sum(List.of(Weights.of(last), Weights.of(followUps))));
+  private void findEarlier(CertifiedReceipt last, FollowUps followUps, Exchange exchange) {
+    Runnable release =
+        exchange.hold(Weight.sum(List.of(Weights.of(last), Weights.of(followUps.newest()))));
     Consumer<Answer<Page>> onPage =
         answer -> {
           List<CertifiedReceipt> parts = new ArrayList<>();
@@ -74,16 +77,18 @@ final class RunReplies {
 
   /** {@code parts} is a whole run, or one receipt. */
   private static void replyInJson(
-      List<CertifiedReceipt> parts, List<CertifiedReceipt> followUps, Exchange exchange) {
+      List<CertifiedReceipt> parts, FollowUps followUps, Exchange exchange) {
     exchange.reply(
         Replies.json(
-            Weight.sum(List.of(Weights.of(parts), Weights.of(followUps))),
+            Weight.sum(List.of(Weights.of(parts), Weights.of(followUps.newest()))),
             () -> {
               Map<String, @Nullable Object> json =
                   parts.size() == 1
                       ? Shapes.of(parts.getFirst())
                       : Shapes.of(new CertifiedRun(parts));
-              json.put("followUps", followUps.isEmpty() ? null : Json.each(followUps, Shapes::of));
+              List<CertifiedReceipt> newest = followUps.newest();
+              json.put("followUps", newest.isEmpty() ? null : Json.each(newest, Shapes::of));
+              json.put("moreFollowUps", followUps.mayHaveMore() ? true : null);
               return json;
             }));
   }

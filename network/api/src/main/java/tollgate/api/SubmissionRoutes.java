@@ -80,7 +80,7 @@ final class SubmissionRoutes {
     switch (answer) {
       case Answer.Rejected(_, Problem problem) -> exchange.fail(problem);
       case Answer.Certified(_, CertifiedReceipt receipt) ->
-          runs.reply(receipt, List.of(), request, exchange);
+          runs.reply(receipt, RunReplies.FollowUps.NONE, request, exchange);
       case Answer.Pending _ ->
           exchange.reply(ACCEPTED, MediaType.JSON, Json.toBytes(toJson(answer, progress)));
     }

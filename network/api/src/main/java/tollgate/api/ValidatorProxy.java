@@ -28,6 +28,7 @@ import tollgate.validator.Receipts;
 import tollgate.validator.Validator;
 import tollgate.validator.ValidatorStatus;
 import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Asker;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
@@ -119,7 +120,10 @@ final class ValidatorProxy {
       Exchange exchange,
       BiConsumer<Receipts, Consumer<Answer<T>>> question,
       Consumer<Answer<T>> answer) {
-    ask(exchange, (it, reply) -> question.accept(it.receipts(), reply), answer);
+    ask(
+        exchange,
+        (it, reply) -> question.accept(it.receipts(), new Asker<>(reply, exchange::isFinished)),
+        answer);
   }
 
   /** See {@link Validator#submit}. Each answer comes with its deployment's position. */

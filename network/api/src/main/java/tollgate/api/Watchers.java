@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import tollgate.api.http.Exchange;
 import tollgate.validator.CertifiedCut;
+import tollgate.validator.Phase;
 import tollgate.validator.history.Subject;
 
 /** Wakes the exchanges that wait for news. With none waiting, a cut costs nothing here. */
@@ -19,6 +20,12 @@ final class Watchers {
   /** News is kept for this many heights after the last follower, who may be about to ask again. */
   private static final long LINGER_HEIGHTS = 100;
 
+  /** A client that has heard of a height from one validator may find the next just short of it. */
+  private static final long CATCH_UP_MS = 2_000;
+
+  private static final long CATCH_UP_HEIGHTS = 40;
+
+  private final ValidatorProxy validator;
   private final Set<Consumer<CertifiedCut>> ofCuts = new LinkedHashSet<>();
   private final Map<Subject, Set<Consumer<CertifiedCut>>> ofSubjects = new HashMap<>();
   private final RecentNews recent = new RecentNews();
@@ -26,6 +33,7 @@ final class Watchers {
   private long wantedUntilHeight = -1;
 
   Watchers(ValidatorProxy validator) {
+    this.validator = validator;
     validator.subscribe(this::onCertified, () -> waiting.get() > 0);
   }
 
@@ -38,6 +46,16 @@ final class Watchers {
     Consumer<CertifiedCut> watcher = enlist(exchange, callback);
     ofCuts.add(watcher);
     exchange.onFinish(() -> ofCuts.remove(watcher));
+  }
+
+  /** Runs a task once a height is certified, or once it is plain that it will not be soon. */
+  void onceReached(Exchange exchange, long height, Runnable task) {
+    long shortBy = height - validator.status().height();
+    if (shortBy <= 0 || shortBy > CATCH_UP_HEIGHTS || validator.phase() != Phase.READY) {
+      task.run();
+    } else {
+      awaitHeight(exchange, height, CATCH_UP_MS, task);
+    }
   }
 
   /** Runs a task once: when a height has been certified, or after a time. */

@@ -344,6 +344,18 @@ class ApiTest {
   }
 
   @Test
+  void aStaleValidatorDoesNotSayWhatHeightIsNow() throws Exception {
+    try (LoneValidator frozen = new LoneValidator(Optional.empty());
+        Contract old = new Contract(frozen.port())) {
+      frozen.start();
+      String path = "/v1/purses/" + purse(1);
+      frozen.freezeFor(60_000_000);
+      assertThat(old.get(path + "/history?order=oldest&cursor=now").error()).isEqualTo("503 stale");
+      assertThat(old.get(path + "/events").error()).isEqualTo("503 stale");
+    }
+  }
+
+  @Test
   void whoeverFindsNoSpareRoomIsThrottledAndMaySendAgain() throws Exception {
     try (LoneValidator crowded = new LoneValidator(Optional.empty());
         Contract door = new Contract(crowded.port())) {

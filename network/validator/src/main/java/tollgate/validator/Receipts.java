@@ -11,9 +11,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -22,23 +20,18 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Subscription;
-import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.history.Cursor;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
-import tollgate.validator.history.Lookups;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
 import tollgate.validator.history.Subject;
 
-/** Certified receipts and checkpoints. They stay true, so a stale validator still serves them. */
+/** Certified receipts and checkpoints. {@link Inquiries} says when they are withheld. */
 public final class Receipts {
-  private static final Unavailable FILLING =
-      new Unavailable(Unavailable.Reason.BEHIND, Phase.FILLING.meaning());
-
   /** How long a read waits for the certificate of what had run when it was asked. */
   private static final long HOLD_MICROS = 1_000_000;
 
@@ -49,7 +42,7 @@ public final class Receipts {
 
   private final Loop loop;
   private final History history;
-  private final Supplier<Phase> phase;
+  private final Inquiries inquiries;
   private final Predicate<Hash> isInMempool;
   private final Certifier certifier;
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> fullWaiters = new HashMap<>();
@@ -61,12 +54,12 @@ public final class Receipts {
   Receipts(
       Loop loop,
       History history,
-      Supplier<Phase> phase,
+      Inquiries inquiries,
       Predicate<Hash> isInMempool,
       Certifier certifier) {
     this.loop = loop;
     this.history = history;
-    this.phase = phase;
+    this.inquiries = inquiries;
     this.isInMempool = isInMempool;
     this.certifier = certifier;
   }
@@ -94,45 +87,33 @@ public final class Receipts {
   public void find(Hash id, Consumer<Answer<Trail>> answer) {
     onceCertifiedIf(
         certifier.hasUncertified(id),
-        () -> {
-          boolean isPending = isInMempool.test(id) || certifier.hasUncertified(id);
-          ask(lookups -> trailOf(id, isPending, lookups), Receipts::standsAlone, answer);
-        });
+        () -> inquiries.find(id, isInMempool.test(id) || certifier.hasUncertified(id), answer));
   }
 
   /** The answer is empty if the height is pruned, or not yet certified. */
   public void checkpoint(long height, Consumer<Answer<Optional<CertifiedCheckpoint>>> answer) {
-    ask(lookups -> lookups.checkpoint(height), Optional::isPresent, answer);
+    inquiries.checkpoint(height, answer);
   }
 
   /** Consecutive heights from one, or from the lowest kept. There may be fewer than the limit. */
   public void cuts(long fromHeight, int limit, Consumer<Answer<List<CutRecord>>> answer) {
-    ask(
-        lookups -> lookups.cuts(fromHeight, limit),
-        cuts -> !cuts.isEmpty() && cuts.getFirst().height() == fromHeight,
-        answer);
+    inquiries.cuts(fromHeight, limit, answer);
   }
 
   /** The receipts past a cursor that concern a subject. */
   public void about(
       Subject subject, Cursor cursor, Order order, int limit, Consumer<Answer<Page>> answer) {
-    Predicate<Page> standsAlone =
-        page ->
-            page.lacking() == null
-                && (order == Order.OLDEST_FIRST
-                    ? !cursor.equals(Cursor.START)
-                    : page.next() != null || reachesBeginning(page, subject));
     onceCertifiedIf(
         cursor.equals(Cursor.START) || cursor.equals(Cursor.END),
-        () -> ask(lookups -> lookups.about(subject, cursor, order, limit), standsAlone, answer));
+        () -> inquiries.about(subject, cursor, order, limit, answer));
   }
 
   /** Passes on the door's answer, but never calls lost a receipt that may be on its way here. */
   Consumer<Admission> unlessFilling(Consumer<Admission> answer) {
     return admission ->
         answer.accept(
-            admission instanceof Admission.Unknown && phase.get() != Phase.READY
-                ? new Admission.NotAdmitted(FILLING)
+            admission instanceof Admission.Unknown && !inquiries.isReady()
+                ? new Admission.NotAdmitted(Inquiries.FILLING)
                 : admission);
   }
 
@@ -229,57 +210,5 @@ public final class Receipts {
 
   private boolean isAwaited(Hash id) {
     return fullWaiters.containsKey(id) || shortWaiters.containsKey(id);
-  }
-
-  /** A run that was last heard of under a gap has most likely ended inside it. */
-  private static Trail trailOf(Hash id, boolean isPending, Lookups lookups) {
-    List<CertifiedReceipt> receipts =
-        lookups.receiptsOf(id).stream()
-            .filter(
-                found ->
-                    found.receipt().status() != Receipt.Status.RUNNING
-                        || lookups.span().holds(found.receipt().height()))
-            .toList();
-    return new Trail(receipts, isPending, lookups.span().fromMs());
-  }
-
-  /** Whether a page that goes back in time ends with the first receipt of its deployment. */
-  private static boolean reachesBeginning(Page page, Subject subject) {
-    if (page.items().isEmpty()) {
-      return false;
-    }
-    Receipt oldest = page.items().getLast().receipt().receipt();
-    return subject.equals(Subject.deployment(oldest.id()))
-        && oldest.status() != Receipt.Status.FOLLOW_UP
-        && !oldest.hasEarlier();
-  }
-
-  /** Whether no older receipt could change what a trail says. */
-  private static boolean standsAlone(Trail trail) {
-    return !trail.receipts().isEmpty()
-        && trail.receipts().getFirst().receipt().status() != Receipt.Status.FOLLOW_UP;
-  }
-
-  /**
-   * One that is not ready could mislead, by not finding what it has yet to fetch. While it fills
-   * its history it gives only the answers that {@code standsAlone} accepts.
-   */
-  private <T> void ask(
-      Function<Lookups, T> question, Predicate<T> standsAlone, Consumer<Answer<T>> answer) {
-    Phase now = phase.get();
-    Optional<Unavailable> closed = now == Phase.STALE ? Optional.empty() : now.whyClosed();
-    if (closed.isPresent()) {
-      answer.accept(new Answer.Withheld<>(closed.get()));
-      return;
-    }
-    history.ask(
-        question,
-        found -> {
-          boolean mayMislead =
-              now == Phase.FILLING
-                  && found instanceof Answer.Given<T>(T value)
-                  && !standsAlone.test(value);
-          answer.accept(mayMislead ? new Answer.Withheld<>(FILLING) : found);
-        });
   }
 }

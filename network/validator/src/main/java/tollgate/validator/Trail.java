@@ -10,4 +10,18 @@ import tollgate.protocol.CertifiedReceipt;
  * @param isPending whether it is on its way here, and awaits a cut or a certificate
  * @param retainedFromMs the cut time from which this validator has every receipt
  */
-public record Trail(List<CertifiedReceipt> receipts, boolean isPending, long retainedFromMs) {}
+public record Trail(
+    List<CertifiedReceipt> receipts, boolean isPending, long retainedFromMs, FollowUps followUps) {
+  /** Which of the id's follow-ups are among the receipts. */
+  public enum FollowUps {
+    ALL,
+    /** There are too many, or some may lie in a gap, or above what this validator has seen. */
+    SOME,
+    /** Some may lie in a gap that this validator is filling. */
+    AWAITED
+  }
+
+  public boolean hasFinal() {
+    return receipts.stream().anyMatch(each -> each.receipt().status().isFinal());
+  }
+}

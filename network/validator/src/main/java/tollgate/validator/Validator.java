@@ -124,7 +124,8 @@ public final class Validator implements Network.Receiver {
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
-    receipts = new Receipts(loop, keeper.history, this::phase, lane::isPending, certifier);
+    var inquiries = new Inquiries(keeper.history, this::phase, freshness::isOldByClock);
+    receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
     shortReceipts =
         new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
     reads = new StateReads(loop, executor, freshness, this::phase);

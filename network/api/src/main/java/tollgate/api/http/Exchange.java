@@ -330,7 +330,8 @@ public final class Exchange {
     fail(NO_ROOM);
   }
 
-  boolean hasWritten() {
+  /** Whether any of the response has been sent. */
+  public boolean hasWritten() {
     return hasWritten;
   }
 

@@ -93,6 +93,16 @@ public final class Lookups {
     return newestFirst.reversed();
   }
 
+  /** Whether {@link #receiptsOf} may have left older follow-ups out of these. */
+  public static boolean isFull(List<CertifiedReceipt> found) {
+    List<Receipt> followUps =
+        found.stream()
+            .map(CertifiedReceipt::receipt)
+            .filter(each -> each.status() == Receipt.Status.FOLLOW_UP)
+            .toList();
+    return followUps.size() >= FOLLOW_UPS_MAX || weightOf(followUps) >= RECEIPTS_READ_MAX;
+  }
+
   /**
    * Whether no cut can have judged a deployment with this window, unless {@link #receiptsOf} finds
    * its receipt.
@@ -106,8 +116,10 @@ public final class Lookups {
   public List<CutRecord> cuts(long fromHeight, int limit) {
     List<CutRecord> records = new ArrayList<>();
     int receipts = 0;
-    for (long at = Math.max(fromHeight, coverage().low());
-        shelf.holds(at)
+    long first = Math.max(fromHeight, coverage().low());
+    Span span = provable().spanAt(first).orElse(Span.NONE);
+    for (long at = first;
+        span.holds(at)
             && records.size() < Math.min(limit, RECORDS_MAX)
             && receipts < RECEIPTS_READ_MAX;
         at++) {
@@ -119,7 +131,7 @@ public final class Lookups {
 
   /** The receipts about a subject that lie past a cursor. A page never crosses a gap. */
   public Page about(Subject subject, Cursor cursor, Order order, int limit) {
-    Coverage kept = coverage();
+    Coverage kept = provable();
     boolean isForward = order == Order.OLDEST_FIRST;
     long first = order.heightPast(cursor);
     if (!isForward) {
@@ -131,7 +143,7 @@ public final class Lookups {
     if (span == null) {
       return new Page(List.of(), null, kept, first < 1 ? null : kept.gapAt(first).orElse(null));
     }
-    Search search = new Search(subject, cursor, order, Math.clamp(limit, 1, Page.ITEMS_MAX));
+    Search search = new Search(subject, span, cursor, order, Math.clamp(limit, 1, Page.ITEMS_MAX));
     for (Volume volume : order.arrange(shelf.volumesWith(subject.key()))) {
       Cursor next = span.holds(volume.span().low()) ? search.through(volume) : null;
       if (next != null) {
@@ -164,6 +176,22 @@ public final class Lookups {
     return found;
   }
 
+  /** What is kept, less the heights under each gap whose certificate lies in it. */
+  private Coverage provable() {
+    List<Span> spans = new ArrayList<>();
+    for (Span span : coverage().spans()) {
+      long high = span.high();
+      while (high < span().low() && span.holds(high) && shelf.read(high, false).votes() == null) {
+        high--;
+      }
+      if (span.holds(high)) {
+        spans.add(
+            new Span(span.low(), high, span.fromMs(), span.untilMs(), span.below(), span.bytes()));
+      }
+    }
+    return new Coverage(spans);
+  }
+
   /** Whether the certificate above a height was torn off, and lies in a gap. */
   private boolean isStranded(long height) {
     return height < span().low() && checkpoint(height).isEmpty();
@@ -189,14 +217,16 @@ public final class Lookups {
   /** One page in the making. */
   private final class Search {
     private final Subject subject;
+    private final Span span;
     private final Cursor cursor;
     private final Order order;
     private final int limit;
     private final List<Page.Item> items = new ArrayList<>();
     private int receiptsRead;
 
-    Search(Subject subject, Cursor cursor, Order order, int limit) {
+    Search(Subject subject, Span span, Cursor cursor, Order order, int limit) {
       this.subject = subject;
+      this.span = span;
       this.cursor = cursor;
       this.order = order;
       this.limit = limit;
@@ -208,7 +238,7 @@ public final class Lookups {
         return null;
       }
       for (long height : order.arrange(shelf.read(volume, each -> each.heightsOf(subject.key())))) {
-        if (order.isPast(order.endOf(height), cursor) && !isStranded(height)) {
+        if (order.isPast(order.endOf(height), cursor) && span.holds(height)) {
           collect(open(height));
           if (items.size() == limit) {
             return items.getLast().cursor();

@@ -17,7 +17,7 @@ public enum Order {
   }
 
   /** The first height that has places past a cursor. */
-  long heightPast(Cursor cursor) {
+  public long heightPast(Cursor cursor) {
     long step = this == OLDEST_FIRST ? 1 : -1;
     boolean isAtEnd = cursor.equals(endOf(cursor.height())) && cursor.height() < Long.MAX_VALUE;
     return cursor.height() + (isAtEnd ? step : 0);

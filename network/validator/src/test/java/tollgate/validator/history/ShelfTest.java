@@ -91,6 +91,23 @@ class ShelfTest {
     assertThat(lookups.about(purse, first.next(), order, 999).lacking()).isEqualTo(gap);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void heightsWhoseCertificateLiesInAGapArePartOfIt(Order order) {
+    Shelf shelf = open(disk, ROOMY);
+    all.subList(0, 102).forEach(shelf::add);
+    all.subList(200, TOP + 1).forEach(shelf::add);
+    Lookups lookups = new Lookups(shelf);
+    Subject stranded = Subject.deployment(Records.id(101, 0));
+    Cursor from = order == Order.OLDEST_FIRST ? Cursor.START : Cursor.END;
+
+    Page first = lookups.about(stranded, from, order, 9);
+    assertThat(first.items()).isEmpty();
+    assertThat(lookups.about(stranded, first.next(), order, 9).lacking())
+        .isEqualTo(new Gap(100, 199));
+    assertThat(lookups.cuts(0, TOP)).isEqualTo(all.subList(0, 100));
+  }
+
   @Test
   void anIdShowsItsLatestProgressAndThenItsAnswerWithItsNewestFollowUps() {
     Records records = new Records();
@@ -112,6 +129,7 @@ class ShelfTest {
         .hasSize(1 + Lookups.FOLLOW_UPS_MAX)
         .startsWith(10L)
         .endsWith(98L, 99L);
+    assertThat(Lookups.isFull(lookups.receiptsOf(id))).isTrue();
   }
 
   @Test
