@@ -10,7 +10,7 @@ import { inquire, type Read } from "./inquiry.js";
 import type { Network } from "./network.js";
 import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
-import { demandRecent, Present } from "./present.js";
+import { demandCurrentOrPast, demandRecent, Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import {
   type Balance,
@@ -153,7 +153,15 @@ export class Client {
     let followUp: Certified<Receipt> | undefined;
     try {
       return await this.#read(async (peer, signal) => {
-        const receipt = this.#receiptOf(id, await peer.fetch({ path }, signal));
+        // That there is no final receipt counts only if the validator is current.
+        const proof = await peer.fetch({ path }, signal).catch(async (thrown: unknown) => {
+          const isDenial = thrown instanceof ApiError && thrown.code === "unknown";
+          if (isDenial && thrown.reason !== "pending")
+            await demandCurrentOrPast(Infinity, peer, signal);
+          throw thrown;
+        });
+        const receipt = this.#receiptOf(id, proof);
+        if (receipt.status === "running") await demandCurrentOrPast(Infinity, peer, signal);
         if (receipt.status !== "follow-up") return receipt;
         followUp = receipt;
         throw new ApiError("pruned", "only a follow-up of it is kept");

@@ -4,9 +4,8 @@ import type { Timing } from "./failover.js";
 import { type History, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
 import { PageTally } from "./page-tally.js";
-import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
-import type { Present } from "./present.js";
+import { demandCurrentOrPast, type Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
@@ -81,16 +80,5 @@ export class Histories {
     };
     const tally = new PageTally(leg, Math.min(WITNESSES_MAX, this.roster.witnessesMin), limit);
     return inquire({ ask, tally, waitMs, signal }, this.roster, this.options);
-  }
-}
-
-/** Throws unless the validator says that it keeps up with the network, or has this height. */
-async function demandCurrentOrPast(height: number, peer: Peer, signal: AbortSignal) {
-  const request = { path: "/v1/status", accept: "application/json" };
-  const status = parseJson(await peer.fetch(request, signal));
-  const phase = status.get("phase").text();
-  if (phase !== "ready" && phase !== "filling" && status.get("height").nat() < height) {
-    const message = `${peer.validator.api}: it is ${phase}, so it may lack the newest receipts`;
-    throw new ApiError("not-ready", message, phase);
   }
 }

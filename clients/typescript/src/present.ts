@@ -2,16 +2,34 @@ import { Decoder } from "./codec.js";
 import type { Checkpoint } from "./committee.js";
 import type { Timing } from "./failover.js";
 import { inquire, type Read } from "./inquiry.js";
+import { parseJson, type Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
 /** An old balance or checkpoint has a true proof too, so one older than this is not believed. */
 const AGE_MS_MAX = 30_000;
+/** More than a validator that is current can be behind. */
+const LAG_HEIGHTS_MAX = 200;
 
 export function demandRecent(what: string, timeMs: number): void {
   if (Date.now() - timeMs > AGE_MS_MAX) {
     const message = `the ${what} is old, or this machine's clock is ahead`;
     throw new ApiError("not-ready", message, "stale");
+  }
+}
+
+/**
+ * Throws unless the validator says that it has this height. For one that is yet to come, it must
+ * say that it keeps up with the network.
+ */
+export async function demandCurrentOrPast(height: number, peer: Peer, signal: AbortSignal) {
+  const request = { path: "/v1/status", accept: "application/json" };
+  const status = parseJson(await peer.fetch(request, signal));
+  const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
+  const isCurrent = phase === "ready" || phase === "filling";
+  if (own < height && !(isCurrent && height - own > LAG_HEIGHTS_MAX)) {
+    const message = `${peer.validator.api}: it is ${phase} at height ${own}, so it may lack receipts`;
+    throw new ApiError("not-ready", message, phase);
   }
 }
 

@@ -94,6 +94,12 @@ test("two stale validators do not bear each other out, and four are reported", a
   assert.equal((await client.history(payee.address)).items.length, all.length);
   assert.deepEqual(await heardBy(client), cursors);
 
+  const denying: StandIn = (response, asked) =>
+    (asked.url.pathname.includes("deployments") ? saying(404, "unknown") : stale)(response, asked);
+  const { id } = at(all, 0).receipt;
+  const asker = await clientOf(net.network, t, [denying, denying], { hedgeMs: 60_000 });
+  assert.equal((await asker.client.receipt(id)).id, id);
+
   const onBehind = (problem: Error) => {
     throw problem;
   };

@@ -68,8 +68,7 @@ public final class Client implements AutoCloseable {
    * itself.
    */
   public CompletableFuture<NetworkFile> followCommittee() {
-    return CompletableFuture.completedFuture(dispatch.present())
-        .thenComposeAsync(Present::follow, transport.loop());
+    return dispatch.present().follow();
   }
 
   public Options options() {
@@ -94,7 +93,7 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
     CompletableFuture<Result> result = new CompletableFuture<>();
     Delivery delivery = new Delivery(dispatch, deployment, checked(preference), result);
-    transport.loop().execute(delivery::start);
+    dispatch.open(delivery);
     return result;
   }
 
@@ -102,7 +101,8 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
     return waitMs == 0
         ? old.receipt(id)
-        : old.receipt(id, read(List.of(), waitMs, validator -> validator.receipt(id, waitMs)));
+        : old.receipt(
+            id, read(List.of(), waitMs, validator -> validator.currentReceipt(id, waitMs)));
   }
 
   /**

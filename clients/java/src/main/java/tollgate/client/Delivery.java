@@ -94,8 +94,8 @@ final class Delivery implements Dispatch.Job {
         && proof.suits(form(), deployment.window());
   }
 
-  void start() {
-    dispatch.onOpened(this);
+  @Override
+  public void start() {
     tryNext();
   }
 

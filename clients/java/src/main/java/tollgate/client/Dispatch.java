@@ -2,13 +2,14 @@ package tollgate.client;
 
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import tollgate.codec.Hash;
@@ -28,6 +29,8 @@ final class Dispatch {
 
   /** A submission or a read that is under way. */
   interface Job {
+    void start();
+
     void giveUp();
   }
 
@@ -40,10 +43,11 @@ final class Dispatch {
   private final Options options;
   private final Threads threads;
   private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
-  private final Set<Job> open = new HashSet<>();
+  private final Set<Job> open = ConcurrentHashMap.newKeySet();
   private final Map<String, Waits> waitsByRegion = new HashMap<>();
   private final Map<String, Attempt> newestServedByRegion = new HashMap<>();
   private final RetryBudget retries;
+  private boolean isClosed;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
   Dispatch(Roster roster, Domain domain, Options options, Threads threads) {
@@ -74,7 +78,7 @@ final class Dispatch {
       Function<ValidatorApi, CompletableFuture<T>> question,
       Tally<T> tally) {
     Inquiry<T> inquiry = new Inquiry<>(this, itinerary(preference), waitMs, question, tally);
-    threads.loop().execute(inquiry::start);
+    open(inquiry);
     return inquiry.result();
   }
 
@@ -127,8 +131,22 @@ final class Dispatch {
     return peer.standing() != Peer.Standing.LEFT || !options.only().isEmpty();
   }
 
-  void onOpened(Job job) {
-    open.add(job);
+  /** Any thread may start a job. One that meets the client's closing ends at once. */
+  void open(Job job) {
+    try {
+      threads.loop().execute(() -> begin(job));
+    } catch (RejectedExecutionException _) {
+      job.giveUp();
+    }
+  }
+
+  private void begin(Job job) {
+    if (isClosed) {
+      job.giveUp();
+    } else {
+      open.add(job);
+      job.start();
+    }
   }
 
   void onClosed(Job job) {
@@ -162,6 +180,7 @@ final class Dispatch {
   }
 
   void giveUpAll() {
+    isClosed = true;
     List.copyOf(open).forEach(Job::giveUp);
   }
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.client.http.Call;
-import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -19,8 +18,6 @@ import tollgate.schema.NetworkFile;
 
 /** Follows a network's handovers. Any thread may use it, and only the checker changes it. */
 final class Epochs {
-  private static final long TIMEOUT_MS = 5_000;
-
   private final Executor checker;
   private final Consumer<NetworkFile> onChange;
   private volatile NetworkFile network;
@@ -49,7 +46,7 @@ final class Epochs {
    * Checks an answer, on the checker. Votes that do not hold may be those of a committee that we
    * have yet to hear of, so the answer is false only once its sender has shown no such committee.
    */
-  <T> CompletableFuture<T> checked(Endpoint sender, Supplier<T> check) {
+  <T> CompletableFuture<T> checked(Line sender, Supplier<T> check) {
     NetworkFile known = network;
     try {
       return CompletableFuture.completedFuture(check.get());
@@ -70,10 +67,10 @@ final class Epochs {
   }
 
   /** Takes all the handovers that one validator shows, and says whether it has such a list. */
-  CompletableFuture<Boolean> ask(Endpoint validator) {
+  CompletableFuture<Boolean> ask(Line validator) {
     long known = network.currentEpoch();
     return validator
-        .fetch(Call.get("/v1/handovers?afterEpoch=" + known), TIMEOUT_MS)
+        .read(Call.get("/v1/handovers?afterEpoch=" + known), 0)
         .thenApplyAsync(this::take, checker)
         .thenCompose(
             isList ->
@@ -83,7 +80,7 @@ final class Epochs {
   }
 
   /** Asks them all, until one has news or the time is up, and says whether any answered. */
-  CompletableFuture<Boolean> askAll(List<Endpoint> validators, long limitMs) {
+  CompletableFuture<Boolean> askAll(List<Line> validators, long limitMs) {
     long known = network.currentEpoch();
     AtomicBoolean hasAnswer = new AtomicBoolean();
     CompletableFuture<Boolean> over = new CompletableFuture<>();

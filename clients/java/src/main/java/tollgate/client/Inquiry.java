@@ -76,8 +76,8 @@ final class Inquiry<T> implements Dispatch.Job {
     return result;
   }
 
-  void start() {
-    dispatch.onOpened(this);
+  @Override
+  public void start() {
     deadline = dispatch.after(waitMs + dispatch.options().patienceMs(), this::giveUp);
     // One that waits alone is soon joined by a second. Several stand in for each other.
     advance((needsOneOnly ? 0 : waitMs) + silenceMs());

@@ -37,7 +37,7 @@ final class OldReceipts {
           return proof;
         };
     return client
-        .read(validator -> validator.receipt(id, 0).thenApply(unlessFollowUp))
+        .read(validator -> validator.currentReceipt(id, 0).thenApply(unlessFollowUp))
         .exceptionallyCompose(
             thrown -> followUp.isDone() ? followUp : CompletableFuture.failedFuture(thrown));
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tollgate.client.http.Call;
-import tollgate.client.http.Endpoint;
 import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
 import tollgate.schema.Batch;
@@ -48,7 +47,7 @@ final class Peer {
   private final int index;
   private final Member member;
   private final ValidatorApi api;
-  private final Endpoint endpoint;
+  private final Line line;
   private final Threads threads;
   private List<Attempt> waiting = new ArrayList<>();
   private int waitingBytes;
@@ -65,11 +64,11 @@ final class Peer {
   private long nextHandoversNanos;
   private Standing standing = Standing.MEMBER;
 
-  Peer(int index, Member member, Endpoint endpoint, Threads threads) {
+  Peer(int index, Member member, Line line, Threads threads) {
     this.index = index;
     this.member = member;
-    this.api = new ValidatorApi(endpoint, threads);
-    this.endpoint = endpoint;
+    this.api = new ValidatorApi(line, threads);
+    this.line = line;
     this.threads = threads;
     this.nextSendNanos = System.nanoTime();
     this.nextProbeNanos = nextSendNanos;
@@ -89,8 +88,8 @@ final class Peer {
     return member.identity();
   }
 
-  Endpoint endpoint() {
-    return endpoint;
+  Line line() {
+    return line;
   }
 
   ValidatorApi api() {
@@ -102,7 +101,7 @@ final class Peer {
   }
 
   boolean holds(NetworkFile.Seat seat) {
-    return seat.member().identity().equals(identity()) && seat.api().equals(endpoint.base());
+    return seat.member().identity().equals(identity()) && seat.api().equals(line.base());
   }
 
   /** An old address that is now another's must not let that one speak twice. */
@@ -112,7 +111,7 @@ final class Peer {
     } else {
       boolean hasMoved =
           committee.stream().anyMatch(seat -> seat.member().identity().equals(identity()))
-              && committee.stream().noneMatch(seat -> seat.api().equals(endpoint.base()));
+              && committee.stream().noneMatch(seat -> seat.api().equals(line.base()));
       standing = hasMoved ? Standing.MOVED : Standing.LEFT;
     }
   }
@@ -121,7 +120,7 @@ final class Peer {
   void askForHandovers() {
     if (System.nanoTime() - nextHandoversNanos >= 0) {
       nextHandoversNanos = System.nanoTime() + PROBE_GAP_NANOS;
-      var _ = threads.epochs().ask(endpoint);
+      var _ = threads.epochs().ask(line);
     }
   }
 
@@ -219,8 +218,8 @@ final class Peer {
     List<Attempt> attempts = waiting;
     waiting = new ArrayList<>();
     waitingBytes = 0;
-    nextSendNanos = System.nanoTime() + gapNanos(endpoint.fullness());
-    new Shipment(attempts, threads).sendTo(endpoint);
+    nextSendNanos = System.nanoTime() + gapNanos(line.submissions().fullness());
+    new Shipment(attempts, threads).sendTo(line.submissions());
   }
 
   /**
@@ -234,7 +233,7 @@ final class Peer {
   private void probe() {
     long dueNanos = System.nanoTime() + PROBE_GAP_NANOS;
     nextProbeNanos = dueNanos;
-    endpoint
+    line.submissions()
         .fetch(Call.get("/v1/ready"), PROBE_TIMEOUT_MS)
         .thenAccept(response -> suspected &= !(response.isOk() && nextProbeNanos == dueNanos));
   }

@@ -19,6 +19,8 @@ final class Present {
   private static final long SURVEY_MS = 1_000;
   private static final long FOLLOW_MS = 5_000;
   private static final long RETRY_MS = 100;
+  private static final Problem UNANSWERED =
+      new Problem(ErrorCode.UNREACHABLE, "no validator shows handovers");
 
   private final Dispatch dispatch;
   private final Epochs epochs;
@@ -61,9 +63,26 @@ final class Present {
     return recent;
   }
 
-  /** The network with every handover that any of its validators shows. */
+  /** The network with every handover that any of its validators shows. Any thread may ask. */
   CompletableFuture<NetworkFile> follow() {
-    return follow(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FOLLOW_MS));
+    CompletableFuture<NetworkFile> result = new CompletableFuture<>();
+    dispatch.open(
+        new Dispatch.Job() {
+          @Override
+          public void start() {
+            var _ =
+                follow(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FOLLOW_MS))
+                    .thenAccept(result::complete)
+                    .whenComplete((_, _) -> giveUp());
+          }
+
+          @Override
+          public void giveUp() {
+            dispatch.onClosed(this);
+            result.completeExceptionally(new ApiException(UNANSWERED));
+          }
+        });
+    return result;
   }
 
   private CompletableFuture<NetworkFile> follow(long deadlineNanos) {
@@ -78,14 +97,13 @@ final class Present {
               if (hasAnswer || System.nanoTime() - deadlineNanos < 0) {
                 return follow(deadlineNanos);
               }
-              throw new ApiException(
-                  new Problem(ErrorCode.UNREACHABLE, "no validator shows handovers"));
+              throw new ApiException(UNANSWERED);
             },
             task -> dispatch.after(RETRY_MS, task));
   }
 
   private CompletableFuture<Boolean> survey(long limitMs) {
-    return epochs.askAll(dispatch.roster().peers().stream().map(Peer::endpoint).toList(), limitMs);
+    return epochs.askAll(dispatch.roster().peers().stream().map(Peer::line).toList(), limitMs);
   }
 
   private CompletableFuture<Checkpoint> latest() {

@@ -11,8 +11,6 @@ import tollgate.schema.NetworkFile;
  * that handovers brought. Only the loop may change it.
  */
 final class Roster {
-  private static final int CONNECTIONS_PER_VALIDATOR_MAX = 1024;
-
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
   private final Transport transport;
   private final Threads threads;
@@ -43,8 +41,7 @@ final class Roster {
     List<NetworkFile.Seat> seats = network.validators();
     for (NetworkFile.Seat seat : seats) {
       if (peers.stream().noneMatch(peer -> peer.holds(seat))) {
-        var endpoint = transport.endpoint(seat.api(), CONNECTIONS_PER_VALIDATOR_MAX);
-        peers.add(new Peer(peers.size(), seat.member(), endpoint, threads));
+        peers.add(new Peer(peers.size(), seat.member(), new Line(transport, seat.api()), threads));
       }
     }
     peers.forEach(peer -> peer.standIn(seats));

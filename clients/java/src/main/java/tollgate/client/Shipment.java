@@ -109,8 +109,7 @@ final class Shipment implements Listener {
     return threads
         .epochs()
         .checked(
-            attempts.getFirst().peer().endpoint(),
-            () -> answers.stream().map(this::verify).toList());
+            attempts.getFirst().peer().line(), () -> answers.stream().map(this::verify).toList());
   }
 
   private Answer verify(Answer answer) {

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tollgate.client.http.Call;
-import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -43,25 +42,26 @@ public final class ValidatorApi {
   /** An old balance has a true proof too, so one that is older than this is not believed. */
   public static final long BALANCE_AGE_MS_MAX = 30_000;
 
-  private static final long TIMEOUT_MS = 10_000;
+  /** More than a validator that is current can be behind. */
+  private static final long LAG_HEIGHTS_MAX = 200;
+
   private static final Set<String> CURRENT_PHASES = Set.of("ready", "filling");
 
-  private final Endpoint endpoint;
+  private final Line line;
   private final Threads threads;
 
-  ValidatorApi(Endpoint endpoint, Threads threads) {
-    this.endpoint = endpoint;
+  ValidatorApi(Line line, Threads threads) {
+    this.line = line;
     this.threads = threads;
   }
 
   public URI base() {
-    return endpoint.base();
+    return line.base();
   }
 
   /** A validator that is not ready answers this too. */
   public CompletableFuture<Status> status() {
-    return endpoint
-        .fetch(Call.get("/v1/status").forJson(), TIMEOUT_MS)
+    return line.read(Call.get("/v1/status").forJson(), 0)
         .thenApply(response -> Status.fromJson(JsonValue.parse(response.body().array())));
   }
 
@@ -82,16 +82,23 @@ public final class ValidatorApi {
         .thenApply(latest -> recent(latest.checkpoint(), "latest checkpoint"));
   }
 
-  /** Fails unless the validator says that it keeps up with the network, or has this height. */
+  /**
+   * Fails unless the validator says that it has this height. For one that is yet to come, it must
+   * say that it keeps up with the network.
+   */
   CompletableFuture<Status> currentOrPast(long height) {
     return json(Call.get("/v1/status"))
         .thenApply(Status::fromJson)
         .thenApply(
             status -> {
-              if (CURRENT_PHASES.contains(status.phase()) || status.height() >= height) {
+              long shortBy = height - status.height();
+              if (shortBy <= 0
+                  || (shortBy > LAG_HEIGHTS_MAX && CURRENT_PHASES.contains(status.phase()))) {
                 return status;
               }
-              String message = "it is " + status.phase() + ", so it may lack the newest receipts";
+              String message =
+                  "it is %s at height %d, so it may lack receipts"
+                      .formatted(status.phase(), status.height());
               throw new ApiException(
                   new Problem(ErrorCode.NOT_READY, status.phase(), base() + ": " + message));
             });
@@ -106,6 +113,23 @@ public final class ValidatorApi {
     return certified(
         binary(call, waitMs, CertifiedReceipt::decode),
         claim -> verified(believe(claim, claim.receipt().id().equals(id))));
+  }
+
+  /** The same. That there is no final receipt counts only if the validator is current. */
+  CompletableFuture<CertifiedReceipt> currentReceipt(Hash id, long waitMs) {
+    CompletableFuture<CertifiedReceipt> said = receipt(id, waitMs);
+    return said.handle(
+            (proof, thrown) ->
+                thrown == null
+                    ? proof.receipt().status() == Receipt.Status.RUNNING
+                    : isDenial(ApiException.problemOf(thrown)))
+        .thenCompose(
+            mayBeOld -> mayBeOld ? currentOrPast(Long.MAX_VALUE).thenCompose(_ -> said) : said);
+  }
+
+  private static boolean isDenial(Problem problem) {
+    return problem.code() == ErrorCode.UNKNOWN
+        && !problem.reason().equals(Problem.PENDING.reason());
   }
 
   public CompletableFuture<CertifiedBalance> balance(Hash address, long minHeight) {
@@ -268,7 +292,7 @@ public final class ValidatorApi {
 
   private <C, T> CompletableFuture<T> certified(CompletableFuture<C> claim, Function<C, T> check) {
     return claim.thenComposeAsync(
-        it -> threads.epochs().checked(endpoint, () -> check.apply(it)), threads.checker());
+        it -> threads.epochs().checked(line, () -> check.apply(it)), threads.checker());
   }
 
   private static ChannelType typeOf(JsonValue json) {
@@ -284,7 +308,7 @@ public final class ValidatorApi {
   }
 
   private CompletableFuture<byte[]> body(Call call, long waitMs) {
-    return endpoint.fetch(call, waitMs + TIMEOUT_MS).thenApply(ValidatorApi::successfulBody);
+    return line.read(call, waitMs).thenApply(ValidatorApi::successfulBody);
   }
 
   private CertifiedReceipt verified(CertifiedReceipt claim) {

@@ -6,7 +6,9 @@ import static tollgate.client.MockNetwork.says;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,30 @@ class HandoverTest {
                       _ -> uri.getPath().contains("deployments") && asked.incrementAndGet() > 1);
     }
     assertThat(client.receipt(id, 0).join().receipt().id()).isEqualTo(id);
+  }
+
+  @Test
+  void aHandoverThatIsSlowToComeIsWaitedFor() {
+    network.handOverTo(0, 1, 2, 3, 4);
+    network.get(0).routes =
+        uri -> {
+          LockSupport.parkNanos(uri.getPath().endsWith("handovers") ? 1_500_000_000L : 0);
+          return Optional.empty();
+        };
+    IntStream.range(1, 4).forEach(i -> network.get(i).server.stop(0));
+    assertThat(client.validator(0).checkpoint(MockNetwork.HEIGHT_AFTER_HANDOVER).join())
+        .isNotNull();
+  }
+
+  @Test
+  void askingAPausedValidatorForHandoversHoldsUpNoReceipt() {
+    CompletableFuture<Optional<byte[]>> resumed = new CompletableFuture<>();
+    network.get(3).routes = _ -> resumed.join();
+    client.submit(network.deployment().build(), IN_ORDER).join();
+    CompletableFuture<?> following = client.followCommittee();
+    client.submit(network.deployment().build(), IN_ORDER).join();
+    assertThat(following).isNotDone();
+    resumed.complete(Optional.empty());
   }
 
   private Deployment closed() {

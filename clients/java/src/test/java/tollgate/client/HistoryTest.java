@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Encoder;
+import tollgate.protocol.CertifiedReceipt;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
@@ -90,6 +92,33 @@ class HistoryTest {
     ledger.serve(network.get(0), "stale", 1, identity());
     ledger.serve(network.get(1), "stale", 1, identity());
     assertEachReaderGetsThemAll();
+  }
+
+  @Test
+  void twoThatAreJustBehindACursorLeaveNoHoleBelowIt() {
+    ledger.serve(network.get(0), "ready", 3, identity());
+    ledger.serve(network.get(1), "ready", 3, identity());
+    for (int i = 0; i < 2 * CLIENTS; i++) {
+      try (Client reader = Client.open(network.file)) {
+        assertThat(cursorsOf(reader.history(SUBJECT, "5.1", 2).join()))
+            .containsExactly("5.0", "4.1");
+      }
+    }
+  }
+
+  @Test
+  void staleValidatorsDoNotDenyAReceipt() {
+    CertifiedReceipt paid = ledger.items.getLast().receipt();
+    for (int i = 0; i < 3; i++) {
+      ledger.serve(network.get(i), "stale", 1, identity());
+      network.get(i).refuseReads(new Problem(ErrorCode.UNKNOWN, "none with that id"));
+    }
+    network.get(3).onRead = paid.encode(new Encoder()).toArray();
+    for (int i = 0; i < CLIENTS; i++) {
+      try (Client reader = Client.open(network.file)) {
+        assertThat(reader.receipt(paid.receipt().id(), 0).join()).isEqualTo(paid);
+      }
+    }
   }
 
   @Test

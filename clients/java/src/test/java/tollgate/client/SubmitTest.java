@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -306,6 +308,42 @@ class SubmitTest {
     CompletableFuture<Result> result = client.submit(deployment());
     client.close();
     assertThat(result.join().fate()).isInstanceOf(Fate.Unknown.class);
+  }
+
+  @Test
+  void whatIsAskedOfAClosingClientEndsToo() {
+    network.all(_ -> Optional.empty());
+    Deployment deployment = deployment();
+    List<CompletableFuture<Result>> late = new CopyOnWriteArrayList<>();
+    // This runs on the client's own thread, just after it has given up all that was open.
+    CompletableFuture<?> first =
+        client.submit(deployment).thenRun(() -> late.add(client.submit(deployment)));
+    client.close();
+    first.join();
+    late.add(client.submit(deployment));
+    assertThat(late).hasSize(2).allMatch(each -> each.join().fate() instanceof Fate.Unknown);
+    assertThat(client.followCommittee().handle((_, thrown) -> thrown).join()).isNotNull();
+  }
+
+  @Test
+  void readsThatWaitLeaveRoomForPayments() throws InterruptedException {
+    reopen(PATIENT.withOnly(List.of(0)).withPatienceMs(30_000));
+    int followers = 1_100;
+    Semaphore waiting = new Semaphore(0);
+    CompletableFuture<Optional<byte[]>> news = new CompletableFuture<>();
+    network.get(0).routes =
+        uri -> {
+          waiting.release();
+          return uri.getPath().endsWith("history") ? news.join() : Optional.empty();
+        };
+    for (int i = 0; i < followers; i++) {
+      CompletableFuture<?> read = client.validator(0).news(MockLedger.SUBJECT, "1", 60_000);
+      var _ = read.whenComplete((_, _) -> waiting.release());
+      waiting.acquire();
+    }
+    Fate fate = submit().fate();
+    news.complete(Optional.empty());
+    assertThat(fate).isInstanceOf(Fate.Final.class);
   }
 
   private void reopen(Options options) {

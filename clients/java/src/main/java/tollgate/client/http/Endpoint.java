@@ -14,19 +14,31 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import tollgate.schema.MediaType;
 
 /** One server, and the connections that are kept open to it. */
 public final class Endpoint {
+  /**
+   * Of responses that are still coming, over all connections. One server must not fill the heap.
+   */
+  private static final int BUFFERED_BYTES_MAX = 48 << 20;
+
+  private record Queued(Call call, long deadlineNanos, Listener listener) {}
+
   private final Transport transport;
   private final URI base;
   private final int connectionsMax;
   private final SequencedSet<Link> idle = new LinkedHashSet<>();
+  private final Queue<Queued> queued = new ArrayDeque<>();
   private int connections;
+  private int bufferedBytes;
 
   Endpoint(Transport transport, URI base, int connectionsMax) {
     this.transport = transport;
@@ -43,7 +55,7 @@ public final class Endpoint {
     return (double) (connections - idle.size()) / connectionsMax;
   }
 
-  /** Makes a call from any thread, and gathers its response. */
+  /** Makes a call from any thread, and gathers its response. It waits its turn for a connection. */
   public CompletableFuture<Response> fetch(Call call, long timeoutMs) {
     CompletableFuture<Response> response = new CompletableFuture<>();
     Listener listener =
@@ -58,7 +70,15 @@ public final class Endpoint {
             response.completeExceptionally(cause);
           }
         };
-    transport.loop().execute(() -> send(call, timeoutMs, listener));
+    Queued next =
+        new Queued(call, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), listener);
+    transport
+        .loop()
+        .execute(
+            () -> {
+              queued.add(next);
+              sendQueued();
+            });
     return response;
   }
 
@@ -77,11 +97,38 @@ public final class Endpoint {
 
   void onIdle(Link link) {
     idle.add(link);
+    onRoom();
   }
 
   void onClosed(Link link) {
     idle.remove(link);
     connections--;
+    onRoom();
+  }
+
+  /** Notes a change in what a connection holds, and says whether all are within the limit. */
+  boolean buffer(int moreBytes) {
+    bufferedBytes += moreBytes;
+    return bufferedBytes <= BUFFERED_BYTES_MAX;
+  }
+
+  /** Later, since the connection's last listener has yet to hear of its end. */
+  private void onRoom() {
+    if (!queued.isEmpty()) {
+      transport.loop().execute(this::sendQueued);
+    }
+  }
+
+  private void sendQueued() {
+    while (!queued.isEmpty() && (!idle.isEmpty() || connections < connectionsMax)) {
+      Queued next = queued.remove();
+      long leftMs = TimeUnit.NANOSECONDS.toMillis(next.deadlineNanos() - System.nanoTime());
+      if (leftMs < 0 || transport.loop().isShuttingDown()) {
+        next.listener().onFailure(new IOException("no connection was free in time"));
+      } else {
+        send(next.call(), leftMs + 1, next.listener());
+      }
+    }
   }
 
   private void connect(Call call, long timeoutMs, Listener listener) {
@@ -92,6 +139,7 @@ public final class Endpoint {
         new Bootstrap()
             .group(transport.loop())
             .channel(NioSocketChannel.class)
+            .resolver(transport.resolvers())
             .handler(initializer(link))
             .connect(base.getHost(), port());
     connected.addListener(

@@ -31,6 +31,7 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Listener listener;
   private @Nullable ScheduledFuture<?> deadline;
   private ByteBuf received = Unpooled.EMPTY_BUFFER;
+  private int bufferedBytes;
   private int status;
   private boolean keepAlive;
   private boolean closed;
@@ -104,11 +105,21 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
       current.onData(received);
       received.discardSomeReadBytes();
     }
+    if (!buffer(received.readableBytes())) {
+      throw new IllegalStateException("the server's unfinished answers take too much memory");
+    }
+  }
+
+  private boolean buffer(int bytes) {
+    int moreBytes = bytes - bufferedBytes;
+    bufferedBytes = bytes;
+    return endpoint.buffer(moreBytes);
   }
 
   private void end(Listener current) {
     Response response = new Response(status, Bytes.wrap(ByteBufUtil.getBytes(received)));
     received = Unpooled.EMPTY_BUFFER;
+    buffer(0);
     listener = null;
     if (keepAlive) {
       failAfter(idleMs);
@@ -139,6 +150,8 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     closed = true;
+    received = Unpooled.EMPTY_BUFFER;
+    buffer(0);
     listener = null;
     cancelDeadline();
     endpoint.onClosed(this);

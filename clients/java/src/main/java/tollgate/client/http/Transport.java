@@ -7,6 +7,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -21,6 +22,7 @@ public final class Transport implements AutoCloseable {
 
   private final long idleMs;
   private final EventLoopGroup group;
+  private final Resolvers resolvers;
   private final Optional<Path> authorities;
   private @Nullable SslContext tls;
 
@@ -35,6 +37,11 @@ public final class Transport implements AutoCloseable {
 
   /** Also closes a connection once it has been idle for this long. */
   public Transport(String threadName, Optional<Path> authorities, long idleMs) {
+    this(threadName, authorities, idleMs, InetAddress::getAllByName);
+  }
+
+  Transport(String threadName, Optional<Path> authorities, long idleMs, Resolvers.Lookup lookup) {
+    this.resolvers = new Resolvers(lookup);
     this.idleMs = Math.clamp(idleMs, 0, IDLE_MS_MAX);
     this.authorities = authorities;
     this.group =
@@ -53,7 +60,11 @@ public final class Transport implements AutoCloseable {
   /** Closes every connection, which fails the calls that are under way. */
   @Override
   public void close() {
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(_ -> resolvers.close());
+  }
+
+  Resolvers resolvers() {
+    return resolvers;
   }
 
   long idleMs() {

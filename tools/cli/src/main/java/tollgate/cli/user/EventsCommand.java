@@ -19,6 +19,7 @@ import tollgate.schema.Problem;
 final class EventsCommand implements Action {
   private static final long WAIT_MS = 10_000;
   private static final long PAUSE_MS = 1_000;
+  private static final String OLDEST_KEPT = "0.0";
 
   @Mixin About about;
 
@@ -37,6 +38,8 @@ final class EventsCommand implements Action {
   public int run(Console console) throws IOException, InterruptedException {
     Hash address = about.address();
     Subject subject = about.subject(address);
+    // To a validator, 0 is a height like any other, and what follows it may have been pruned.
+    cursor = cursor.equals("0") ? OLDEST_KEPT : cursor;
     try (var _ = target) {
       Session session = target.session();
       // The first page does not wait, so that "now" is fixed before any failover.

@@ -1,0 +1,50 @@
+package tollgate.client;
+
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import tollgate.client.http.Call;
+import tollgate.client.http.Endpoint;
+import tollgate.client.http.Response;
+import tollgate.client.http.Transport;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/** The connections to one validator. Each kind of request has its own, so none starves another. */
+final class Line {
+  private static final int SUBMISSIONS_MAX = 1024;
+  private static final int READS_MAX = 512;
+  private static final int WAITS_MAX = 4096;
+  private static final long TIMEOUT_MS = 10_000;
+
+  private final Endpoint submissions;
+  private final Endpoint reads;
+  private final Endpoint waits;
+  private final Semaphore roomToWait = new Semaphore(WAITS_MAX);
+
+  Line(Transport transport, URI api) {
+    this.submissions = transport.endpoint(api, SUBMISSIONS_MAX);
+    this.reads = transport.endpoint(api, READS_MAX);
+    this.waits = transport.endpoint(api, WAITS_MAX);
+  }
+
+  URI base() {
+    return reads.base();
+  }
+
+  Endpoint submissions() {
+    return submissions;
+  }
+
+  /** {@code waitMs} is how long the validator is asked to wait for something to say. */
+  CompletableFuture<Response> read(Call call, long waitMs) {
+    if (waitMs == 0) {
+      return reads.fetch(call, TIMEOUT_MS);
+    }
+    if (!roomToWait.tryAcquire()) {
+      String message = "this client has " + WAITS_MAX + " reads waiting at " + base();
+      return CompletableFuture.failedFuture(new ApiException(new Problem(ErrorCode.BUSY, message)));
+    }
+    return waits.fetch(call, waitMs + TIMEOUT_MS).whenComplete((_, _) -> roomToWait.release());
+  }
+}

@@ -1,0 +1,101 @@
+package tollgate.client.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EndpointTest {
+  private static final long TIMEOUT_MS = 600_000;
+
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
+  /** No name is really looked up. The dead one takes until the test is over. */
+  private final Transport transport =
+      new Transport(
+          "test",
+          Optional.empty(),
+          Transport.IDLE_MS_MAX,
+          host -> {
+            if (host.equals("dead.invalid") && over.join()) {
+              throw new UnknownHostException(host);
+            }
+            return new InetAddress[] {InetAddress.getLoopbackAddress()};
+          });
+
+  private HttpServer server;
+
+  @BeforeEach
+  void serve() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          if (exchange.getRequestURI().getPath().equals("/endless")) {
+            exchange.getResponseBody().write(new byte[Link.RESPONSE_BYTES_MAX - 1]);
+            exchange.getResponseBody().flush();
+            over.join();
+          }
+          exchange.close();
+        });
+    server.start();
+  }
+
+  @AfterEach
+  void close() {
+    over.complete(true);
+    transport.close();
+    server.stop(0);
+  }
+
+  @Test
+  void aNameThatDoesNotResolveHoldsUpNoOther() {
+    CompletableFuture<Response> stuck = fetch(endpoint("dead.invalid", 1), "/");
+    assertThat(fetch(endpoint("alive.invalid", 1), "/").join().isOk()).isTrue();
+    assertThat(stuck).isNotDone();
+  }
+
+  @Test
+  void callsWaitTheirTurnForAConnection() {
+    Endpoint endpoint = endpoint("alive.invalid", 2);
+    List<CompletableFuture<Response>> burst =
+        Stream.generate(() -> fetch(endpoint, "/")).limit(50).toList();
+    assertThat(burst).allMatch(each -> each.join().isOk());
+  }
+
+  @Test
+  void oneServersUnfinishedAnswersAreBoundedTogether() {
+    Endpoint endpoint = endpoint("alive.invalid", 2);
+    Throwable first =
+        CompletableFuture.anyOf(fetch(endpoint, "/endless"), fetch(endpoint, "/endless"))
+            .handle((_, thrown) -> thrown)
+            .join();
+    assertThat(first).hasMessageContaining("too much memory");
+    assertThat(fetch(endpoint, "/").join().isOk()).isTrue();
+  }
+
+  private Endpoint endpoint(String host, int connectionsMax) {
+    URI base = URI.create("http://" + host + ":" + server.getAddress().getPort());
+    return transport.endpoint(base, connectionsMax);
+  }
+
+  private static CompletableFuture<Response> fetch(Endpoint endpoint, String path) {
+    return endpoint.fetch(Call.get(path), TIMEOUT_MS);
+  }
+}
