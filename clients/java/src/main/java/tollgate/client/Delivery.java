@@ -273,11 +273,10 @@ final class Delivery implements Dispatch.Job {
   }
 
   private static Problem unconfirmed(Problem said) {
-    String message = "a validator said `%s`, which is not borne out: %s";
-    return new Problem(
-        ErrorCode.UNKNOWN,
-        "unconfirmed",
-        message.formatted(Json.word(said.code()), said.message()));
+    String message =
+        "a validator said `%s`, which is not borne out: %s"
+            .formatted(Json.word(said.code()), said.message());
+    return new Problem(ErrorCode.UNKNOWN, "unconfirmed", message);
   }
 
   /** It will not run now, and only an archive can tell its fate. Each witness brings two more. */

@@ -82,10 +82,9 @@ class EndpointTest {
   @Test
   void oneServersUnfinishedAnswersAreBoundedTogether() {
     Endpoint endpoint = endpoint("alive.invalid", 2);
-    Throwable first =
-        CompletableFuture.anyOf(fetch(endpoint, "/endless"), fetch(endpoint, "/endless"))
-            .handle((_, thrown) -> thrown)
-            .join();
+    CompletableFuture<Response> one = fetch(endpoint, "/endless");
+    CompletableFuture<Response> other = fetch(endpoint, "/endless");
+    Throwable first = CompletableFuture.anyOf(one, other).handle((_, thrown) -> thrown).join();
     assertThat(first).hasMessageContaining("too much memory");
     assertThat(fetch(endpoint, "/").join().isOk()).isTrue();
   }
