@@ -7,16 +7,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
 import tollgate.node.config.NodeFiles;
+import tollgate.protocol.Handover;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Validator;
 import tollgate.validator.epoch.Succession;
 
 /**
  * Notices that a validator's epoch has ended, and says when to move on. Links join only validators
- * of one epoch, so one that stands still asks the others' APIs whether they have left without it.
+ * of one epoch, so one that stands still asks the others' APIs whether they have left without it,
+ * and looks at what they have sent in the place of a link.
  */
 final class EpochWatch {
   private static final System.Logger LOG = System.getLogger(EpochWatch.class.getName());
@@ -38,6 +41,7 @@ final class EpochWatch {
   private long height = -1;
   private long askMicros;
   private int asking;
+  private byte @Nullable [] tidings;
   private boolean hasSaidFarewell;
 
   /** {@code moveOn} is called at most once, on the loop, with the later epoch prepared. */
@@ -66,6 +70,10 @@ final class EpochWatch {
     loop.after(succession.handover().isEmpty() ? TICK_MICROS : TICK_MICROS / 10, this::tick);
   }
 
+  void onTidings(byte[] unverified) {
+    tidings = unverified;
+  }
+
   private int epochsAhead() {
     return newest.handovers().size() - files.network().handovers().size();
   }
@@ -89,10 +97,12 @@ final class EpochWatch {
       askMicros = now + ASK_MICROS;
       asking++;
       NetworkFile known = newest;
+      byte[] told = tidings;
+      tidings = null;
       Thread.ofVirtual()
           .start(
               () -> {
-                NetworkFile heard = askAnyone(known);
+                NetworkFile heard = askAnyone(believe(known, told));
                 loop.after(0, () -> onHeard(heard));
               });
     }
@@ -103,6 +113,14 @@ final class EpochWatch {
     if (heard.handovers().size() > newest.handovers().size()) {
       newest = heard;
       succession.onHandover(heard.handovers().get(files.network().handovers().size()));
+    }
+  }
+
+  private static NetworkFile believe(NetworkFile known, byte @Nullable [] told) {
+    try {
+      return told == null ? known : known.following(Handover.listFrom(told));
+    } catch (MalformedException _) {
+      return known;
     }
   }
 

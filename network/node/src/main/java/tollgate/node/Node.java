@@ -46,6 +46,7 @@ import tollgate.node.link.KeptLinks;
 import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
 import tollgate.node.link.Roster;
+import tollgate.node.link.Tidings;
 import tollgate.protocol.CommitteeChange;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
@@ -147,9 +148,11 @@ final class Node {
           }
           validator.start();
           keepMarking(mark);
+          var epochWatch = new EpochWatch(loop, validator, files, nextEpoch::complete);
+          mesh.exchange(new Tidings(network.handovers(), epochWatch::onTidings));
           mesh.start(validator);
           new Pulse(loop, validator).start();
-          new EpochWatch(loop, validator, files, nextEpoch::complete).tick();
+          epochWatch.tick();
         });
     api = listenForClients(files);
     LOG.log(

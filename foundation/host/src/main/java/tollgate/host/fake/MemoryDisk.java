@@ -15,6 +15,7 @@ public final class MemoryDisk implements Disk {
   private Map<String, MemoryFile> files = new TreeMap<>();
   private Map<String, MemoryFile> syncedNames = new TreeMap<>();
   private boolean isFull;
+  private int openCount;
   private long capacityBytes = Long.MAX_VALUE;
 
   @Override
@@ -24,6 +25,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public File open(String name) {
+    openCount++;
     return files.computeIfAbsent(name, _ -> new MemoryFile());
   }
 
@@ -50,6 +52,11 @@ public final class MemoryDisk implements Disk {
   /** It changes only what {@link #freeBytes} says. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** How many more files have been opened than closed. */
+  public int openCount() {
+    return openCount;
   }
 
   public long sizeBytes() {
@@ -143,7 +150,9 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      openCount--;
+    }
 
     private void dropUnwritten() {
       Arrays.fill(bytes, unwrittenFrom, unwrittenTo, (byte) 0);

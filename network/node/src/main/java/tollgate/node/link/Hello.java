@@ -51,11 +51,17 @@ record Hello(Hash networkId, Hash fingerprint, PublicKey identity, Bytes signatu
         committee
             .indexOf(identity)
             .orElseThrow(() -> new MalformedException(identity + " is not in the committee"));
-    if (!committee.scheme().isSignedBy(member, statement(committee, certificate), signature)) {
+    if (!isSignedIn(committee, certificate)) {
       throw new MalformedException(
           "its certificate is not signed by validator " + member + " in our epoch");
     }
     return member;
+  }
+
+  boolean isSignedIn(Committee committee, byte[] certificate) {
+    return committee.indexOf(identity).stream()
+        .anyMatch(
+            it -> committee.scheme().isSignedBy(it, statement(committee, certificate), signature));
   }
 
   private static Hash statement(Committee committee, byte[] certificate) {

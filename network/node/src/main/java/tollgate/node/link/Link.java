@@ -10,6 +10,7 @@ import io.netty.util.concurrent.Future;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateEncodingException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -22,6 +23,7 @@ import tollgate.host.Network;
 final class Link extends ChannelInboundHandlerAdapter {
   static final int NOBODY = -1;
 
+  private static final long TIDINGS_MICROS_MAX = 2_000_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** One TLS record: BoringSSL encrypts no more at a time. */
@@ -40,6 +42,11 @@ final class Link extends ChannelInboundHandlerAdapter {
   interface Owner {
     /** Returns the peer that a hello proves, or throws {@link MalformedException}. */
     int authenticate(Link link, byte[] hello, byte[] certificate);
+
+    /** The {@link Tidings} for a caller whose hello was refused, if there are any. */
+    Optional<byte[]> tidingsFor(byte[] hello, byte[] certificate);
+
+    void onTidings(byte[] frame);
 
     void onLinked(Link link, byte[] certificate);
 
@@ -74,6 +81,10 @@ final class Link extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> deadline;
   private boolean closed;
   private boolean flushing;
+
+  /** Why the hello was refused, while the connection stays open for tidings. */
+  private @Nullable String refusal;
+
   private boolean answersPings;
   private long pingedMicros = NEVER;
 
@@ -200,7 +211,7 @@ final class Link extends ChannelInboundHandlerAdapter {
       // Closing below TLS skips its farewell, which a dead peer would make us wait for.
       ChannelHandlerContext first = channel.pipeline().firstContext();
       (first == null ? channel : first).close();
-      owner.onClosed(this, reason);
+      owner.onClosed(this, Objects.requireNonNullElse(refusal, reason));
     }
   }
 
@@ -211,9 +222,15 @@ final class Link extends ChannelInboundHandlerAdapter {
     try {
       while (!closed) {
         boolean awaitsHello = farewellsAhead > 0 || (farewellsAhead == 0 && peer == NOBODY);
-        byte[] frame = inbox.next(in, awaitsHello ? Hello.BYTES_MAX : Network.FRAME_BYTES_MAX);
+        int firstBytesMax = refusal != null && isDialed() ? Tidings.BYTES_MAX : Hello.BYTES_MAX;
+        byte[] frame = inbox.next(in, awaitsHello ? firstBytesMax : Network.FRAME_BYTES_MAX);
         if (frame == null) {
           return;
+        } else if (refusal != null) {
+          if (isDialed()) {
+            owner.onTidings(frame);
+          }
+          close(refusal);
         } else if (farewellsAhead > 0) {
           earlyHello = frame;
         } else if (awaitsHello) {
@@ -246,12 +263,27 @@ final class Link extends ChannelInboundHandlerAdapter {
   private void onHello(byte[] hello) {
     earlyHello = null;
     try {
-      peer = owner.authenticate(this, hello, peerCertificate());
-      liftDeadline();
-      owner.onLinked(this, peerCertificate());
+      judge(hello, peerCertificate());
     } catch (MalformedException | SSLPeerUnverifiedException | CertificateEncodingException e) {
       refuse(e);
     }
+  }
+
+  private void judge(byte[] hello, byte[] certificate) {
+    try {
+      peer = owner.authenticate(this, hello, certificate);
+    } catch (MalformedException e) {
+      if (!isDialed() && owner.tidingsFor(hello, certificate).filter(outbox::offer).isEmpty()) {
+        throw e;
+      }
+      refusal = "refused: " + e.getMessage();
+      liftDeadline();
+      closeAfter(TIDINGS_MICROS_MAX, refusal);
+      flush();
+      return;
+    }
+    liftDeadline();
+    owner.onLinked(this, certificate);
   }
 
   private void refuse(Exception why) {

@@ -70,6 +70,7 @@ public final class Mesh implements Network {
   private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
   private final Map<Integer, Link> toResume = new HashMap<>();
   private Receiver receiver = (_, _) -> {};
+  private Tidings tidings = Tidings.NONE;
   private @Nullable Channel listener;
 
   public Mesh(ThreadLoop loop, Roster roster, Signer signer, KeptLinks kept) {
@@ -113,6 +114,11 @@ public final class Mesh implements Network {
           "cannot-listen", "cannot listen for peers on " + address + ": " + bound.cause());
     }
     listener = bound.channel();
+  }
+
+  /** Call it on the loop, before the start. */
+  public void exchange(Tidings those) {
+    tidings = those;
   }
 
   /** Starts to dial and to accept. Call it on the loop. */
@@ -280,6 +286,16 @@ public final class Mesh implements Network {
         throw new MalformedException("it is validator " + peer + ", not " + link.dialedPeer());
       }
       return peer;
+    }
+
+    @Override
+    public Optional<byte[]> tidingsFor(byte[] hello, byte[] certificate) {
+      return tidings.answerTo(Decoder.whole(hello, Hello::decode), certificate, roster.committee());
+    }
+
+    @Override
+    public void onTidings(byte[] frame) {
+      loop.guard(() -> tidings.onHeard().accept(frame));
     }
 
     @Override

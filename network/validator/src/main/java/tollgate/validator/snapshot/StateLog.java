@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +29,19 @@ final class StateLog implements NodeLog {
   /** A large backlog of dirty pages would delay the syncs that votes wait for. */
   private static final int UNSYNCED_BYTES_MAX = 1 << 20;
 
+  /** A full ledger has tens of thousands, and each that is open may take two descriptors. */
+  static final int OPEN_SEGMENTS_MAX = 512;
+
   private final Disk disk;
   private final long segmentBytes;
-  private final NavigableMap<Long, Disk.File> segments = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
 
   /** Closing a file waits for those who read it. */
   private final ReadWriteLock closing = new ReentrantReadWriteLock();
 
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(2 * BUFFER_BYTES);
-  private Disk.@Nullable File open;
+  private final BlockingQueue<Segment> opened = new LinkedBlockingQueue<>();
+  private volatile @Nullable Segment open;
   private volatile long end;
   private volatile long writtenEnd;
   private volatile long syncedEnd;
@@ -47,9 +53,13 @@ final class StateLog implements NodeLog {
   }
 
   synchronized void open() {
-    NAMES.sealed(disk).forEach(start -> segments.put(start, disk.open(NAMES.of(start))));
-    Map.Entry<Long, Disk.File> last = segments.lastEntry();
-    end = last == null ? 0 : last.getKey() + Math.max(1, last.getValue().size());
+    for (long start : NAMES.sealed(disk)) {
+      try (Disk.File file = disk.open(NAMES.of(start))) {
+        segments.put(start, new Segment(start, file.size()));
+      }
+    }
+    Map.Entry<Long, Segment> last = segments.lastEntry();
+    end = last == null ? 0 : last.getKey() + Math.max(1, last.getValue().size);
     writtenEnd = end;
     syncedEnd = end;
     namedEnd = end;
@@ -76,13 +86,15 @@ final class StateLog implements NodeLog {
     }
     closing.readLock().lock();
     try {
-      Map.Entry<Long, Disk.File> segment = segments.floorEntry(offset);
-      if (segment == null || offset + length > segment.getKey() + segment.getValue().size()) {
+      Map.Entry<Long, Segment> segment = segments.floorEntry(offset);
+      if (segment == null
+          || offset + length > segment.getKey() + segment.getValue().file().size()) {
         throw new DamagedStateException(offset);
       }
-      return segment.getValue().read(offset - segment.getKey(), length);
+      return segment.getValue().file().read(offset - segment.getKey(), length);
     } finally {
       closing.readLock().unlock();
+      closeSpare();
     }
   }
 
@@ -90,17 +102,18 @@ final class StateLog implements NodeLog {
   public void expect(long offset, int length) {
     closing.readLock().lock();
     try {
-      Map.Entry<Long, Disk.File> segment = segments.floorEntry(offset);
+      Map.Entry<Long, Segment> segment = segments.floorEntry(offset);
       if (segment != null) {
-        segment.getValue().expect(offset - segment.getKey(), length);
+        segment.getValue().file().expect(offset - segment.getKey(), length);
       }
     } finally {
       closing.readLock().unlock();
+      closeSpare();
     }
   }
 
   long sizeBytes() {
-    return segments.values().stream().mapToLong(Disk.File::size).sum();
+    return segments.values().stream().mapToLong(segment -> segment.size).sum();
   }
 
   boolean needsSync() {
@@ -110,13 +123,14 @@ final class StateLog implements NodeLog {
   /** Makes durable all that has been appended. */
   void sync() {
     long upTo = writeOut();
-    NavigableMap<Long, Disk.File> unsynced = segmentsIn(syncedEnd, upTo);
-    unsynced.values().forEach(Disk.File::sync);
+    NavigableMap<Long, Segment> unsynced = segmentsIn(syncedEnd, upTo);
+    unsynced.values().forEach(segment -> segment.file().sync());
     if (!unsynced.isEmpty() && unsynced.lastKey() >= namedEnd) {
       disk.syncNames();
       namedEnd = unsynced.lastKey() + 1;
     }
     syncedEnd = upTo;
+    closeSpare();
   }
 
   /** What follows goes to a new file, so that it does not share the fate of a damaged one. */
@@ -128,45 +142,94 @@ final class StateLog implements NodeLog {
   /** Deletes the segments that lie wholly in a range, unless they are still being written. */
   void deleteWithin(long fromOffset, long toOffset) {
     segments.forEach(
-        (start, file) -> {
-          if (start >= fromOffset && start + file.size() <= toOffset && remove(start, file)) {
+        (start, segment) -> {
+          if (start >= fromOffset && start + segment.size <= toOffset && remove(segment)) {
             disk.delete(NAMES.of(start));
           }
         });
   }
 
-  private synchronized boolean remove(long start, Disk.File file) {
-    if (file.equals(open)) {
+  private synchronized boolean remove(Segment segment) {
+    if (segment.equals(open)) {
       return false;
     }
     closing.writeLock().lock();
     try {
-      segments.remove(start);
-      file.close();
+      segments.remove(segment.start);
+      segment.close();
       return true;
     } finally {
       closing.writeLock().unlock();
     }
   }
 
-  private NavigableMap<Long, Disk.File> segmentsIn(long fromOffset, long toOffset) {
+  /**
+   * Closes those that were opened first. One that has yet to be synced stays, to hear of errors.
+   */
+  private void closeSpare() {
+    if (opened.size() <= OPEN_SEGMENTS_MAX) {
+      return;
+    }
+    closing.writeLock().lock();
+    try {
+      opened.stream()
+          .filter(it -> !it.equals(open) && it.start + it.size <= syncedEnd)
+          .limit(Math.max(0, opened.size() - OPEN_SEGMENTS_MAX))
+          .toList()
+          .forEach(Segment::close);
+    } finally {
+      closing.writeLock().unlock();
+    }
+  }
+
+  private NavigableMap<Long, Segment> segmentsIn(long fromOffset, long toOffset) {
     long first = Objects.requireNonNullElse(segments.floorKey(fromOffset), fromOffset);
     var found = new TreeMap<>(segments.subMap(first, Math.max(first, toOffset)));
-    found.entrySet().removeIf(it -> it.getKey() + it.getValue().size() <= fromOffset);
+    found.entrySet().removeIf(it -> it.getKey() + it.getValue().size <= fromOffset);
     return found;
   }
 
   /** Returns the offset up to which the files now reach. */
   private synchronized long writeOut() {
     if (buffer.size() > 0) {
-      if (open == null || open.size() >= segmentBytes) {
-        open = disk.open(NAMES.of(writtenEnd));
-        segments.put(writtenEnd, open);
+      Segment last = open;
+      if (last == null || last.size >= segmentBytes) {
+        last = new Segment(writtenEnd, 0);
+        open = last;
+        segments.put(writtenEnd, last);
       }
-      open.append(buffer.toByteArray());
+      last.file().append(buffer.toByteArray());
+      last.size = last.file().size();
       buffer.reset();
       writtenEnd = end;
     }
     return writtenEnd;
+  }
+
+  private final class Segment {
+    final long start;
+    volatile long size;
+    private Disk.@Nullable File file;
+
+    Segment(long start, long size) {
+      this.start = start;
+      this.size = size;
+    }
+
+    synchronized Disk.File file() {
+      if (file == null) {
+        file = disk.open(NAMES.of(start));
+        opened.add(this);
+      }
+      return file;
+    }
+
+    synchronized void close() {
+      if (file != null) {
+        file.close();
+        file = null;
+        opened.remove(this);
+      }
+    }
   }
 }

@@ -170,9 +170,13 @@ class BackfillTest {
     Effects large =
         new Effects(List.of("x".repeat(3 << 20)), List.of(), List.of(), List.of(), List.of());
     records.add(List.of(Records.receipt(Records.id(100, 0), Receipt.Status.EXECUTED, 100, large)));
+    // These fill a volume, which can stay when the large one goes.
+    Effects volume =
+        new Effects(List.of("x".repeat(200 << 10)), List.of(), List.of(), List.of(), List.of());
+    records.add(List.of(Records.receipt(Records.id(101, 0), Receipt.Status.EXECUTED, 101, volume)));
     IntStream.range(0, 20).forEach(_ -> records.add(List.of()));
     retention = new Retention(1, 1 << 20);
-    join(0, records.all.subList(101, 121));
+    join(0, records.all.subList(101, 122));
     retention = Retention.ARCHIVE;
     List.of(1, 2, 3).forEach(member -> join(member, records.all));
     runSeconds(10);

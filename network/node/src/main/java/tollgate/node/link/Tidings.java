@@ -1,0 +1,34 @@
+package tollgate.node.link;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tollgate.crypto.Committee;
+import tollgate.protocol.Handover;
+
+/**
+ * What passes between epochs, which share no link. A member that dials from an epoch that has ended
+ * is sent that epoch's handover, in the place of a link.
+ *
+ * @param onHeard takes what a peer sent us in that place, unverified, on the loop
+ */
+public record Tidings(List<Handover> handovers, Consumer<byte[]> onHeard) {
+  static final Tidings NONE = new Tidings(List.of(), _ -> {});
+
+  /** A change of the largest size, with its checkpoint and certificate. */
+  static final int BYTES_MAX = 320 << 10;
+
+  /** Each costs a signature check, which a stranger can ask for. */
+  private static final int EPOCHS_MAX = 16;
+
+  Optional<byte[]> answerTo(Hello hello, byte[] certificate, Committee present) {
+    if (present.indexOf(hello.identity()).isEmpty()) {
+      return Optional.empty();
+    }
+    return handovers.reversed().stream()
+        .limit(EPOCHS_MAX)
+        .filter(ended -> hello.isSignedIn(present.at(ended.last().height()), certificate))
+        .findFirst()
+        .map(ended -> Handover.toBytes(List.of(ended)));
+  }
+}
