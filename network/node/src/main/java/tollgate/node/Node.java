@@ -157,9 +157,9 @@ final class Node {
     api = listenForClients(files);
     LOG.log(
         Level.INFO,
-        NodeMain.LISTENING
+        "peers on "
             + Addresses.toText(peerAddress)
-            + ", API on "
+            + NodeMain.LISTENING
             + Addresses.toText(api.address()));
   }
 

@@ -13,8 +13,8 @@ import tollgate.state.UnsupportedRulesException;
 
 /** The life of a validator's process. */
 public final class NodeMain {
-  /** Begins the line that a validator logs once both of its ports are its own. */
-  public static final String LISTENING = "peers on ";
+  /** Is in the line that a validator logs once both of its ports are its own. */
+  public static final String LISTENING = ", API on ";
 
   private static final int EXIT_CANNOT_START = 1;
   private static final int EXIT_HALTED = 70;

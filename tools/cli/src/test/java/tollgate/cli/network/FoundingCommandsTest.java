@@ -166,7 +166,7 @@ class FoundingCommandsTest {
     HttpServer other =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1), 0);
     other.start();
-    try {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       Call start =
           host(
               "start",
