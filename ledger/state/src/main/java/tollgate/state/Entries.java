@@ -13,6 +13,7 @@ import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Need;
+import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
@@ -22,6 +23,8 @@ import tollgate.protocol.Window;
 
 /** Turns a cut's entries into candidates for the merge, and drops those that are not fit for it. */
 final class Entries {
+  private static final Gate TAKES_OUTSIZED = Gate.since(5);
+
   private final Books books;
   private final CheckedCut cut;
   private final Pricing pricing;
@@ -79,8 +82,9 @@ final class Entries {
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
     dropped.addAll(tooNew);
     new EntryLookahead().warm(entries);
+    Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
     BitSet crowdedOut =
-        new Intake(this::program, pricing.imports()).crowdedOut(entries, cut.height());
+        new Intake(this::program, pricing.imports(), lot).crowdedOut(entries, cut.height());
     workers.forEachSmall(
         entries.size(),
         at -> reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at));

@@ -2,14 +2,17 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
@@ -51,10 +54,21 @@ final class Intake {
   /** In a larger one, a payer's deployments go in rounds of so many. */
   private static final int ROUND = 8;
 
+  /** One cut in so many also takes an entry whose programs alone outweigh their sure part. */
+  private static final int CUTS_PER_OUTSIZED = 4;
+
   private final Function<Hash, @Nullable VerifiedProgram> programs;
+  private final @Nullable Hash lot;
   private final Imports imports;
 
+  /** With no room for outsized entries, as under rules 4. */
   Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports) {
+    this(programs, imports, null);
+  }
+
+  /** {@code lot} decides whether an outsized entry is taken, and which. */
+  Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports, @Nullable Hash lot) {
+    this.lot = lot;
     this.programs = programs;
     this.imports = imports;
   }
@@ -74,14 +88,30 @@ final class Intake {
       distinct.addAll(needs.getLast());
       total += weights[i];
     }
-    long programWeight = distinct.stream().mapToLong(Intake::weigh).sum();
+    long programWeight = weigh(distinct);
     if (total + programWeight <= WEIGHT_MAX || entries.size() == 1) {
       return new BitSet(0);
     }
     long forPrograms = Math.min(programWeight, Math.max(WEIGHT_MAX / 2, WEIGHT_MAX - total));
     BitSet out = pastTheShares(entries, weights, (int) (WEIGHT_MAX - forPrograms), height);
+    OptionalInt outsized = drawOutsized(needs, out);
     leaveOutRarePrograms(needs, forPrograms, out);
+    outsized.ifPresent(out::clear);
     return out;
+  }
+
+  /** Such an entry would otherwise fit only a cut that it has to itself. */
+  private OptionalInt drawOutsized(List<List<ProgramSize>> needs, BitSet out) {
+    if (lot == null || Math.floorMod(lot.w0(), CUTS_PER_OUTSIZED) != 0) {
+      return OptionalInt.empty();
+    }
+    int[] outsized =
+        IntStream.range(0, needs.size())
+            .filter(i -> !out.get(i) && weigh(needs.get(i)) > WEIGHT_MAX / 2)
+            .toArray();
+    return outsized.length == 0
+        ? OptionalInt.empty()
+        : OptionalInt.of(outsized[Math.floorMod(lot.w1(), outsized.length)]);
   }
 
   /**
@@ -151,6 +181,10 @@ final class Intake {
     return Math.max(1, 3 * intent.imports().size() - 1)
         + intent.arguments().length() / BYTES_PER_WEIGHT
         + lookups / LOOKUPS_PER_WEIGHT;
+  }
+
+  private static long weigh(Collection<ProgramSize> programs) {
+    return programs.stream().distinct().mapToLong(Intake::weigh).sum();
   }
 
   private static long weigh(ProgramSize program) {

@@ -16,7 +16,9 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.machine.Machine;
 import tollgate.machine.state.RecordSource;
+import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
+import tollgate.prover.Options;
 import tollgate.prover.Prover;
 
 class IntakeTest {
@@ -71,6 +73,41 @@ class IntakeTest {
     exchange.cutOf(List.of(entries));
 
     assertThat(entries).extracting(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void aCallWhoseImportsOutweighACutStillRunsBesideOthers() {
+    String bell = "new c in { publish c as \"c%d\" | contract c() = { emit(\"%s\") } }";
+    List<Import> imports = new ArrayList<>();
+    StringBuilder caller = new StringBuilder();
+    for (int i = 0; i < 14; i++) {
+      CheckedCut.Entry callee = exchange.deploy(0, bell.formatted(i, "x".repeat(58_000)));
+      exchange.cut(callee);
+      exchange.settle();
+      Hash publisher = callee.authorized().parties().caller();
+      imports.add(new Import(publisher, "c" + i, callee.authorized().id()));
+      caller.append("import c%1$d from \"c%1$d\"\n".formatted(i));
+    }
+    IntStream.range(0, 14).forEach(i -> caller.append("c%d!() | ".formatted(i)));
+    var sources =
+        tollgate.prover.Imports.fromSources(
+            file -> bell.formatted(Integer.parseInt(file.substring(1)), "x".repeat(58_000)));
+    CheckedCut.Entry call =
+        exchange.deploy(
+            1,
+            Prover.prove(caller + "Nil", Options.DEFAULT.withImports(sources)).orThrow().program(),
+            builder -> {
+              imports.forEach(builder::importing);
+              return builder;
+            });
+
+    for (int tries = 0; tries < 20 && !exchange.isAnswered(call); tries++) {
+      CheckedCut.Entry payment = exchange.transfer(2, 3, 1);
+      exchange.cut(payment, call);
+      exchange.settle();
+      assertThat(exchange.fate(payment)).isEqualTo("EXECUTED");
+    }
+    assertThat(exchange.fate(call)).isEqualTo("EXECUTED");
   }
 
   @Test

@@ -8,7 +8,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
+import tollgate.state.GatedRules;
+import tollgate.state.Rulebook;
 import tollgate.validator.door.Admission;
 import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
@@ -37,6 +44,40 @@ class AdmittedTest {
     assertThat(rig.count(0, Count.PROPOSED_AGAIN)).isPositive();
     assertThat(served).hasSize(100);
     assertThat(rig.count(1, Count.ENTRY_BYTES) - bytesBefore).isLessThan(100L * program.length());
+  }
+
+  /** Under rules 4, a call with such large imports fits only a cut that it has to itself. */
+  @Test
+  void oneThatCutAfterCutHasNoRoomForKeepsTrying() {
+    Rig rig =
+        new Rig(5, 4, Rig.SETTINGS.withRulebook(Rulebook.of(GatedRules.standard(Edition.RULES_4))));
+    String bell = "new c in { publish c as \"c\" | contract c() = { Nil } | @%d!(\"%s\") }";
+    List<Import> imports = new ArrayList<>();
+    StringBuilder caller = new StringBuilder();
+    StringBuilder calls = new StringBuilder("Nil");
+    for (int user = 0; user < 14; user++) {
+      Bytes program = prove(bell.formatted(user, "x".repeat(58_000)), "");
+      Deployment callee = rig.deployments.run(program, user, rig.window(60_000));
+      rig.deploy(0, callee);
+      imports.add(new Import(Deployments.address(user), "c", callee.id()));
+      caller.append("import c%d = \"c\" from \"bell.rho\"\n".formatted(user));
+      calls.append(" | c%d!()".formatted(user));
+      rig.world.runFor(SECOND);
+    }
+    Bytes program = prove(caller.append(calls).toString(), bell.formatted(0, ""));
+    Deployment call = rig.deployments.call(program, 20, imports, rig.window(60_000));
+    for (int ms = 0; ms < 8_000; ms += 5) {
+      rig.at(0).submit(0, (ms == 500 ? call : rig.payment()).toBytes(), _ -> {});
+      rig.world.runFor(5_000);
+    }
+
+    assertThat(rig.receipt(0, call.id()).receipt().refusal()).isNull();
+    assertThat(rig.count(0, Count.PROPOSED_AGAIN)).isGreaterThan(3);
+  }
+
+  private static Bytes prove(String source, String imported) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> imported));
+    return Bytes.wrap(Prover.prove(source, options).orThrow().program().bytes());
   }
 
   @Test

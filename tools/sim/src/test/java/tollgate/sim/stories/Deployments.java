@@ -77,7 +77,13 @@ final class Deployments {
 
   /** Runs a program that takes one purse and one import. */
   Deployment call(Bytes program, int user, Import callee, Window window) {
-    return sign(intent(program, user, window).importing(callee), program, user);
+    return call(program, user, List.of(callee), window);
+  }
+
+  Deployment call(Bytes program, int user, List<Import> callees, Window window) {
+    Intent.Builder intent = intent(program, user, window);
+    callees.forEach(intent::importing);
+    return sign(intent, program, user);
   }
 
   private Intent.Builder intent(Bytes program, int user, Window window) {
