@@ -23,6 +23,9 @@ final class CommitteeRoutes {
   private static final int PAGE_HANDOVERS_MAX = 16;
   static final long SEAT_BYTES = 512;
 
+  /** A change is mostly signatures, each of which is verified. */
+  private static final long CHECK_MICROS_PER_BYTE = 1;
+
   private final ValidatorProxy validator;
   private final NetworkFile network;
   private final Committee committee;
@@ -60,6 +63,11 @@ final class CommitteeRoutes {
   }
 
   private void propose(Request request, Exchange exchange) {
+    long micros = exchange.body().length * CHECK_MICROS_PER_BYTE;
+    exchange.afterPaying(micros, () -> checkAndOffer(request, exchange));
+  }
+
+  private void checkAndOffer(Request request, Exchange exchange) {
     CommitteeChange change =
         Decoder.whole(Replies.bytesIn(request, exchange, "change"), CommitteeChange::decode);
     change.check(committee);

@@ -13,10 +13,12 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -113,6 +115,47 @@ class HeavyRequestsTest {
         each.close();
       }
     }
+  }
+
+  /** An event has its age, so events that were made one by one would differ. */
+  @Test
+  void followersOfCutsShareEachEvent() throws Exception {
+    List<Socket> followers = new ArrayList<>();
+    try {
+      for (int i = 0; i < 500; i++) {
+        followers.add(send("GET /v1/live"));
+        assertThat(followers.getLast().getInputStream().read()).isPositive();
+      }
+      long height =
+          api.post(SUBMIT, body(Calls.of(validator, 5, NOTHING, ""))).json().get("height").nat();
+      Set<String> events = new HashSet<>();
+      for (Socket each : followers) {
+        events.add(
+            linesOf(each)
+                .lines()
+                .filter(line -> line.startsWith("data: {\"height\":" + height + ","))
+                .findFirst()
+                .orElseThrow());
+      }
+      assertThat(events).hasSize(1);
+    } finally {
+      for (Socket each : followers) {
+        each.close();
+      }
+    }
+  }
+
+  @Test
+  void aRunThatGoesOnIsNotShownAsWhole() throws Exception {
+    String slow =
+        "param text\nnew go in { go!(100000) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
+    Deployment run = Calls.of(validator, 6, slow, "");
+    assertThat(api.post("/v1/deployments", body(run)).status()).isEqualTo(202);
+    JsonValue answer;
+    do {
+      answer = api.get("/v1/deployments/" + run.id()).json();
+      assertThat(answer.find("wholeRun").isPresent()).isEqualTo(wordOf(answer).equals("executed"));
+    } while (!wordOf(answer).equals("executed"));
   }
 
   @Test

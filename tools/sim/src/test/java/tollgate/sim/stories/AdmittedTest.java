@@ -48,7 +48,7 @@ class AdmittedTest {
 
   /** Under rules 4, a call with such large imports fits only a cut that it has to itself. */
   @Test
-  void oneThatCutAfterCutHasNoRoomForKeepsTrying() {
+  void oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer() {
     Rig rig =
         new Rig(5, 4, Rig.SETTINGS.withRulebook(Rulebook.of(GatedRules.standard(Edition.RULES_4))));
     String bell = "new c in { publish c as \"c\" | contract c() = { Nil } | @%d!(\"%s\") }";
@@ -66,11 +66,14 @@ class AdmittedTest {
     }
     Bytes program = prove(caller.append(calls).toString(), bell.formatted(0, ""));
     Deployment call = rig.deployments.call(program, 20, imports, rig.window(60_000));
-    for (int ms = 0; ms < 8_000; ms += 5) {
+    for (int ms = 0; ms < 20_000; ms += 5) {
       rig.at(0).submit(0, (ms == 500 ? call : rig.payment()).toBytes(), _ -> {});
       rig.world.runFor(5_000);
     }
+    long spareCost = rig.count(0, Count.SPARE_COST);
+    rig.deploy(0, rig.deployments.pay(20, Hash.ZERO, 1, rig.window(30_000)));
 
+    assertThat(rig.count(0, Count.SPARE_COST)).as("past its share").isEqualTo(spareCost);
     assertThat(rig.receipt(0, call.id()).receipt().refusal()).isNull();
     assertThat(rig.count(0, Count.PROPOSED_AGAIN)).isGreaterThan(3);
   }

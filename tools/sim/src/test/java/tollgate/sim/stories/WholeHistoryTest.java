@@ -46,6 +46,15 @@ class WholeHistoryTest {
   }
 
   @Test
+  void aLookUpSaysWhenFollowUpsMayBeMissing() {
+    Receipt paid = pay(0);
+    assertThat(given(find(0, paid.id())).followUps()).isEqualTo(Trail.FollowUps.ALL);
+    List.of(2, 3).forEach(rig::kill);
+    rig.await("it is stale", () -> rig.at(0).phase() == Phase.STALE);
+    assertThat(given(find(0, paid.id())).followUps()).isEqualTo(Trail.FollowUps.SOME);
+  }
+
+  @Test
   void aReadyValidatorDoesNotPageBackFromAHeightThatItLacks() {
     Receipt paid = pay(0);
     assertThat(page(0, Cursor.endOf(paid.height() + 50), Order.NEWEST_FIRST))

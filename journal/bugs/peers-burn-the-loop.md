@@ -1,0 +1,14 @@
+# A stranger at the peer port, or one member, can take a validator's whole loop
+
+- Ids: N46, N47
+- Status: fixed
+- Found by: a model reviewer
+- Test: [`MeshTest.aMemberGetsNoMoreThanItsShareOfTheLoop`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), [`ThrottleTest`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java)
+
+**Cause.** Links and the listener were read as fast as bytes came.
+
+**Fix.** The processor time of each read is charged to its member, who has 50% of a core, or to all strangers together, who have 10%. An overdrawn channel is not read. It is the thread's own time, so a busy machine slows no link. Two seconds are saved up, and for strangers 5 ms more for each member, so that a committee can start at once.
+
+**Cost.** Two readings of the thread's clock for each read. A flood of handshakes delays those of peers who dial in.
+
+**Rejected.** A share that shrinks with the committee. A leader or a relay rightly takes much more than an even part. So two members who flood together can still keep the loop busy, each getting one read a turn like any other.
