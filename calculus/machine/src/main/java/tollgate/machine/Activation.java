@@ -38,6 +38,9 @@ final class Activation implements Patterns.Slots {
   /** The long texts and byte arrays that one activation may make, since it cannot be sliced. */
   static final int MADE_BYTES_MAX = 512 * 1024;
 
+  private static final Gate TELLS_THE_PRESENT = Gate.since(5);
+  private static final Gate IGNORES_SOURCE = Gate.since(5);
+
   private static final int SPARE_SLOTS = 8;
   private static final int LOOK_UPS_MAX = 16;
   private static final int SCANNED_RUNS_MAX = 4 * Stack.UNORDERED_RUNS_MAX;
@@ -104,6 +107,26 @@ final class Activation implements Patterns.Slots {
 
   Author author() {
     return author;
+  }
+
+  /**
+   * A run that is carried learns what later cuts do, so it may not act at the time when it began.
+   */
+  long nowMs() {
+    return cut.has(TELLS_THE_PRESENT) ? cut.timeMs() : run.timeMs();
+  }
+
+  long height() {
+    return cut.has(TELLS_THE_PRESENT) ? cut.height() : run.height();
+  }
+
+  /** Nothing checks a program's source, so none may start whose meaning that would change. */
+  void requireMeaningInBytes() {
+    if (cut.has(IGNORES_SOURCE) && author.code().flow().restsOnSource()) {
+      throw new Fault(
+          Fault.Reason.NO_RIGHT,
+          "only its source text says who is calling in one of its joins: build it again");
+    }
   }
 
   /** Outside any receive it is the deployer, unless someone else is running a quote. */

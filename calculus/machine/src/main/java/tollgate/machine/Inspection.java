@@ -81,7 +81,7 @@ final class Inspection {
 
   /** Goes by the channel's own index of first fields, so a key passes over no other message. */
   private LongFunction<@Nullable Term> messagesOn(String label) {
-    long filedUnder = key == null ? Channel.NO_KEY : Channel.keyOf(key);
+    Channel.Key filedUnder = key == null ? Channel.NO_KEY : new Channel.Key(key);
     List<Channel> channels = channelsCalled(label);
     return serial ->
         channels.stream()

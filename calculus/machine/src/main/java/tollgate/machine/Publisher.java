@@ -66,7 +66,7 @@ final class Publisher {
     Task.Firing firing = (Task.Firing) work;
     Continuation continuation = firing.continuation();
     Stack.among(continuation.values()).forEach(books::sendHome);
-    Taken taken = Taken.by(firing);
+    Taken taken = Taken.by(firing, cut);
     List<Message> kept = new ArrayList<>(taken.state());
     List<Message> bounced = new ArrayList<>(taken.calls());
     // A one-shot's reserve covers its steps. A contract has none, so the messages that bounce pay.

@@ -254,7 +254,7 @@ final class Worker {
     Taken taken =
         task.work() instanceof Task.Firing firing
                 && !firing.continuation().author().id().equals(run.deployment())
-            ? Taken.by(firing)
+            ? Taken.by(firing, cut)
             : null;
     if (taken != null && taken.canBeUnpaired()) {
       state.remove(task);

@@ -3,9 +3,12 @@ package tollgate.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.prover.Proof;
@@ -55,6 +58,74 @@ class RewritesTest {
           "putBack!(n)",
           "if (flag) { DRAW | putBack!(n) } else { putBack!(n) }",
           "payAndPutBack!(n)");
+
+  /** Each owes a carrier 500 at its close, whatever {@code WORK} does with a caller's values. */
+  private static final List<String> ESCROWS =
+      Stream.of(
+              "for (@n, @pay <- state) { WORK | state!(n + 1, pay) }",
+              "for (@n, @pay <- state; _ <<- rate) { WORK | state!(n + 1, pay) }",
+              "for (@n, @pay <- state) { new next in { next!(pay) | for (@kept <- next) { WORK | state!(n + 1, kept) } } }",
+              "for (@n, @pay <- state) { deposit(draw(payer, 1, 3), payer) | WORK | state!(n + 1, pay) }",
+              "for (@n, @pay <- state) { new next in { next!(n, pay) | contract next(@n, @kept) = { WORK | state!(n + 1, kept) } } }")
+          .map(
+              """
+              param carrier: Address
+              new call, state, rate, ended in {
+                publish call | state!(0, draw(payer, 500)) | rate!(1) | ended!() at 100000 |
+                contract call(@i: Int, @text: String, @items: List, @offer: Stack) = { %s } |
+                for (<- ended; _, @pay <- state) { deposit(pay, carrier) }
+              }"""
+                  ::formatted)
+          .toList();
+
+  private static final List<String> NUMBERS =
+      List.of(
+          "i",
+          "n",
+          "(n + 1)",
+          "(n - 1)",
+          "count(offer)",
+          "items.length()",
+          "text.length()",
+          "2",
+          "{\"a\": 1}.get(text)",
+          "{\"a\": 1}.getOrElse(text, 0)",
+          "(count(offer) - 1)");
+
+  private static final List<String> USES =
+      List.of(
+          "emit(A / B)",
+          "emit(A % B)",
+          "emit(A - B)",
+          "emit(A * B)",
+          "emit(A + B)",
+          "emit(-A)",
+          "emit([1, 2].nth(A))",
+          "emit(items.nth(A) == 0)",
+          "emit(items.take(A).length())",
+          "emit(text.slice(0, A).length())",
+          "emit((A, text))",
+          "emit((text ++ text).length())",
+          "split offer at A into fee, change { Nil } else { Nil }");
+
+  private static final List<String> GUARDS =
+      List.of(
+          "?",
+          "?",
+          "if (B > 0) { ? }",
+          "if (B != 0) { ? }",
+          "if (A >= 0 and A < 2) { ? }",
+          "if (B > 0) { Nil } else { ? }",
+          "if (A < B) { ? }");
+
+  private static final List<Long> INTS = List.of(Long.MIN_VALUE, -1L, 0L, 1L, Long.MAX_VALUE);
+  private static final List<String> TEXTS = List.of("", "a", "🚚", "x".repeat(65_520));
+
+  private static final String HOSTILE =
+      """
+      param i: Int, text: String, items: List, amount: Nat
+      import call
+      call!(i, text, items, draw(payer, amount))""";
 
   @Test
   void whoeverCalledIsTheCallerAtTheEndOfAnyChain() {
@@ -133,7 +204,44 @@ class RewritesTest {
         .replace("DRAW", "deposit(draw(payer, 10, 20), deployer())");
   }
 
-  private static String pick(List<String> choices, Random random) {
+  @Test
+  void noCallerVoidsAnEscrowThatProves() {
+    int proved = 0;
+    for (int seed = 0; seed < 4 * SEEDS; seed++) {
+      Random random = new Random(seed);
+      String source = pick(ESCROWS, random).replace("WORK", work(random));
+      if (Prover.prove(source) instanceof Proof proof) {
+        proved++;
+        World world = new World();
+        world.deploy(
+            "ada", proof.program(), new Data.Blob(Bytes.wrap(World.address("carrier").toBytes())));
+        world.settle();
+        for (int call = 0; call < 8; call++) {
+          world.deploy(
+              "eve",
+              HOSTILE,
+              new Data.Int(pick(INTS, random)),
+              new Data.Text(pick(TEXTS, random)),
+              new Data.ListOf(Collections.nCopies(random.nextInt(3), new Data.Int(0))),
+              new Data.Int(random.nextInt(3)));
+          world.settle();
+        }
+        world.cutAt(100_000);
+        world.settle();
+        assertThat(world.balance("carrier")).as(source).isEqualTo(500);
+      }
+    }
+    assertThat(proved).isGreaterThan(SEEDS / 2);
+  }
+
+  private static String work(Random random) {
+    String a = pick(NUMBERS, random);
+    String b = pick(NUMBERS, random);
+    String use = pick(USES, random).replace("A", a).replace("B", b);
+    return pick(GUARDS, random).replace("A", a).replace("B", b).replace("?", use);
+  }
+
+  private static <T> T pick(List<T> choices, Random random) {
     return choices.get(random.nextInt(choices.size()));
   }
 }

@@ -79,7 +79,7 @@ final class Scenario {
     names.put(world.deploy(signer, program), signer);
   }
 
-  private static VerifiedProgram built(String name) {
+  static VerifiedProgram built(String name) {
     try {
       Path file = ScenarioTest.RESOURCES.resolve("built").resolve(name + ".hex");
       return (VerifiedProgram)

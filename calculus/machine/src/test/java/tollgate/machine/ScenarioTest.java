@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.kernel.Tariff;
+import tollgate.machine.edition.Edition;
 
 /** Plays every {@link Scenario}. With {@code -Dtollgate.update} it rewrites them, for review. */
 class ScenarioTest {
@@ -27,7 +29,7 @@ class ScenarioTest {
   @ParameterizedTest
   @MethodSource("stories")
   void goesAsTold(String name) throws IOException {
-    String told = new Scenario(new World()).play(read(name));
+    String told = new Scenario(world(name, Budget.DEFAULT)).play(read(name));
     if (System.getProperty("tollgate.update") != null) {
       Files.writeString(RESOURCES.resolve("scenarios").resolve(name), told);
     }
@@ -38,12 +40,18 @@ class ScenarioTest {
   @MethodSource("stories")
   void aRestartAfterEveryCutChangesNothing(String name) throws IOException {
     for (Budget budget : List.of(Budget.DEFAULT, STARVED)) {
-      World steady = new World(budget);
-      World restarted = new World(budget).restartingAfterEachCut();
+      World steady = world(name, budget);
+      World restarted = world(name, budget).restartingAfterEachCut();
       assertThat(new Scenario(restarted).play(read(name)))
           .isEqualTo(new Scenario(steady).play(read(name)));
       assertThat(restarted.trace).isEqualTo(steady.trace);
     }
+  }
+
+  /** Some of the programs that 0.3.0 built can start only under rules 4. */
+  private static World world(String name, Budget budget) {
+    Edition edition = name.equals("built-before.txt") ? Edition.RULES_4 : Edition.NEWEST;
+    return new World(edition, budget, Tariff.DEVELOPMENT);
   }
 
   private static String read(String name) throws IOException {

@@ -50,6 +50,20 @@ class SourceTest {
   }
 
   @Test
+  void aUrlInTheSourceChangesNothing() {
+    String source =
+        """
+        new out(`rho:io:stdout`), open, go, turn in {
+          publish open | publish go | turn!() | emit(("terms", `https://kestrel.example`)) |
+          contract open() = {
+            let @who <- caller() in { for (<- turn & <- go) { out!(who == deployer()) } | emit(caller()) }
+          }
+        }""";
+    assertThat(outputOfAStrangersCall(Prover.prove(source).orThrow().program()))
+        .containsExactly("true");
+  }
+
+  @Test
   void anyTextIsPartOfTheHashAndGivesOneOfThatProgramsOwnCallers() {
     VerifiedProgram honest = withItsSource("out!(who == deployer())");
     Random random = new Random(4);

@@ -1,10 +1,14 @@
 package tollgate.prover;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Places;
+import tollgate.prover.flow.Audit;
 import tollgate.prover.flow.Handouts;
 import tollgate.prover.flow.Lockups;
 
@@ -20,6 +24,28 @@ public final class Inspection {
   /** The same, whatever the arguments. */
   public static List<Lockups.Lockup> lockups(VerifiedProgram program) {
     return DeepStack.call(() -> Lockups.of(program, null));
+  }
+
+  /** Why the prover would refuse a program that was built elsewhere, or by an earlier release. */
+  public static Optional<Unproved> objectionToBuilt(VerifiedProgram program) {
+    return objection(() -> Audit.checkBuilt(program));
+  }
+
+  /** Why a program should not be deployed with these arguments: some of it would always fault. */
+  public static Optional<Unproved> objectionToArguments(Instance deployment) {
+    return objection(() -> Audit.checkArguments(deployment.program(), deployment.arguments()));
+  }
+
+  private static Optional<Unproved> objection(Runnable check) {
+    return DeepStack.call(
+        () -> {
+          try {
+            check.run();
+            return Optional.empty();
+          } catch (Objection e) {
+            return Optional.of(Prover.unproved(e, Places.NONE));
+          }
+        });
   }
 
   /** The imports whose publishers can replace their code. The merge holds each to this type. */

@@ -7,11 +7,14 @@ import static tollgate.prover.toll.Tactic.STATE_AT_ITS_LIMIT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
@@ -38,6 +41,7 @@ import tollgate.prover.flow.PooledRefunds;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Sorts;
+import tollgate.prover.flow.StatedSorts;
 import tollgate.prover.lower.Lowering;
 import tollgate.prover.lower.Rewrites;
 import tollgate.prover.toll.Tactic;
@@ -97,6 +101,7 @@ final class Search {
 
   Proof run() {
     Found found = findWithBoxesIfNeeded();
+    StatedSorts.check(found.flow(), found.routes());
     Declines.check(found.flow(), found.routes(), options.allowsFaults());
     if (!options.allowsFaults()) {
       Tolls.Solution solution = found.solution();
@@ -105,8 +110,9 @@ final class Search {
           found.flow(),
           found.routes(),
           (name, test) -> linker.publisher(name).map(test::test).orElse(true));
-      CertainFaults.check(found.flow(), found.routes(), solution::shape);
-      CallerFaults.check(found.flow(), found.routes(), solution::shape);
+      IntFunction<ChannelType> imports = it -> Objects.requireNonNull(linker.types.get(it));
+      CertainFaults.check(found.flow(), found.routes(), solution::shape, imports);
+      CallerFaults.check(found.flow(), found.routes(), solution::shape, imports);
       found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();
@@ -154,6 +160,9 @@ final class Search {
       }
       return remedied(Routes.of(flow, false).all(), null)
           .or(() -> planned(PLANS))
+          .or(
+              () ->
+                  objection.code().equals("checker-refused") ? withNestedTests() : Optional.empty())
           .orElseThrow(() -> objection);
     }
     List<Route> loose = plain.solution().looseRoutes().stream().distinct().toList();
@@ -179,6 +188,19 @@ final class Search {
       }
     }
     return Optional.empty();
+  }
+
+  /** A draw in a copied branch would be debited twice. */
+  private Optional<Found> withNestedTests() {
+    try {
+      tactics = Set.of();
+      rewrites = new Rewrites().nestingTests();
+      flow = lower();
+      return Optional.of(asWritten())
+          .filter(_ -> flow.draft().draws().size() == written.draft().draws().size());
+    } catch (Objection _) {
+      return Optional.empty();
+    }
   }
 
   private Found asWritten() {

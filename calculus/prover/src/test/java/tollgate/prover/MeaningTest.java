@@ -2,13 +2,21 @@ package tollgate.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Instance;
 
 /** What a program means does not depend on its layout, nor on how it is spread over deployments. */
 class MeaningTest {
@@ -96,6 +104,68 @@ class MeaningTest {
         }""";
     assertThat(verdict(upgrade.formatted("rest"))).isEqualTo("pool-refund");
     assertThat(verdict(upgrade.formatted("rehome(rest, deployer())"))).isEqualTo("proves");
+  }
+
+  @Test
+  void anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion() {
+    String upgrade =
+        """
+        import save from "first"
+        upgrade contract save(@parts, @money: Stack) keeps pot = {
+          for (@all: Stack <- pot) { emit((caller(), %s)) | pot!(join(all, money)) }
+        }""";
+    assertThat(verdict(upgrade.formatted("12 / parts"))).isEqualTo("caller-can-fault");
+    assertThat(verdict(upgrade.formatted("parts < 12"))).isEqualTo("proves");
+  }
+
+  @Test
+  void aBuiltProgramIsRefusedAsItsSourceWouldBe() throws IOException {
+    Set<String> audited = Set.of("caller-lost", "pool-refund", "always-faults", "caller-can-fault");
+    for (String story : Files.readString(StoriesTest.FILE).split("\n(?=== )", -1)) {
+      String source = story.substring(story.indexOf('\n') + 1, story.indexOf("\n--\n"));
+      Attempt strict = Prover.prove(source);
+      if (strict instanceof Proof proof) {
+        assertThat(Inspection.objectionToBuilt(proof.program())).as(story).isEmpty();
+      } else if (strict instanceof Unproved why
+          && audited.contains(why.code())
+          && !why.message().contains("`caller()`")) {
+        // Where `caller()` is the deployer, the flag has the bytes say `deployer()`.
+        Proof lax = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
+        assertThat(Inspection.objectionToBuilt(lax.program())).as(story).isPresent();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "emit(count(pay) / n) | deposit(pay, payer); 0; true",
+        "emit(count(pay) / n) | deposit(pay, payer); 1; false",
+        "if (n > 0) emit(count(pay) / n) | deposit(pay, payer); 0; false",
+        "if (n > 0) share!(pay) else deposit(pay, payer); 0; false",
+        "share!(pay); 0; true",
+        "split pay at n into part, rest { Nil } else { Nil }; -1; true",
+        "down!(n); -1; true",
+        "down!(n); 0; false"
+      })
+  void argumentsThatMakeCodeAlwaysFaultAreRefused(String body, long argument, boolean isRefused) {
+    String source =
+        """
+        param n: Int
+        new go, share, down in {
+          go!() at 1000 | let @pay <- draw(payer, 9) in for (<- go) { %s } |
+          contract share(@s: Stack) = { %s } |
+          contract down(@i) = { if (i != 0) down!(i - 1) }
+        }"""
+            .formatted(body, body.contains("share") ? "emit(count(s) / n)" : "Nil");
+    Instance call =
+        prove(source)
+            .orThrow()
+            .program()
+            .instantiate(List.of(new Data.Int(argument)), List.of(Hash.ZERO))
+            .instanceOrThrow();
+    assertThat(Inspection.objectionToArguments(call).isPresent()).isEqualTo(isRefused);
   }
 
   @Test

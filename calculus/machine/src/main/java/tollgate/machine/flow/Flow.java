@@ -107,6 +107,11 @@ public final class Flow {
     return !outerCallers.isEmpty() && outerCallers.contains(expr);
   }
 
+  /** Whether the program would mean something else without the source text that it carries. */
+  public boolean restsOnSource() {
+    return lateJoins.restsOnSource;
+  }
+
   /** Whether an activation that has come to this term retires on every path that has no fault. */
   public boolean isBoundToRetire(Proc proc) {
     return boundToRetire.contains(proc);

@@ -15,6 +15,9 @@ final class LateJoins {
   private final String source;
   private @Nullable Mentions mentions;
 
+  /** Whether the source has given an answer that the bytes alone would not. */
+  boolean restsOnSource;
+
   LateJoins(String source) {
     this.source = source;
   }
@@ -38,7 +41,10 @@ final class LateJoins {
     int at = positionOf(statement);
     int origin = at == Position.NONE ? at : mentions.origin(at, index, used.callerOf.at);
     // With no source: its position is the first `caller()`'s, so no earlier `let` has named it.
-    return origin == Position.NONE ? isTwin || firstAt > join.at : origin > join.at;
+    boolean byBytes = isTwin || firstAt > join.at;
+    boolean means = origin == Position.NONE ? byBytes : origin > join.at;
+    restsOnSource |= means != byBytes;
+    return means;
   }
 
   private static int positionOf(Proc statement) {

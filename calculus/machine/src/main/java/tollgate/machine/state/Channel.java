@@ -4,6 +4,9 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
@@ -12,12 +15,20 @@ import tollgate.machine.value.Value;
  * What waits on one port, oldest first. It is a view of a range of a table, and holds nothing.
  *
  * <p>Messages, and binds that ask for one value there, are also filed by a key of their first
- * field. So claiming one of a million loads by its id passes over none of the others. Keys may
- * collide, which only costs failed matches, and those are capped.
+ * field. So claiming one of a million loads by its id passes over none of the others. A key is a
+ * hash that no caller can make collide with another's. What rules 4 filed stays under their key.
  */
 public final class Channel {
-  /** The key of a bind that may match any first field, and of a first field that has no key. */
-  public static final long NO_KEY = 0;
+  /** The first field of a message, or the one value that a bind can match there. */
+  public record Key(@Nullable Value first) {}
+
+  /** The key of a bind that may match any first field, and of a message with no fields. */
+  public static final Key NO_KEY = new Key(null);
+
+  private static final Gate HASHES_KEYS = Gate.since(5);
+
+  /** The number of a first field that has no key. */
+  private static final long UNKEYED = 0;
 
   private static final int KEYED_BYTES_MAX = 256;
   private static final int ARITY_BITS = 5;
@@ -27,31 +38,55 @@ public final class Channel {
 
   private static final int WAITING = 1;
 
+  private final Edition edition;
   private final Terms terms;
   private final Table table;
   private final long run;
   private final long line;
 
   /** A fresh name's channels are in its owner's table. Any other name has a table of its own. */
-  Channel(Terms terms, Table table, long run, long index, int arity) {
+  Channel(Edition edition, Terms terms, Table table, long run, long index, int arity) {
+    this.edition = edition;
     this.terms = terms;
     this.table = table;
     this.run = run;
     this.line = (index << ARITY_BITS | arity) << 1;
   }
 
-  /** A number that equal values share, and that is the same on every JVM. */
-  public static long keyOf(Value value) {
-    if (value.bytes() > KEYED_BYTES_MAX) {
-      return NO_KEY;
-    }
+  /** The numbers that equal values may be filed under, the oldest rules' first. */
+  private long[] numbersOf(Key key) {
+    Value value = key.first();
+    long old = value == null || value.bytes() > KEYED_BYTES_MAX ? UNKEYED : numberInRules4(value);
+    return value == null || old == UNKEYED || !edition.has(HASHES_KEYS)
+        ? new long[] {old}
+        : new long[] {old, number(value)};
+  }
+
+  /** It is odd. */
+  private static long numberInRules4(Value value) {
     return switch (value) {
       case Value.Int number -> number.value() << 1 | 1;
       case Value.Text text -> (long) text.value().hashCode() << 1 | 1;
       case Value.Blob blob -> (long) Arrays.hashCode(blob.array()) << 1 | 1;
       case Name name -> (name.run() << Integer.SIZE ^ name.index()) << 1 | 1;
-      default -> NO_KEY;
+      default -> UNKEYED;
     };
+  }
+
+  /** It is even. An Int that fits keeps its order, so that a row of ids shares its pages. */
+  private static long number(Value value) {
+    if (value instanceof Value.Int(long number) && number << 2 >> 2 == number) {
+      return number << 2 | 2;
+    }
+    Encoder out = new Encoder().tag(value.kind());
+    switch (value) {
+      case Value.Int number -> out.fixed64(number.value());
+      case Value.Text text -> out.text(text.value());
+      case Value.Blob blob -> out.bytes(blob.array());
+      case Name name -> out.nat(name.run()).nat(name.index());
+      default -> throw new IllegalArgumentException("no key: " + value.kind());
+    }
+    return out.digest().w0() << 2;
   }
 
   /** The port as one of those who wait here made it. */
@@ -64,38 +99,47 @@ public final class Channel {
   }
 
   /** The oldest message from a serial on that passes a test, of those that fit a bind's key. */
-  public @Nullable Message firstMessage(long key, long fromSerial, Predicate<Message> test) {
-    for (Table.Entry next = first(MESSAGES, key, fromSerial); next != null; next = after(next)) {
-      Message message = (Message) termOf(next);
-      if (test.test(message)) {
-        return message;
-      }
-    }
-    return null;
+  public @Nullable Message firstMessage(Key key, long fromSerial, Predicate<Message> test) {
+    return oldest(Message.class, MESSAGES, numbersOf(key), fromSerial, test);
   }
 
   /** The oldest continuation from a serial on that passes a test, of those that fit a key. */
   public @Nullable Continuation firstWaiting(
-      long key, long fromSerial, Predicate<Continuation> test) {
-    Table.Entry any = first(WAITING, NO_KEY, fromSerial);
-    Table.Entry same = key == NO_KEY ? null : first(WAITING, key, fromSerial);
+      Key key, long fromSerial, Predicate<Continuation> test) {
+    long[] own = numbersOf(key);
+    long[] numbers = new long[own[0] == UNKEYED ? 1 : 1 + own.length];
+    System.arraycopy(own, 0, numbers, numbers.length - own.length, own.length);
+    return oldest(Continuation.class, WAITING, numbers, fromSerial, test);
+  }
+
+  /** Goes through the terms under several numbers together, in the order of their serials. */
+  private <T extends Term> @Nullable T oldest(
+      Class<T> kind, int side, long[] numbers, long fromSerial, Predicate<T> test) {
+    Table.@Nullable Entry[] next = new Table.Entry[numbers.length];
+    Arrays.setAll(next, i -> first(side, numbers[i], fromSerial));
     while (true) {
-      boolean sameIsOlder = any == null || (same != null && same.key().d() < any.key().d());
-      Table.Entry oldest = sameIsOlder ? same : any;
+      Table.Entry oldest = null;
+      int from = 0;
+      for (int i = 0; i < next.length; i++) {
+        Table.Entry entry = next[i];
+        if (entry != null && (oldest == null || entry.key().d() < oldest.key().d())) {
+          oldest = entry;
+          from = i;
+        }
+      }
       if (oldest == null) {
         return null;
       }
-      Continuation continuation = (Continuation) termOf(oldest);
-      if (test.test(continuation)) {
-        return continuation;
+      T term = kind.cast(termOf(oldest));
+      if (test.test(term)) {
+        return term;
       }
-      same = sameIsOlder ? after(oldest) : same;
-      any = sameIsOlder ? any : after(oldest);
+      next[from] = after(oldest);
     }
   }
 
   public boolean holds(Message message) {
-    return table.get(keyAt(MESSAGES, NO_KEY, message.serial())) != null;
+    return table.get(keyAt(MESSAGES, UNKEYED, message.serial())) != null;
   }
 
   public boolean hasMessages() {
@@ -107,16 +151,22 @@ public final class Channel {
   }
 
   void file(Message message, boolean isAdded) {
-    long home = Terms.homeOf(message);
-    table.file(keyAt(MESSAGES, NO_KEY, message.serial()), home, isAdded);
-    long key = message.key();
-    if (key != NO_KEY) {
-      table.file(keyAt(MESSAGES, key, message.serial()), home, isAdded);
+    table.file(keyAt(MESSAGES, UNKEYED, message.serial()), Terms.homeOf(message), isAdded);
+    long[] numbers = numbersOf(message.key());
+    if (numbers[0] != UNKEYED) {
+      file(message, MESSAGES, numbers, isAdded);
     }
   }
 
   void file(Continuation parked, int bind, boolean isAdded) {
-    table.file(keyAt(WAITING, parked.key(bind), parked.serial()), Terms.homeOf(parked), isAdded);
+    file(parked, WAITING, numbersOf(parked.key(bind)), isAdded);
+  }
+
+  /** A term is added under the newest number, and may have been added under any. */
+  private void file(Term term, int side, long[] numbers, boolean isAdded) {
+    for (int i = isAdded ? numbers.length - 1 : 0; i < numbers.length; i++) {
+      table.file(keyAt(side, numbers[i], term.serial()), Terms.homeOf(term), isAdded);
+    }
   }
 
   private Table.@Nullable Entry anyOn(int side) {

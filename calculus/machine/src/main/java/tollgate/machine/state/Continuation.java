@@ -48,11 +48,11 @@ public record Continuation(
   }
 
   /** The key of the only messages that a bind can match, or {@link Channel#NO_KEY}. */
-  public long key(int bind) {
+  public Channel.Key key(int bind) {
     List<Pattern> patterns = receive.binds().get(bind).patterns();
     return switch (patterns.isEmpty() ? Pattern.WILDCARD : patterns.getFirst()) {
-      case Pattern.Literal literal -> Channel.keyOf(author.code().constant(literal.value()));
-      case Pattern.Same same -> Channel.keyOf(values.get(same.slot()));
+      case Pattern.Literal literal -> new Channel.Key(author.code().constant(literal.value()));
+      case Pattern.Same same -> new Channel.Key(values.get(same.slot()));
       default -> Channel.NO_KEY;
     };
   }

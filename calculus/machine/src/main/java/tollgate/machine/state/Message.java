@@ -38,8 +38,8 @@ public record Message(
   }
 
   /** What a channel files it under. */
-  public long key() {
-    return values.isEmpty() ? Channel.NO_KEY : Channel.keyOf(values.get(0));
+  public Channel.Key key() {
+    return values.isEmpty() ? Channel.NO_KEY : new Channel.Key(values.get(0));
   }
 
   @Override

@@ -1,17 +1,20 @@
 package tollgate.machine.state;
 
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Name;
 
 /** The index of what waits: messages and continuations by port, timers and deadlines by time. */
 public final class Space {
+  private final Edition edition;
   private final Pager pager;
   private final Terms terms;
   private final Timetable timetable;
 
-  Space(Pager pager, Terms terms) {
+  Space(Edition edition, Pager pager, Terms terms) {
+    this.edition = edition;
     this.pager = pager;
     this.terms = terms;
     this.timetable = new Timetable(pager, terms);
@@ -22,7 +25,7 @@ public final class Space {
     return name == null
         ? channel(port.id())
         : new Channel(
-            terms, pager.table(port.owner()), name.run(), name.index(), port.id().arity());
+            edition, terms, pager.table(port.owner()), name.run(), name.index(), port.id().arity());
   }
 
   /** The port of an open name, with the shape of what waits on it, if anything does. */
@@ -78,6 +81,7 @@ public final class Space {
   }
 
   private Channel channel(Port.Id id) {
-    return new Channel(terms, pager.table(Family.OPEN_NAME.key(id.name())), 0, 0, id.arity());
+    return new Channel(
+        edition, terms, pager.table(Family.OPEN_NAME.key(id.name())), 0, 0, id.arity());
   }
 }

@@ -56,7 +56,7 @@ public final class State {
     records = new Records(source);
     pager = new Pager(records, new Cache(cacheBytes), tally);
     terms = new Terms(pager);
-    space = new Space(pager, terms);
+    space = new Space(edition, pager, terms);
     agenda = new Agenda(edition, pager, terms, tally, this::touch);
     directory = new Directory(pager, terms);
     references = new References(pager, terms, tally);

@@ -16,7 +16,7 @@ public final class Variables {
   private final BitSet countdowns = new BitSet();
   private final BitSet boxes = new BitSet();
   private final BitSet callers = new BitSet();
-  private final BitSet allowances = new BitSet();
+
   private final Map<Integer, Long> offers = new HashMap<>();
 
   /** A variable that the source does not have, for the turns that a loop has left. */
@@ -39,16 +39,6 @@ public final class Variables {
 
   public boolean isCaller(int variable) {
     return callers.get(variable);
-  }
-
-  /** A variable that the source does not have: a direct debit's name, or what one draw takes. */
-  public int addAllowance(String name, int at) {
-    allowances.set(count());
-    return add(name, at);
-  }
-
-  public boolean isAllowance(int variable) {
-    return allowances.get(variable);
   }
 
   public boolean isBox(int variable) {

@@ -4,9 +4,10 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
-import tollgate.kernel.Sort;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
@@ -18,17 +19,15 @@ import tollgate.prover.draft.Terms;
 public final class CertainFaults {
   private CertainFaults() {}
 
-  public static void check(Flow flow, Routes routes, Function<Route, Shape> shapes) {
-    boolean handlesTokens =
-        flow.draft.draws().stream().anyMatch(it -> it.amount() != null)
-            || routes.all().stream().anyMatch(it -> it.sorts.contains(Sort.Basic.STACK));
-    if (!handlesTokens) {
+  public static void check(
+      Flow flow, Routes routes, Function<Route, Shape> shapes, IntFunction<ChannelType> imports) {
+    if (!routes.handleTokens()) {
       return;
     }
     Set<Proc> running = flow.running(false);
     Set<Proc> atRoot = Collections.newSetFromMap(new IdentityHashMap<>());
     Terms.forEachInActivation(flow.draft.body(), atRoot::add);
-    Hazards hazards = new Hazards(flow, routes, shapes);
+    Hazards hazards = new Hazards(flow, routes, shapes, new Entries(flow, routes, shapes, imports));
     for (Proc proc : flow.procs) {
       if (running.contains(proc) && !flow.isTried(proc) && !Terms.isUnreachable(proc)) {
         for (Hazards.Certainty fault : hazards.certainIn(proc)) {

@@ -121,7 +121,8 @@ final class Custody {
       boolean isCall = receive.persistent() && receive.binds().size() == 1;
       boolean isOwnReply = !isAtRoot && place.local().containsAll(route.channels);
       boolean isState = !isCall && !isOwnReply && !bind.peek() && !route.sends.isEmpty();
-      if (isPrivate && (isState || route.sorts.contains(Sort.Basic.STACK))) {
+      boolean bringsStack = route.sorts.contains(Sort.Basic.STACK) && !route.sends.isEmpty();
+      if (isPrivate && (isState || bringsStack)) {
         taken.add(route);
       }
       if (isPrivate && isState) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import tollgate.kernel.Proc;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
+import tollgate.prover.lower.Allowances;
 
 /**
  * Checks what happens when a direct debit's allowance is used up, and its block does not run: all
@@ -26,6 +28,7 @@ public final class Declines {
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
+  private final Set<Route> allowances = new HashSet<>();
 
   private Declines(Flow flow, Routes routes) {
     this.flow = flow;
@@ -35,12 +38,15 @@ public final class Declines {
 
   /** Objects if state could go back twice, and unless faults are allowed, if it could be lost. */
   public static void check(Flow flow, Routes routes, boolean allowsFaults) {
-    Declines declines = null;
-    for (Proc proc : flow.procs) {
-      if (proc instanceof Proc.Split draw && flow.draft.variables().isAllowance(draw.slot())) {
-        declines = declines == null ? new Declines(flow, routes) : declines;
-        declines.check(draw, allowsFaults);
-      }
+    List<Proc.Split> draws =
+        flow.procs.stream().filter(Allowances::isDraw).map(Proc.Split.class::cast).toList();
+    if (!draws.isEmpty()) {
+      Declines declines = new Declines(flow, routes);
+      draws.forEach(
+          it ->
+              declines.allowances.add(
+                  routes.of((Proc.Send) Terms.children(it.tooFew()).getFirst())));
+      draws.forEach(it -> declines.check(it, allowsFaults));
     }
   }
 
@@ -48,7 +54,7 @@ public final class Declines {
     Set<Route> putBack = new LinkedHashSet<>();
     custody.addSent(draw.tooFew(), putBack);
     for (Route route : putBack) {
-      if (!isAllowance(route) && maySend(beside(draw, route), route, draw)) {
+      if (!allowances.contains(route) && maySend(beside(draw, route), route, draw)) {
         throw new Objection(
             "unsupported",
             draw.at(),
@@ -58,7 +64,7 @@ public final class Declines {
       }
     }
     for (Route route : allowsFaults ? Set.<Route>of() : custody.at(draw).stillHeld()) {
-      if (!putBack.contains(route) && !isAllowance(route) && isLost(route, draw)) {
+      if (!putBack.contains(route) && !allowances.contains(route) && isLost(route, draw)) {
         throw new Objection(
             "caller-can-fault",
             draw.at(),
@@ -67,12 +73,6 @@ public final class Declines {
             ADVICE);
       }
     }
-  }
-
-  private boolean isAllowance(Route route) {
-    return route.channels.stream()
-        .anyMatch(
-            it -> it instanceof Value.Name(int name) && flow.draft.variables().isAllowance(name));
   }
 
   private boolean isLost(Route route, Proc.Split draw) {
@@ -124,7 +124,7 @@ public final class Declines {
                 it ->
                     flow.nesting().takers(it).stream()
                         .noneMatch(outer -> takes(outer, route) && !seen.contains(outer)))
-            .filter(_ -> !isAllowance(sent))
+            .filter(_ -> !allowances.contains(sent))
             .forEach(due::add);
       }
     }

@@ -76,8 +76,13 @@ public final class Flow {
   }
 
   public static Flow of(Draft draft) {
+    return of(draft, List.of());
+  }
+
+  /** The same for one deployment's arguments, if there are any. */
+  static Flow of(Draft draft, List<Data> arguments) {
     Flow flow = new Flow(draft);
-    flow.seed();
+    flow.seed(arguments);
     Terms.forEachProc(draft.body(), flow::collect);
     if (flow.sends.size() + flow.listeners.size() > SITES_MAX) {
       throw new Objection(
@@ -92,10 +97,16 @@ public final class Flow {
     return flow;
   }
 
-  private void seed() {
+  private void seed(List<Data> arguments) {
     for (List<Integer> inputs : List.of(draft.inputs(), draft.purses())) {
       for (int input : inputs) {
-        store.variable(input).add(new Value.Computed(Kind.of(draft.variables().declared(input))));
+        int parameter = arguments.isEmpty() ? -1 : draft.parameters().indexOf(input);
+        store
+            .variable(input)
+            .add(
+                parameter < 0
+                    ? new Value.Computed(Kind.of(draft.variables().declared(input)))
+                    : new Value.Constant(arguments.get(parameter)));
       }
     }
     draft.imports().forEach(each -> escaped.add(name(each.variable())));
@@ -341,6 +352,20 @@ public final class Flow {
     };
   }
 
+  /** Whether a branch is taken only for a caller whom the deployment itself has named. */
+  boolean checksItsCaller(Nesting.Step step) {
+    for (Nesting.Fact fact : nesting().facts(step)) {
+      boolean isLeft = fact.op() == Op.EQUAL && isCaller(nesting().resolve(fact.left()));
+      boolean isRight =
+          (fact.op() == Op.EQUAL || fact.op() == Op.CONTAINS)
+              && isCaller(nesting().resolve(fact.right()));
+      if ((isLeft && isFixed(fact.right())) || (isRight && isFixed(fact.left()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Successions successions() {
     if (successions == null) {
       successions = new Successions(this);
@@ -348,12 +373,13 @@ public final class Flow {
     return successions;
   }
 
-  /** What is registered, or sent to any but an import or a name that the program looked up. */
+  /** What is registered, or sent on an open name or to a caller who was not checked. */
   Set<Value> givenToAnyone() {
     if (givenToAnyone == null) {
       Set<Value> given = new HashSet<>(registered());
       for (Proc.Send send : sends) {
-        if (values(send.channel()).stream().anyMatch(this::mayBeAnyones)) {
+        if (values(send.channel()).stream().anyMatch(this::mayBeAnyones)
+            && nesting().around(send).stream().noneMatch(this::checksItsCaller)) {
           send.arguments().forEach(it -> given.addAll(values(it)));
         }
       }
@@ -466,6 +492,11 @@ public final class Flow {
   /** Whether an expression may be of a kind. Nothing is known of one that never has a value. */
   boolean mayBe(Expr expr, Kind kind) {
     return values(expr).isEmpty() || values(expr).stream().anyMatch(it -> it.mayBe(kind));
+  }
+
+  boolean isWithin(Expr expr, Kind kind) {
+    return !values(expr).isEmpty()
+        && values(expr).stream().allMatch(it -> it.kind().isWithin(kind));
   }
 
   /** Whether a {@code try} would catch a process's fault. */

@@ -1,6 +1,7 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -27,6 +29,9 @@ final class Hazards {
 
   /** A fault that needs no caller's help, and whether a process in a value's place is why. */
   record Certainty(int at, String how, boolean isProcess) {}
+
+  /** An operand that must not be Nil, and the first of the kinds that it may be. */
+  record Need(int at, Expr operand, Kind kind) {}
 
   private static final Set<Op> ADDING = EnumSet.of(Op.PUT, Op.INSERT, Op.CONCAT, Op.UNION);
   private static final Set<Op> GROWING =
@@ -51,8 +56,12 @@ final class Hazards {
   private final Function<Route, Shape> shapes;
   private final List<Hazard> found = new ArrayList<>();
   private final List<Certainty> certain = new ArrayList<>();
+  private final List<Need> needs = new ArrayList<>();
+  private final Entries entries;
+  private @Nullable Set<Value> grown;
 
-  Hazards(Flow flow, Routes routes, Function<Route, Shape> shapes) {
+  Hazards(Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries) {
+    this.entries = entries;
     this.flow = flow;
     this.routes = routes;
     this.shapes = shapes;
@@ -64,17 +73,28 @@ final class Hazards {
     return List.copyOf(certain);
   }
 
+  List<Need> needsOf(Proc proc) {
+    of(proc);
+    return List.copyOf(needs);
+  }
+
+  boolean isCallers(Expr expr) {
+    return flow.values(expr).stream().anyMatch(entries::isCallers);
+  }
+
   /** The first hazard in what a process does itself. */
   Optional<Hazard> of(Proc proc) {
     found.clear();
     certain.clear();
+    needs.clear();
     Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::primitive));
     switch (proc) {
       case Proc.Send send -> send(send);
       case Proc.Receive receive -> {
-        receive
-            .binds()
-            .forEach(it -> never(receive.at(), it.channel(), "may not be a name to listen on"));
+        for (Proc.Bind bind : receive.binds()) {
+          never(receive.at(), bind.channel(), "may not be a name to listen on");
+          needs.add(new Need(receive.at(), bind.channel(), Kind.NAME));
+        }
         if (receive.deadline() != null) {
           expect(receive.at(), receive.deadline().timeMs(), Kind.INT);
         }
@@ -84,6 +104,7 @@ final class Hazards {
       case Proc.Deposit deposit -> expect(deposit.at(), deposit.address(), Kind.ADDRESS);
       case Proc.Emit emit -> {
         expect(emit.at(), emit.audience(), Kind.ADDRESS);
+        needs.removeLast();
         certain.removeIf(it -> it.at() == emit.at() && flow.mayBe(emit.audience(), Kind.NIL));
         if (mayHideName(flow.values(emit.value()), new HashSet<>())) {
           found.add(
@@ -95,33 +116,65 @@ final class Hazards {
               eval.at(),
               eval.code(),
               "may cost too much to run",
-              it -> it.kind() != Kind.ANY || isGuarded(it));
+              it -> entries.kindOf(it) != Kind.ANY || isGuarded(it));
       default -> {}
     }
     return found.stream().findFirst();
   }
 
-  /** Where a process makes a value that callers can take past the limit on size. */
-  Optional<Hazard> ofSize(Proc proc) {
+  /**
+   * Where a process makes a value that callers can take past the limit on size.
+   *
+   * @param countsAll whether sets of Ints count too, which a test of their range may keep small
+   */
+  Optional<Hazard> ofSize(Proc proc, boolean countsAll, Triggers triggers) {
     found.clear();
-    Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::growth));
+    if (grown == null) {
+      grown = new HashSet<>();
+      for (Proc each : flow.procs) {
+        for (Expr part : Terms.parts(each)) {
+          if (part instanceof Expr.Apply it
+              && feedsItself(it)
+              && !addsInt(it)
+              && triggers.isForOthers(each)) {
+            grown.addAll(flow.values(it));
+          }
+        }
+      }
+    }
+    for (Expr part : Terms.parts(proc)) {
+      if (part instanceof Expr.Apply apply && GROWING.contains(flow.op(apply))) {
+        for (Expr operand : apply.operands()) {
+          check(
+              apply.at(),
+              operand,
+              "may make this too large",
+              it -> SMALL.contains(entries.kindOf(it)));
+        }
+        for (Expr operand : apply.operands()) {
+          if ((countsAll && feedsItself(apply))
+              || !Collections.disjoint(flow.values(operand), grown)) {
+            found.add(
+                new Hazard(
+                    apply.at(), "calls can add to " + name(operand) + " until it is too large"));
+          }
+        }
+      }
+    }
     return found.stream().findFirst();
   }
 
-  private void growth(Expr expr) {
-    if (expr instanceof Expr.Apply apply && GROWING.contains(flow.op(apply))) {
-      for (Expr operand : apply.operands()) {
-        check(apply.at(), operand, "may make this too large", it -> SMALL.contains(it.kind()));
-      }
-      Set<Value> made = flow.values(apply);
-      Expr first = apply.operands().isEmpty() ? expr : apply.operands().getFirst();
-      if (ADDING.contains(flow.op(apply))
-          && flow.values(first).stream()
-              .anyMatch(it -> it instanceof Value.Collection && made.contains(it))) {
-        found.add(
-            new Hazard(apply.at(), "calls can add to " + name(first) + " until it is too large"));
-      }
-    }
+  /** Whether it adds to a collection that it may have made itself. */
+  private boolean feedsItself(Expr.Apply apply) {
+    Set<Value> made = flow.values(apply);
+    return ADDING.contains(flow.op(apply))
+        && apply.operands().stream()
+            .flatMap(it -> flow.values(it).stream())
+            .anyMatch(it -> it instanceof Value.Collection && made.contains(it));
+  }
+
+  private boolean addsInt(Expr.Apply apply) {
+    return flow.op(apply) == Op.INSERT && flow.isWithin(apply.operands().getLast(), Kind.INT);
   }
 
   private void send(Proc.Send send) {
@@ -137,18 +190,13 @@ final class Hazards {
 
   /** Whether a value was tested as a name or as code when its caller sent it. */
   private boolean isGuarded(Value value) {
-    return value instanceof Value.Foreign(Kind _, Value.Origin origin, boolean isWhole)
-        && isWhole
-        && !(shapes
-                .apply(routes.of(flow.listeners.get(origin.site()).bind()))
-                .fields()
-                .get(origin.field())
-            instanceof Sort.Basic);
+    return !(entries.sortOf(value) instanceof Sort.Basic);
   }
 
   private boolean mayHideName(Set<Value> values, Set<Value> seen) {
     for (Value value : values) {
-      if (Flow.isFromCaller(value) && (value.kind() == Kind.ANY || value.kind().isCollection())) {
+      Kind kind = entries.kindOf(value);
+      if (entries.isCallers(value) && (kind == Kind.ANY || kind.isCollection())) {
         return true;
       }
       if (value instanceof Value.Collection it
@@ -187,14 +235,29 @@ final class Hazards {
       case BYTES_TO_HEX, SHA_256, KECCAK_256, BLAKE2B_256, VERIFY_ED25519, VERIFY_SECP256K1 ->
           operands.forEach(operand -> expect(at, operand, Kind.BYTES));
       case STACK_REHOME -> expect(at, operands.get(1), Kind.ADDRESS);
-      case NTH -> operands.forEach(operand -> never(at, operand, "may put the index out of range"));
+      case NTH -> {
+        operands.forEach(operand -> never(at, operand, "may put the index out of range"));
+        if (isPastTheEnd(first, flow.literals(operands.subList(1, 2)))) {
+          certain.add(new Certainty(at, "the index is out of range", false));
+        }
+      }
       case HEX_TO_BYTES, TO_MAP, INTERPOLATE ->
           operands.forEach(operand -> never(at, operand, "may be malformed"));
       default -> {}
     }
   }
 
-  /** Taking a constant away is how loops count, and a guard comes before it. */
+  private boolean isPastTheEnd(Expr sequence, List<Data> indexes) {
+    Set<Value> sequences = flow.values(sequence);
+    return indexes.size() == 1
+        && indexes.getFirst() instanceof Data.Int(long index)
+        && !sequences.isEmpty()
+        && sequences.stream()
+            .map(Store::length)
+            .allMatch(length -> index < 0 || (length >= 0 && index >= length));
+  }
+
+  /** Taking a constant away is how loops count. It is left to the {@link Doubts}. */
   private void arithmetic(int at, Op op, List<Expr> operands) {
     operands.forEach(operand -> expect(at, operand, Kind.INT));
     if (op == Op.DIVIDE || op == Op.REMAINDER) {
@@ -206,7 +269,7 @@ final class Hazards {
       operands.forEach(operand -> never(at, operand, "may make it overflow"));
     } else if (!(operands.getLast() instanceof Expr.Const)) {
       operands.forEach(
-          it -> check(at, it, "may make it overflow", value -> value.kind() == Kind.NAT));
+          it -> check(at, it, "may make it overflow", value -> entries.kindOf(value) == Kind.NAT));
     }
   }
 
@@ -215,7 +278,7 @@ final class Hazards {
     Set<Kind> seen = EnumSet.noneOf(Kind.class);
     for (Expr operand : operands) {
       expect(at, operand, kinds);
-      flow.values(operand).forEach(value -> seen.add(value.kind().widened()));
+      flow.values(operand).forEach(value -> seen.add(entries.kindOf(value).widened()));
     }
     seen.retainAll(List.of(kinds));
     if (seen.size() > 1) {
@@ -224,6 +287,9 @@ final class Hazards {
   }
 
   private void expect(int at, Expr operand, Kind... kinds) {
+    if (kinds[0] != Kind.ANY) {
+      needs.add(new Need(at, operand, kinds[0]));
+    }
     String wanted = kinds[0].name().toLowerCase(Locale.ROOT);
     if (Stream.of(kinds).noneMatch(kind -> flow.mayBe(operand, kind))) {
       boolean isProcess = flow.values(operand).stream().anyMatch(Value.Code.class::isInstance);
@@ -234,7 +300,7 @@ final class Hazards {
         at,
         operand,
         "may be of the wrong type (" + wanted + " expected)",
-        value -> List.of(kinds).stream().anyMatch(value.kind()::isWithin));
+        value -> List.of(kinds).stream().anyMatch(entries.kindOf(value)::isWithin));
   }
 
   private void never(int at, Expr operand, String how) {
@@ -242,12 +308,12 @@ final class Hazards {
   }
 
   private void check(int at, Expr operand, String how, Predicate<Value> isSafe) {
-    if (flow.values(operand).stream().anyMatch(it -> Flow.isFromCaller(it) && !isSafe.test(it))) {
+    if (flow.values(operand).stream().anyMatch(it -> entries.isCallers(it) && !isSafe.test(it))) {
       found.add(new Hazard(at, name(operand) + " comes from the caller, and " + how));
     }
   }
 
-  private String name(Expr operand) {
+  String name(Expr operand) {
     return operand instanceof Expr.Var variable
         ? "`" + flow.draft.variables().name(variable.slot()) + "`"
         : "a value";

@@ -39,13 +39,15 @@ public final class LostCallers {
   public static void checkBuilt(Flow flow) {
     check(flow);
     CallerPaths paths = new CallerPaths(flow);
-    for (Proc.Receive receive : paths.needed) {
-      if (!paths.isPlain(receive)) {
+    for (Flow.Listener listener : flow.listeners) {
+      Proc.Receive receive = listener.receive();
+      if ((paths.isNeeded(receive) && !paths.isPlain(receive))
+          || CallerFields.lateBind(receive, flow) > 0) {
         throw new Objection(
             CODE,
             receive.at(),
             "these bytes leave it to the machine to tell who is calling here, and it may be wrong",
-            "An earlier release built them. Build the program again from its source.");
+            "An earlier release built them. Build the program again from its source. To send it all the same, add --allow-faults.");
       }
     }
   }
@@ -64,7 +66,7 @@ public final class LostCallers {
           .filter(send -> paths.isDeployer(paths.anchor(send)))
           .forEach(send -> requireOwn(send, paths.anchor(send)));
     }
-    Triggers unchecked = new Triggers(flow, paths.routes, this::checksItsCaller);
+    Triggers unchecked = new Triggers(flow, paths.routes, flow::checksItsCaller);
     for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
       if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
         throw new Objection(
@@ -106,21 +108,6 @@ public final class LostCallers {
           .forEach(it -> names.add(new Expr.Var(it.variable())));
     }
     return flow.sends.stream().filter(it -> names.contains(flow.nesting().resolve(it.channel())));
-  }
-
-  /** Whether a branch is taken only for a caller whom the deployment itself has named. */
-  private boolean checksItsCaller(Nesting.Step step) {
-    return flow.nesting().facts(step).stream()
-        .anyMatch(
-            fact ->
-                (fact.op() == Op.EQUAL && isCaller(fact.left()) && flow.isFixed(fact.right()))
-                    || ((fact.op() == Op.EQUAL || fact.op() == Op.CONTAINS)
-                        && isCaller(fact.right())
-                        && flow.isFixed(fact.left())));
-  }
-
-  private boolean isCaller(Expr expr) {
-    return flow.isCaller(flow.nesting().resolve(expr));
   }
 
   private Objection unclear(Proc.Receive join, List<Proc.Bind> binds) {

@@ -16,6 +16,7 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
 import tollgate.prover.draft.Partition;
 import tollgate.prover.draft.Terms;
 
@@ -29,6 +30,9 @@ public final class Routes {
   private final Map<Value, List<Route>> byChannel = new LinkedHashMap<>();
 
   @Nullable Strangers strangers;
+
+  /** The variables that are stacks. They are known once the sorts are. */
+  final BitSet stacks = new BitSet();
 
   private Routes(Flow flow) {
     this.flow = flow;
@@ -211,6 +215,15 @@ public final class Routes {
   /** They are known once the sorts are. */
   public Strangers strangers() {
     return Objects.requireNonNull(strangers);
+  }
+
+  boolean isStack(int variable) {
+    return stacks.get(variable);
+  }
+
+  boolean handleTokens() {
+    return flow.draft.draws().stream().anyMatch(it -> it.amount() != null)
+        || all.stream().anyMatch(it -> it.sorts.contains(Sort.Basic.STACK));
   }
 
   public List<Route> all() {

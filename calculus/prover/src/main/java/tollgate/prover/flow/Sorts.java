@@ -33,12 +33,13 @@ public final class Sorts {
   private final Flow flow;
   private final Routes routes;
   private final Variables variables;
-  private final BitSet stacks = new BitSet();
+  private final BitSet stacks;
   private boolean isStrict = true;
 
   private Sorts(Flow flow, Routes routes) {
     this.flow = flow;
     this.routes = routes;
+    this.stacks = routes.stacks;
     this.variables = flow.draft.variables();
   }
 
@@ -77,6 +78,13 @@ public final class Sorts {
     routes.all().forEach(sorts::adoptDeclarations);
     sorts.findStacks();
     return sorts::isStack;
+  }
+
+  /** Finds the stacks of a finished program, whose fields all have their sorts. */
+  static void noteStacks(Flow flow, Routes routes) {
+    Sorts sorts = new Sorts(flow, routes);
+    sorts.noteDeclaredStacks();
+    flow.procs.forEach(sorts::noteBoundStacks);
   }
 
   private void adoptImport(int variable, ChannelType type) {
@@ -176,19 +184,25 @@ public final class Sorts {
 
   /** A stack makes a stack of each field that it goes in, and of each variable for that field. */
   private void findStacks() {
+    noteDeclaredStacks();
+    for (int before = -1; before < stacks.cardinality(); ) {
+      before = stacks.cardinality();
+      flow.procs.forEach(this::noteBoundStacks);
+      routes.all().forEach(this::spreadStacks);
+    }
+  }
+
+  private void noteDeclaredStacks() {
     for (int variable = 0; variable < variables.count(); variable++) {
       stacks.set(variable, variables.declared(variable) == Sort.Basic.STACK);
     }
-    for (int before = -1; before < stacks.cardinality(); ) {
-      before = stacks.cardinality();
-      for (Proc proc : flow.procs) {
-        if (proc instanceof Proc.Split split) {
-          stacks.set(split.slot(), split.slot() + 2);
-        } else if (proc instanceof Proc.Match match && isStack(match.target())) {
-          match.cases().forEach(each -> Terms.wholeBinders(each.pattern()).forEach(stacks::set));
-        }
-      }
-      routes.all().forEach(this::spreadStacks);
+  }
+
+  private void noteBoundStacks(Proc proc) {
+    if (proc instanceof Proc.Split split) {
+      stacks.set(split.slot(), split.slot() + 2);
+    } else if (proc instanceof Proc.Match match && isStack(match.target())) {
+      match.cases().forEach(each -> Terms.wholeBinders(each.pattern()).forEach(stacks::set));
     }
   }
 

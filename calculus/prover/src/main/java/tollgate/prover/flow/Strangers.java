@@ -23,7 +23,9 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
 
 /**
  * Prices the names and code that come from other deployments with no type to tell what they cost.
@@ -163,12 +165,35 @@ public final class Strangers {
     if (isUnknown(foreign, sources, hasOne) && (route.allowance == 0 || !dryRunTells())) {
       unpriced.addAll(route.sends);
     }
+    if (route.allowance == 0
+        && shapes.isEmpty()
+        && others.all().isEmpty()
+        && foreign.stream().anyMatch(it -> it instanceof Value.Foreign && isAwaited(it))) {
+      route.sends.stream().filter(this::isPartOfADeal).forEach(unpriced::add);
+    }
     return shapes.stream().allMatch(it -> it.allowsSend(own))
         ? null
         : shapes.stream()
             .reduce(Strangers::either)
             .map(it -> either(it, new Shape(it.fields(), own.toll())))
             .orElse(null);
+  }
+
+  /** Whether its activation also pays, tells or retires, which would go on if it were left out. */
+  private boolean isPartOfADeal(Proc.Send send) {
+    List<Proc> beside = new ArrayList<>();
+    for (Nesting.Step step : flow.nesting().around(send)) {
+      if (step.quote() != null || step.around() instanceof Proc.Receive) {
+        break;
+      }
+      if (step.around() instanceof Proc.Par par) {
+        Terms.forEachInActivation(par, beside::add);
+      }
+    }
+    return beside.stream()
+        .anyMatch(
+            it ->
+                it instanceof Proc.Deposit || it instanceof Proc.Emit || it instanceof Proc.Retire);
   }
 
   private boolean fits(Route route, Shape shape) {

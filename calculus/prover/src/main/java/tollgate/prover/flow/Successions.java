@@ -24,6 +24,8 @@ final class Successions {
 
   private final IdentityHashMap<Proc.Receive, Integer> callers = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Proc.Receive, Integer> imports = new IdentityHashMap<>();
+
   /** The names that are handed over, with the import that each is kept by. */
   private final Map<Value, Integer> kept = new HashMap<>();
 
@@ -51,6 +53,7 @@ final class Successions {
         && !fields.isEmpty()
         && fields.getFirst() instanceof Pattern.Bind(int caller)) {
       upgraded.add(imported);
+      imports.put(listener.receive(), imported.variable());
       callers.put(listener.receive(), caller);
     }
   }
@@ -63,6 +66,11 @@ final class Successions {
   /** The import whose publisher handed over a route's name, if one did. */
   @Nullable Integer keeperOf(Route route) {
     return route.channels.stream().map(kept::get).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  /** The variable of the import that a successor takes the calls of. */
+  int succeeded(Proc.Receive successor) {
+    return Objects.requireNonNull(imports.get(successor));
   }
 
   boolean isCaller(int variable) {

@@ -81,10 +81,11 @@ final class Triggers {
         .toList();
   }
 
-  /** The binds on which other deployments may call. An answer to a request is no call. */
+  /** The binds on which other deployments may call. An answer is no call, nor is kept state. */
   List<Proc.Bind> outsideCalls(Proc.Receive receive) {
     return receive.binds().stream()
         .filter(it -> !isClosed(it) && (receive.persistent() || !isAnswer(it)))
+        .filter(it -> flow.successions().keeperOf(routes.of(it)) == null)
         .toList();
   }
 

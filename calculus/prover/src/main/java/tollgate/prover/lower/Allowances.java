@@ -17,6 +17,7 @@ import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
+import tollgate.kernel.Steps;
 import tollgate.prover.draft.Keeping;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
@@ -35,7 +36,7 @@ import tollgate.prover.draft.Terms;
  * <p>If the activation has taken state, its own receive takes the pot too, so that a fault in
  * {@code P} still puts that state back.
  */
-final class Allowances {
+public final class Allowances {
   private static final Expr USED_UP = new Expr.Const(new Data.Text("the allowance is used up"));
 
   private record Pot(int at, int name, int total) {}
@@ -54,16 +55,26 @@ final class Allowances {
     this.lowering = lowering;
   }
 
+  /** Whether a process is such a split, in a draft or in a finished program. */
+  public static boolean isDraw(Proc proc) {
+    List<Proc> declined = new ArrayList<>();
+    if (proc instanceof Proc.Split split
+        && split.tooFew() instanceof Proc.Par par
+        && !par.parts().isEmpty()
+        && par.parts().getFirst() instanceof Proc.Send) {
+      addStatements(par, declined);
+    }
+    return declined.size() > 1
+        && declined.get(1) instanceof Proc.Emit emit
+        && emit.value().equals(USED_UP);
+  }
+
   /** The stack of one draw, given how to draw the total. */
   Expr draw(int at, Expr amount, IntSupplier total) {
     Pot pot =
         pots.computeIfAbsent(
-            at,
-            _ ->
-                new Pot(
-                    at, lowering.variables.addAllowance("the allowance", at), total.getAsInt()));
-    int due = lowering.variables.addAllowance("the draw", at);
-    lowering.variables.declare(due, Sort.Basic.STACK);
+            at, _ -> new Pot(at, lowering.variables.add("the allowance", at), total.getAsInt()));
+    int due = stack("the draw", at);
     stack("the rest of the allowance", at);
     draws.put(due, new Draw(pot, amount));
     // No plain variable, which a `let` would only give another name.
@@ -174,7 +185,7 @@ final class Allowances {
     Keeping keeping =
         new Keeping(
             it -> it instanceof Proc.Receive other && other.binds().equals(take.binds()),
-            it -> ((Proc.Receive) it).body().proc(),
+            _ -> atTheSamePrice(draw),
             () -> put(drawOf(draw.slot()).pot(), draw.stack()));
     return joined(Terms.withBinds(receive, binds, keeping.in(receive.body().proc())));
   }
@@ -190,6 +201,22 @@ final class Allowances {
       }
     }
     return held;
+  }
+
+  /**
+   * A draw that takes the two steps which its own receive would have. A caller that reads the toll
+   * from the source then pays enough for a contract that was built with that receive.
+   */
+  private static Proc atTheSamePrice(Proc.Split draw) {
+    Proc padded = draw;
+    for (int step = 0; step < Steps.PARK + Steps.COMMUNICATE; step += Steps.BRANCH) {
+      padded =
+          new Proc.Match(
+              draw.at(),
+              new Expr.Const(Data.NIL),
+              List.of(new Proc.Case(Pattern.WILDCARD, padded)));
+    }
+    return padded;
   }
 
   private Proc guarded(Proc block, int due, Proc undoing) {

@@ -72,11 +72,6 @@ public final class Lowering {
     return lowering.inputs.draft(places, lowering.allowances.around(lowering.counts.place(body)));
   }
 
-  /** Lowers an expression that has no variable in sight. */
-  public static Expr closed(tollgate.syntax.Proc expression) {
-    return new Lowering(new Rewrites()).expressions.lower(expression, Scope.ROOT.repeated());
-  }
-
   /** Stands for {@code body} until the whole source is lowered, and then for its wrapping. */
   Proc later(Proc body, UnaryOperator<Proc> wrap) {
     List<Proc> holder = new ArrayList<>(List.of(body));

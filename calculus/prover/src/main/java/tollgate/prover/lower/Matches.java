@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
+import tollgate.syntax.Operator;
+import tollgate.syntax.Proc.Binary;
 import tollgate.syntax.Proc.Case;
 import tollgate.syntax.Proc.Declaration;
 import tollgate.syntax.Proc.If;
@@ -25,7 +28,11 @@ import tollgate.syntax.Proc.Var;
  * branch.
  */
 final class Matches {
+  /** Copies of branches inside copied branches multiply. */
+  private static final int NESTED_MAX = 32;
+
   private final Lowering lowering;
+  private int nested;
 
   Matches(Lowering lowering) {
     this.lowering = lowering;
@@ -37,6 +44,12 @@ final class Matches {
   }
 
   Proc conditional(If branch, Scope scope) {
+    if (lowering.rewrites.nestsTests()
+        && nested < NESTED_MAX
+        && branch.condition() instanceof Binary test
+        && isConnective(test.operator())) {
+      return nested(branch, test, scope);
+    }
     Expr condition = lowering.expressions.lower(branch.condition(), scope);
     if (scope.isUnrolling() && condition instanceof Expr.Const(Data.Bool(boolean holds))) {
       return lowering.processes.lower(holds ? branch.then() : branch.otherwise(), scope);
@@ -46,6 +59,25 @@ final class Matches {
         condition,
         lowering.processes.lower(branch.then(), scope),
         lowering.processes.lower(branch.otherwise(), scope));
+  }
+
+  private static boolean isConnective(Operator operator) {
+    return Set.of(Operator.AND, Operator.SHORT_AND, Operator.OR, Operator.SHORT_OR)
+        .contains(operator);
+  }
+
+  /** One {@code if} for each side of an {@code and} or an {@code or}, which copies a branch. */
+  private Proc nested(If branch, Binary test, Scope scope) {
+    nested++;
+    If second = new If(branch.at(), test.right(), branch.then(), branch.otherwise());
+    boolean isBoth = test.operator() == Operator.AND || test.operator() == Operator.SHORT_AND;
+    return conditional(
+        new If(
+            branch.at(),
+            test.left(),
+            isBoth ? second : branch.then(),
+            isBoth ? branch.otherwise() : second),
+        scope);
   }
 
   private Proc match(int at, Expr target, List<Case> cases, Scope scope) {

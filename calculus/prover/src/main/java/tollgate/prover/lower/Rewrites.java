@@ -25,6 +25,7 @@ public final class Rewrites {
   private final Map<Integer, Map<Integer, List<Data>>> spelt = new TreeMap<>();
   private final Set<Integer> items = new TreeSet<>();
   private boolean growsLiterals;
+  private boolean nestsTests;
 
   /**
    * Makes a send branch on the literals that one of its fields can be, and send the literal, whose
@@ -61,6 +62,19 @@ public final class Rewrites {
   public Rewrites growingLiterals() {
     growsLiterals = true;
     return this;
+  }
+
+  /**
+   * Gives each side of an {@code and} its own {@code if}, since the checker learns one fact from
+   * each.
+   */
+  public Rewrites nestingTests() {
+    nestsTests = true;
+    return this;
+  }
+
+  boolean nestsTests() {
+    return nestsTests;
   }
 
   public boolean growsLiterals() {

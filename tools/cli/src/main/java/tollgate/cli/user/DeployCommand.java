@@ -4,17 +4,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.cli.language.Cautions;
 import tollgate.client.Draft;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.prover.Inspection;
+import tollgate.prover.Unproved;
 
 @Command(
     name = "deploy",
@@ -44,13 +47,32 @@ final class DeployCommand implements Action {
       Deployment deployment = draft.build();
       Call call = Call.of(deployment.intent(), built.program()).orThrow();
       linking.fuel.check(call, built.markup());
+      boolean isChecked = !linking.proving.allowsFaults && !signing.sending.isDryRun;
+      if (isChecked) {
+        audit(call);
+      }
       if (signing.out == null) {
-        if (!linking.proving.allowsFaults && !signing.sending.isDryRun) {
+        if (isChecked) {
           TollProbe.check(deployment, built.program(), target.session());
         }
         Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
       }
       return signing.finish(deployment, console);
+    }
+  }
+
+  /** The prover saw neither the arguments, nor a program that came built. */
+  private void audit(Call call) {
+    Optional<Unproved> built =
+        file.toString().endsWith(BuiltProgram.EXTENSION)
+            ? Inspection.objectionToBuilt(call.program())
+            : Optional.empty();
+    Unproved why = built.or(() -> Inspection.objectionToArguments(call.instance())).orElse(null);
+    if (why != null) {
+      throw Failure.of(why.code(), "in line " + why.line() + ", " + why.message())
+          .with("line", why.line())
+          .with("advice", why.advice())
+          .explained("Nothing was sent. " + why.advice());
     }
   }
 }

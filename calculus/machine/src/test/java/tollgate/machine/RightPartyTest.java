@@ -1,0 +1,106 @@
+package tollgate.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.machine.edition.Edition;
+
+/** What rules 5 changed so that no caller can take another's place, time or state. */
+class RightPartyTest {
+  private static final String BOARD =
+      """
+      new out(`rho:io:stdout`), post, take, loads in {
+        publish post | publish take |
+        contract post(@key) = { loads!(key) } |
+        contract take(@key) = { for (@=key <- loads) { out!("taken") } }
+      }""";
+
+  private static World underRules4() {
+    return new World(Edition.RULES_4, Budget.DEFAULT, Tariff.DEVELOPMENT);
+  }
+
+  private static Hash run(World world, String signer, String source, Data... arguments) {
+    Hash id = world.deploy(signer, source, arguments);
+    world.settle();
+    return id;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "\"Aa\"; \"BB\"",
+        "\"Aa\"; 2112",
+        "\"Aa\".toUtf8Bytes(); \"BB\".toUtf8Bytes()",
+        "\"Aa\"; \"Aa\".toUtf8Bytes()",
+        "7; 7 - 9223372036854775807 - 1",
+        "7; 7 + 4611686018427387904"
+      })
+  void messagesUnderAnotherKeyCrowdNoOneOut(String key, String junk) {
+    World world = new World().recounting(false);
+    run(world, "ada", BOARD);
+    String flood =
+        """
+        import post
+        new loop in { loop!(6000) | contract loop(@i) = { if (i > 0) { post!(%s) | loop!(i - 1) } } }"""
+            .formatted(junk);
+    run(world, "eve", flood);
+    run(world, "bob", "import post\npost!(%s)".formatted(key));
+    Hash taker = run(world, "bob", "import take\ntake!(%s)".formatted(key));
+    assertThat(world.outputOf(taker)).containsExactly("\"taken\"");
+  }
+
+  @Test
+  void whatRules4FiledIsFoundAndRemovedAfterTheSwitch() {
+    World world = underRules4();
+    run(world, "ada", BOARD);
+    run(world, "bob", "import post\nimport take\npost!(\"a\") | post!(1) | take!(\"b\")");
+    world.switchToRules5();
+    String later =
+        "import post\nimport take\npost!(\"a\") | take!(\"a\") | take!(\"a\") | take!(1) | post!(\"b\")";
+    assertThat(world.outputOf(run(world, "bob", later))).hasSize(4);
+    assertThat(world.outputOf(run(world, "bob", "import take\ntake!(\"a\") | take!(1)"))).isEmpty();
+    assertThat(world.machine.census().messages()).isZero();
+  }
+
+  @Test
+  void aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft() {
+    World world = new World();
+    run(
+        world,
+        "ada",
+        """
+        new save, pot in {
+          publish save | pot!(draw(payer, 500)) |
+          upgradable<60> contract save(@parts: Nat) keeps pot = { for (@all: Stack <- pot) { pot!(all) } }
+        }""");
+    String upgrade =
+        """
+        import save
+        new out(`rho:io:stdout`) in upgrade contract save(@parts) keeps pot = {
+          for (@all: Stack <- pot) { out!(count(all) / parts) | pot!(all) }
+        }""";
+    for (int version = 2; version <= 3; version++) {
+      run(world, "ada", upgrade);
+      run(world, "eve", "import save\nsave!(0)");
+      assertThat(world.outputOf(run(world, "bob", "import save\nsave!(1)"))).containsExactly("500");
+    }
+  }
+
+  @Test
+  void oneThatIsRunningKeepsItsMeaning() {
+    World world = underRules4();
+    world.deploy("alice", Scenario.built("joins"));
+    world.settle();
+    world.switchToRules5();
+    run(world, "bob", "import both\nboth!()");
+    List<String> output = world.outputOf(run(world, "cy", "import b\nb!()"));
+    assertThat(output).singleElement().asString().contains(World.address("cy").toString());
+  }
+}

@@ -1,0 +1,156 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Op;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.draft.Disassembly;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
+
+/** Applies the prover's checks to a finished program, going by its bytes alone. */
+public final class Audit {
+  private final Disassembly parts;
+  private final Flow flow;
+  private final Routes routes;
+
+  private Audit(VerifiedProgram program, List<Data> arguments) {
+    parts = new Disassembly(program);
+    flow = Flow.of(parts.draft(), arguments);
+    routes = Routes.of(flow, false);
+    routes.all().forEach(it -> Collections.copy(it.sorts, shapeOf(it).fields()));
+    Sorts.noteStacks(flow, routes);
+  }
+
+  /** Objects as the prover would have, had it built the program. */
+  public static void checkBuilt(VerifiedProgram program) {
+    Audit audit = new Audit(program, List.of());
+    LostCallers.checkBuilt(audit.flow);
+    // The prover has judged what depends on other programs, which these bytes do not show.
+    PooledRefunds.check(audit.flow, audit.routes, (_, _) -> false);
+    Declines.check(audit.flow, audit.routes, false);
+    CertainFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
+    CallerFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
+  }
+
+  /** Objects to arguments with which some of the program faults whenever it runs. */
+  public static void checkArguments(VerifiedProgram program, List<Data> arguments) {
+    boolean hasCode = program.sites().size() > 1;
+    if (hasCode && !arguments.isEmpty()) {
+      new Audit(program, arguments).checkArguments(arguments);
+    }
+  }
+
+  private void checkArguments(List<Data> arguments) {
+    Set<Value> given = arguments.stream().map(Value.Constant::new).collect(Collectors.toSet());
+    Set<Proc> running = flow.running(false);
+    Hazards hazards =
+        new Hazards(
+            flow, routes, Audit::shapeOf, new Entries(flow, routes, Audit::shapeOf, parts::type));
+    boolean handlesTokens = routes.handleTokens();
+    for (Proc proc : flow.procs) {
+      if (!running.contains(proc) || flow.isTried(proc) || !mentions(Terms.parts(proc), given)) {
+        continue;
+      }
+      if (proc instanceof Proc.Send send && startsPastItsEnd(send) && !isChosenBy(proc, given)) {
+        throw fault(send.at(), "a counter that must go down to a value starts below it");
+      }
+      // A fault in the first activation takes the whole deployment back.
+      if (handlesTokens && !flow.nesting().takers(proc).isEmpty()) {
+        for (Hazards.Certainty fault : hazards.certainIn(proc)) {
+          if (!isChosenBy(proc, given)) {
+            throw fault(fault.at(), fault.how());
+          }
+        }
+      }
+    }
+  }
+
+  private boolean startsPastItsEnd(Proc.Send send) {
+    for (Linear.Term term : send.shape().toll().terms()) {
+      Measure measure = term.measure();
+      Long high = sizeOf(send, measure.high());
+      Long low = sizeOf(send, measure.low());
+      if (measure.natural()
+          && high != null
+          && low != null
+          && (double) high - low + measure.offset() < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Long sizeOf(Proc.Send send, int field) {
+    if (field == Measure.NONE) {
+      return 0L;
+    }
+    List<Data> known = flow.literals(List.of(send.arguments().get(field)));
+    return known.size() == 1 ? known.getFirst().size() : null;
+  }
+
+  /** Whether a test on the way may look at an argument, and so keep the process from running. */
+  private boolean isChosenBy(Proc proc, Set<Value> given) {
+    List<Expr> tests = new ArrayList<>();
+    Terms.parts(proc).stream()
+        .filter(
+            it -> it instanceof Expr.Apply apply && (apply.op() == Op.AND || apply.op() == Op.OR))
+        .forEach(it -> Terms.forEachPart(((Expr.Apply) it).operands().getFirst(), tests::add));
+    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Deque<Proc> due = new ArrayDeque<>(List.of(proc)); !due.isEmpty(); ) {
+      for (Nesting.Step step : flow.nesting().around(due.remove())) {
+        Proc around = step.around();
+        if (around instanceof Proc.If
+            || (around instanceof Proc.Match it
+                && !Terms.matchesAll(it.cases().getFirst().pattern()))) {
+          tests.addAll(Terms.parts(around));
+        }
+        Proc.Receive taker = step.taker();
+        if (taker != null && seen.add(taker)) {
+          taker.binds().forEach(bind -> due.addAll(routes.of(bind).sends));
+        }
+      }
+    }
+    Set<Expr> named = new HashSet<>();
+    for (int i = 0; i < tests.size(); i++) {
+      if (tests.get(i) instanceof Expr.Var variable && named.add(variable)) {
+        Terms.forEachPart(flow.nesting().resolve(variable), tests::add);
+      }
+    }
+    return mentions(tests, given);
+  }
+
+  private boolean mentions(List<Expr> exprs, Set<Value> given) {
+    return exprs.stream()
+        .anyMatch(it -> it instanceof Expr.Var && !Collections.disjoint(flow.values(it), given));
+  }
+
+  private static Objection fault(int at, String how) {
+    return new Objection(
+        "always-faults",
+        at,
+        "with these arguments this always faults: " + how,
+        "Correct the arguments. To send it all the same, add --allow-faults.");
+  }
+
+  private static Shape shapeOf(Route route) {
+    return route.listeners.isEmpty()
+        ? route.sends.getFirst().shape()
+        : route.binds().getFirst().shape();
+  }
+}

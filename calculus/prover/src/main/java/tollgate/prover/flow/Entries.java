@@ -1,0 +1,77 @@
+package tollgate.prover.flow;
+
+import java.util.BitSet;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+
+/**
+ * The receives by which callers' values come in: those on published names, and upgrades. In a
+ * program that handles tokens it is also every receive on a name that just anyone may have.
+ */
+final class Entries {
+  private final Flow flow;
+  private final Routes routes;
+  private final Function<Route, Shape> shapes;
+  private final IntFunction<ChannelType> imports;
+
+  /** By the numbers of their binds. */
+  private final BitSet open = new BitSet();
+
+  Entries(
+      Flow flow, Routes routes, Function<Route, Shape> shapes, IntFunction<ChannelType> imports) {
+    this.flow = flow;
+    this.routes = routes;
+    this.shapes = shapes;
+    this.imports = imports;
+    boolean handlesTokens = routes.handleTokens();
+    for (Flow.Listener listener : flow.listeners) {
+      boolean isAnyones =
+          flow.values(listener.bind().channel()).stream()
+              .anyMatch(
+                  it ->
+                      !Flow.hasIdentity(it)
+                          || (it instanceof Value.Name && flow.givenToAnyone().contains(it)));
+      open.set(
+          listener.site(),
+          (handlesTokens && isAnyones) || flow.successions().callerOf(listener.receive()) != null);
+    }
+  }
+
+  boolean exist() {
+    return !flow.published.isEmpty() || !open.isEmpty();
+  }
+
+  boolean isCallers(Value value) {
+    return value instanceof Value.Foreign(_, Value.Origin origin, _)
+        && (origin.isCaller() || (origin.site() < 0 ? !open.isEmpty() : open.get(origin.site())))
+        && !(origin.field() == 0 && isUpgrades(origin));
+  }
+
+  /** The sort that a whole field was tested for when its caller sent it. */
+  Sort sortOf(Value value) {
+    if (!(value instanceof Value.Foreign(_, Value.Origin origin, boolean isWhole)) || !isWhole) {
+      return Sort.Basic.ANY;
+    }
+    Flow.Listener listener = flow.listeners.get(origin.site());
+    if (!isUpgrades(origin)) {
+      return shapes.apply(routes.of(listener.bind())).fields().get(origin.field());
+    }
+    // The first version has tested it.
+    ChannelType type = imports.apply(flow.successions().succeeded(listener.receive()));
+    return origin.field() == 0
+        ? Sort.Basic.ADDRESS
+        : type.shape(listener.bind().patterns().size() - 1).fields().get(origin.field() - 1);
+  }
+
+  Kind kindOf(Value value) {
+    return value.kind() == Kind.ANY ? Kind.of(sortOf(value)) : value.kind();
+  }
+
+  private boolean isUpgrades(Value.Origin origin) {
+    return origin.site() >= 0
+        && flow.successions().callerOf(flow.listeners.get(origin.site()).receive()) != null;
+  }
+}

@@ -1,0 +1,153 @@
+package tollgate.prover.flow;
+
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import tollgate.kernel.Data;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.flow.Origins.Site;
+
+/** What can be shown of a number from the way it was made, and from the tests that it passed. */
+final class Numbers {
+  /** A longer chain of reasons is not followed. */
+  private static final int DEPTH_MAX = 64;
+
+  private static final int STEPS_MAX = 4096;
+
+  private static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
+
+  private final Flow flow;
+  private final Nesting nesting;
+  private final Origins origins;
+
+  /** For 0 and for 1, the terms that one question has assumed to be at least that. */
+  private final List<Set<Expr>> assumed = List.of(identitySet(), identitySet());
+
+  private int depth;
+  private int steps;
+
+  Numbers(Flow flow, Origins origins) {
+    this.flow = flow;
+    this.nesting = flow.nesting();
+    this.origins = origins;
+  }
+
+  boolean isNatural(Site site) {
+    return isAtLeast(site, 0);
+  }
+
+  boolean isNotZero(Site site) {
+    return isTestedAgainst(site, Op.NOT_EQUAL, new Expr.Const(new Data.Int(0)))
+        || isAtLeast(site, 1);
+  }
+
+  /** Whether a test has shown that one value is less than another, or at most that. */
+  boolean isBelow(Site low, Predicate<Expr> high, boolean mayBeEqual) {
+    return nesting.facts(low.proc()).stream()
+        .anyMatch(
+            it ->
+                (it.op() == Op.LESS || (mayBeEqual && it.op() == Op.LESS_OR_EQUAL))
+                    && nesting.isSame(it.left(), low.expr())
+                    && high.test(it.right()));
+  }
+
+  boolean isTestedAgainst(Site site, Op op, Expr other) {
+    return nesting.facts(site.proc()).stream()
+        .anyMatch(
+            it ->
+                it.op() == op
+                    && ((nesting.isSame(it.left(), site.expr())
+                            && nesting.isSame(it.right(), other))
+                        || (nesting.isSame(it.right(), site.expr())
+                            && nesting.isSame(it.left(), other))));
+  }
+
+  /** A term that comes round to itself through the state is taken to be so, if all else is. */
+  private boolean isAtLeast(Site site, int floor) {
+    steps = depth == 0 ? 0 : steps + 1;
+    if (depth == DEPTH_MAX || steps > STEPS_MAX) {
+      return false;
+    }
+    depth++;
+    boolean holds =
+        origins.of(site, it -> isTested(it, floor)).stream().allMatch(it -> isMadeSo(it, floor));
+    if (--depth == 0 || !holds) {
+      assumed.forEach(Set::clear);
+    }
+    return holds;
+  }
+
+  private boolean isTested(Site site, int floor) {
+    if (site.expr() instanceof Expr.Const) {
+      return false;
+    }
+    boolean isNatural = origins.isOfSortNat(site.expr());
+    if (isNatural
+        && (floor == 0 || isTestedAgainst(site, Op.NOT_EQUAL, new Expr.Const(new Data.Int(0))))) {
+      return true;
+    }
+    for (Nesting.Fact fact : nesting.facts(site.proc())) {
+      if (ORDERS.contains(fact.op()) && nesting.isSame(fact.right(), site.expr())) {
+        int least = fact.op() == Op.LESS ? floor - 1 : floor;
+        if (nesting.resolve(fact.left()) instanceof Expr.Const(Data.Int(long value))
+            ? value >= least
+            : least <= 0 && origins.isOfSortNat(fact.left())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The author answers for what the arguments alone give. */
+  private boolean isMadeSo(Site site, int floor) {
+    if (site.expr() instanceof Expr.Const(Data literal)) {
+      return !(literal instanceof Data.Int(long value)) || value >= floor;
+    }
+    if (flow.isFixed(site.expr()) || assumed.get(floor).contains(site.expr())) {
+      return true;
+    }
+    if (!(site.expr() instanceof Expr.Apply apply)) {
+      return false;
+    }
+    assumed.get(floor).add(apply);
+    return switch (apply.op()) {
+      case NOW, HEIGHT -> true;
+      case ADD ->
+          (isAtLeast(site.operand(1), floor) && isNatural(site.operand(0)))
+              || (floor > 0 && isNatural(site.operand(1)) && isAtLeast(site.operand(0), floor));
+      case MULTIPLY -> isAtLeast(site.operand(0), floor) && isAtLeast(site.operand(1), floor);
+      case DIVIDE, REMAINDER ->
+          floor == 0 && isNatural(site.operand(0)) && isNatural(site.operand(1));
+      case SUBTRACT -> leavesAtLeast(site.operand(0), site.operand(1), floor);
+      case GET, GET_OR_ELSE ->
+          (apply.op() == Op.GET || isAtLeast(site.operand(2), floor))
+              && (origins.isFixed(site.operand(0))
+                  || origins
+                      .entries(site.operand(0))
+                      .map(all -> all.stream().allMatch(it -> isAtLeast(it, floor)))
+                      .orElse(false));
+      default -> false;
+    };
+  }
+
+  private boolean leavesAtLeast(Site whole, Site part, int floor) {
+    Expr taken = nesting.resolve(part.expr());
+    boolean isFraction =
+        taken instanceof Expr.Apply(_, Op op, List<Expr> operands)
+            && op == Op.DIVIDE
+            && nesting.isSame(operands.getFirst(), whole.expr())
+            && isAtLeast(new Site(operands.getLast(), part.proc()), 1);
+    return isBelow(part, it -> nesting.isSame(it, whole.expr()), floor == 0)
+        || (floor == 0 && isFraction && isNatural(whole))
+        || (floor == 0 && taken.equals(new Expr.Const(new Data.Int(1))) && isAtLeast(whole, 1));
+  }
+
+  private static Set<Expr> identitySet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>());
+  }
+}
