@@ -108,6 +108,11 @@ test("two stale validators do not bear each other out, and four are reported", a
   await assert.rejects(behind.client.events(payee.address, 0).next());
 });
 
+test("a cursor is checked at the oldest height that is kept too", async (t) => {
+  const standIns = Array<StandIn>(4).fill(onlyAt(/checkpoints\/\d/, saying(410, "pruned")));
+  assert.deepEqual(await heardBy((await clientOf(net.network, t, standIns)).client), cursors);
+});
+
 test("a stream moves on from a validator that hangs", async (t) => {
   const { client } = await clientOf(net.network, t, [onlyAt(/history|events/, silent)]);
   assert.deepEqual(await heardBy(client), cursors);

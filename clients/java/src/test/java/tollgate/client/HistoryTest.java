@@ -59,6 +59,15 @@ class HistoryTest {
   }
 
   @Test
+  void aCursorIsCheckedAtTheOldestHeightThatIsKeptToo() {
+    var routes = network.get(0).routes;
+    network.get(0).routes =
+        uri -> routes.apply(uri).filter(_ -> !uri.getPath().contains("checkpoints"));
+    network.get(0).refuseReads(new Problem(ErrorCode.PRUNED, "ask an archive"));
+    assertThat(cursorsOf(client.validator(0).news(SUBJECT, "0", 0).join())).isEqualTo(all);
+  }
+
+  @Test
   void aPageRepeatsNothingOfItsOwnOrOfThePageBefore() {
     History.Item item = ledger.items.get(1);
     ledger.serve(network.get(0), _ -> new History(List.of(item, item), "5", false, 0));

@@ -20,6 +20,7 @@ import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
+import tollgate.schema.Cuts;
 import tollgate.schema.History;
 import tollgate.schema.Json;
 
@@ -63,6 +64,10 @@ final class MockLedger {
             int wanted = Integer.parseInt(path.substring(path.lastIndexOf('/') + 1));
             return Optional.of(checkpoints.get(wanted).encode(new Encoder()).toArray());
           }
+          if (path.equals("/v1/cuts")) {
+            int from = Integer.parseInt(parameter(uri, "from").orElseThrow());
+            return Optional.of(cut(from).encode(new Encoder()).toArray());
+          }
           return Optional.of(uri)
               .filter(_ -> path.endsWith("/history"))
               .map(_ -> lie.apply(page(uri, height)).encode(new Encoder()).toArray());
@@ -71,6 +76,17 @@ final class MockLedger {
 
   void serve(MockNetwork.Mock mock, UnaryOperator<History> lie) {
     serve(mock, "ready", checkpoints.size() - 1, lie);
+  }
+
+  private Cuts cut(int height) {
+    CertifiedCheckpoint own = checkpoints.get(height);
+    List<Checkpoint> chain = List.of(checkpoints.get(height - 1).checkpoint(), own.checkpoint());
+    List<Receipt> receipts =
+        items.stream()
+            .map(it -> it.receipt().receipt())
+            .filter(it -> it.height() == height)
+            .toList();
+    return new Cuts(List.of(receipts), new CertifiedCheckpoint(chain, own.votes()));
   }
 
   private History page(URI uri, int height) {

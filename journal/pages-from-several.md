@@ -1,0 +1,27 @@
+# Pages of history from several validators
+
+A receipt proves itself, but nothing proves that a page leaves none out: receipts are ordered by cut, and not by purse. `/v1/cuts` does prove it, at the price of every receipt of the network.
+
+## What we chose
+
+A client asks k validators for the same page. Each answer has true receipts, and a cursor that claims how far it searched. The merged page goes to the k-th furthest cursor, and has every receipt up to there that anyone showed.
+
+| A liar | Gains nothing, since |
+|---|---|
+| leaves a receipt out | an honest witness searched that far, and showed it |
+| gives a cursor that is far ahead | the page ends at the k-th furthest |
+| gives one that is behind | the client asks more, up to 2k − 1, while any answer reaches further with something to show |
+| repeats a receipt under another cursor | the index is worked out from the Merkle path |
+
+k is over a third of the committee, and at most 3. A third of 300 would have 40,000 followers keep four million requests waiting. So a page can lack a receipt if three validators that a client
+picked at random all lie; it can never have one twice.
+
+A path that starts to the left lies in a full tree, and gives the index by itself. One that starts to the right needs the number of receipts in the cut, which is the difference between two checkpoints' counts.
+The earlier one costs a request but no pairing, since its hash is in the later one.
+
+Two stale validators would bear each other out, and a page of 0.4.0 does not say how old it is. So each witness is first asked for its status. A liar can lie there too, but only the honest witness's answer matters.
+
+## What we did not do
+
+- **Take two witnesses' word for a cursor,** and save the checkpoint. Then a repeat would be as likely as a gap, and a client that is held to one validator would have no guard.
+- **Keep server-sent events in TypeScript,** with pages beside them as a check. That is two mechanisms, and a receipt still could not be handed over before the check.
