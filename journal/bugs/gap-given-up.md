@@ -16,4 +16,7 @@ A peer that returns takes the gap up again, and every validator now goes on aski
 **Cost.** A validator that lacks receipts which no one in reach has stays `filling` while any member is away, unless a quorum has pruned them. It votes and serves meanwhile.
 A peer of 0.4.0 gives no reason, and counts as having pruned.
 
+**A first version forgot too much.** Where all lack the same heights, as after raising every budget, a restart of all left everyone seeking, and waiting for any member that was gone.
+What was pruned or given up is therefore noted on the disk.
+
 **Rejected.** Always waiting for every member. A new disk often wants a little more than its peers have kept, so one dead member would keep every replaced validator from being ready.

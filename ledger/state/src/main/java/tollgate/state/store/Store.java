@@ -24,6 +24,7 @@ import tollgate.protocol.StateTree;
  * disk, and so may throw {@link DamagedStateException}.
  */
 public final class Store {
+  @SuppressWarnings("ArrayRecordComponent")
   private record Piece(Hash key, int number, byte[] blob) {}
 
   private final Storage storage;

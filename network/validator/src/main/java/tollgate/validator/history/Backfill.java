@@ -111,7 +111,7 @@ public final class Backfill {
     if (!mayAsk || height > history.coverage().high()) {
       return Lack.BEHIND;
     }
-    return isDone() ? Lack.SETTLED : Lack.SEEKING;
+    return isDone() || history.isSettled(height) ? Lack.SETTLED : Lack.SEEKING;
   }
 
   /** Whether history is as long as the retention asks for, or as peers can make it. */
@@ -193,6 +193,7 @@ public final class Backfill {
   private void giveUp(Span above) {
     Gap gap = history.coverage().gapUnder(above);
     givenUp.add(gap.toHeight());
+    history.settle(gap);
     LOG.log(
         history.retention().isArchive() || gap.fromHeight() > 0 ? WARNING : INFO,
         "no validator in reach has the receipts of height %d, so history lacks heights %d to %d"
@@ -210,8 +211,12 @@ public final class Backfill {
   }
 
   private Denials denialsOf(long top) {
-    return denialsByTop.computeIfAbsent(
-        top, _ -> new Denials(peers.committee(), history.retention().isArchive()));
+    return denialsByTop.computeIfAbsent(top, _ -> new Denials(peers.committee(), needsAll(top)));
+  }
+
+  /** An archive waits for everyone once. */
+  private boolean needsAll(long top) {
+    return history.retention().isArchive() && !history.isSettled(top);
   }
 
   /** What is said to a probe reopens nothing. */

@@ -68,6 +68,15 @@ public final class History {
         .toList();
   }
 
+  /** Whether a height that we lack was pruned or given up here, in any run. */
+  boolean isSettled(long height) {
+    return shelf.settled.covers(height);
+  }
+
+  void settle(Gap gap) {
+    change(() -> shelf.settled.raiseTo(gap.toHeight()), () -> {});
+  }
+
   /** Adds certified records, of which the last to be added at the top has votes. */
   public void add(List<CutRecord> records, Runnable done) {
     change(() -> records.forEach(shelf::add), done);

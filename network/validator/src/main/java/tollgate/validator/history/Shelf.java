@@ -29,6 +29,7 @@ final class Shelf {
   private final NavigableMap<Long, Volume> byLowHeight = new TreeMap<>();
   private final List<Volume> unsealed = new ArrayList<>();
   private final Catalogs catalogs;
+  final SettledMark settled;
   private long salt;
   private long nextSerial;
   private Coverage coverage = Coverage.NONE;
@@ -39,10 +40,12 @@ final class Shelf {
     this.disk = disk;
     this.retention = retention;
     this.salt = salt;
+    this.settled = new SettledMark(disk);
     this.catalogs = new Catalogs(disk, this::dropDamaged);
   }
 
   void open() {
+    settled.open();
     for (long serial : Volume.NAMES.sealed(disk)) {
       nextSerial = serial + 1;
       try {
@@ -116,6 +119,9 @@ final class Shelf {
     if (retention.isVolumeFull(volume.span())) {
       seal(volume);
     }
+    if (coverage.spans().size() == 1 && coverage.low() == 0) {
+      settled.clear();
+    }
     prune();
     catalogs.advance();
   }
@@ -151,6 +157,7 @@ final class Shelf {
         return;
       }
       prunedHeight = Math.max(prunedHeight, oldest.span().high());
+      settled.raiseTo(prunedHeight);
       drop(oldest);
     }
   }

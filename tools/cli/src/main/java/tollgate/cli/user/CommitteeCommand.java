@@ -177,7 +177,7 @@ final class CommitteeCommand {
       NetworkFile network = follow();
       if (network.currentEpoch() < next.epoch()) {
         change.check(network.newCommittee());
-        session.read(validator -> validator.propose(change));
+        network = propose(change, network);
       }
       while (network.currentEpoch() < next.epoch()) {
         if (System.currentTimeMillis() > deadlineMs) {
@@ -191,6 +191,20 @@ final class CommitteeCommand {
         throw Failure.of("superseded", "another change began epoch " + next.epoch());
       }
       show(network, console);
+    }
+
+    /** A refusal means nothing if the epoch has just ended, since this change may have ended it. */
+    private NetworkFile propose(CommitteeChange change, NetworkFile known) throws IOException {
+      try {
+        target.session().read(validator -> validator.propose(change));
+        return known;
+      } catch (Failure refusal) {
+        NetworkFile latest = follow();
+        if (latest.currentEpoch() < change.next().epoch()) {
+          throw refusal;
+        }
+        return latest;
+      }
     }
   }
 

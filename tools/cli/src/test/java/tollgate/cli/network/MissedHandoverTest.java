@@ -2,15 +2,24 @@ package tollgate.cli.network;
 
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
+import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.launch.Devnet;
+import tollgate.protocol.Handover;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.MediaType;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
 
 class MissedHandoverTest {
   @TempDir Path dir;
@@ -39,11 +48,74 @@ class MissedHandoverTest {
       }
       ok("committee", "submit", change, "--network", dir);
 
+      devnet.validator(3).kill();
       Devnet next = Devnet.open(dir);
       next.start(0);
       next.fleet().awaitReady(Duration.ofMinutes(2), _ -> {});
     } finally {
       devnet.down();
+    }
+  }
+
+  /** A stand-in for the API shows the handover only once it has refused the change as too late. */
+  @Test
+  void aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
+    String founding = Files.readString(dir.resolve(NetworkFile.NAME));
+    Path change = dir.resolve("change.json");
+    Path card = dir.resolve("joiner/card.json");
+    try {
+      devnet.up(_ -> {});
+      int port = FoundingCommandsTest.freePortPair();
+      ok(
+          "validator-key",
+          "--dir",
+          dir.resolve("joiner"),
+          "--region",
+          "local",
+          "--peer",
+          "127.0.0.1:" + port,
+          "--api",
+          "http://127.0.0.1:" + (port + 1));
+      ok("committee", "propose", "--network", dir, "--add", card, "--out", change);
+      Path key = devnet.validator(0).folder().resolve("validator.key");
+      ok("committee", "approve", change, "--network", dir, "--key", key);
+      ok("committee", "submit", change, "--network", dir);
+    } finally {
+      devnet.down();
+    }
+    List<Handover> all = NetworkFile.read(dir).handovers();
+    AtomicBoolean hasEnded = new AtomicBoolean();
+    HttpServer api =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    api.createContext(
+        "/",
+        exchange -> {
+          boolean isChange = exchange.getRequestMethod().equals("POST");
+          hasEnded.compareAndSet(false, isChange);
+          byte[] body =
+              isChange
+                  ? Json.toBytes(new Problem(ErrorCode.BAD_REQUEST, "too late").toJson())
+                  : Handover.toBytes(hasEnded.get() ? all : List.of());
+          exchange
+              .getResponseHeaders()
+              .add("Content-Type", isChange ? MediaType.JSON : MediaType.BINARY);
+          exchange.sendResponseHeaders(isChange ? 400 : 200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    api.start();
+    try {
+      String real = devnet.validator(0).api().toString();
+      String standIn = founding.replace(real, "http://127.0.0.1:" + api.getAddress().getPort());
+      ok(
+          "committee",
+          "submit",
+          change,
+          "--network",
+          Files.writeString(dir.resolve("old.json"), standIn));
+    } finally {
+      api.stop(0);
     }
   }
 }
