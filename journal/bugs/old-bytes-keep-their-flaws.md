@@ -1,0 +1,15 @@
+# A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes
+
+- Ids: N3, N4, N5
+- Status: no fix
+- Found by: a model, from the list of known bugs
+- Test: [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java)
+- Exposed: contracts deployed from an earlier release's bytes
+- Meanwhile: prove the source with this release: if it is refused or gets another hash, close the contract and deploy it again
+
+**How it shows.** As the bugs of callers, pools, direct debits, counts and faults in this folder, in contracts that were deployed before they were mended.
+
+**Why there is no fix.** The bytes do not say what was meant. A send on a program's own published name is a hole in one contract, and in another it is how a timer closes the sale. A duplicated state or a shared allowance is written out in the code.
+Any new guess would change contracts that work, and validators do not have the source's word for it.
+
+**What was done.** `deploy` applies the prover's checks to a built program's bytes, so those that they catch are not deployed again by mistake. Rules 5 mend what the machine can: time, keys, and an upgrade's state after a fault.

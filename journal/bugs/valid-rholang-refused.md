@@ -1,0 +1,12 @@
+# Some Rholang that ends is refused, or reserves far more than it uses
+
+- Ids: N57
+- Status: open
+- Found by: a model, from the list of known bugs
+- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
+- Exposed: authors of such recursions
+- Meanwhile: run them in a funding slot
+
+**How it shows.** Quicksort, merge sort and other recursions that an answer on a return channel steers are `unbounded`. A list in a contract's state is reserved for at its limit. Nothing is paid wrongly.
+
+**Cause.** A toll is a form over a message's own fields, and says nothing of the size of an answer. No checker finds every bound, and stronger proofs need a new version of programs. That was not tried.
