@@ -57,7 +57,8 @@ class RewritesTest {
           "for (@r <<- rate) { DRAW | state!(n + r) }",
           "putBack!(n)",
           "if (flag) { DRAW | putBack!(n) } else { putBack!(n) }",
-          "payAndPutBack!(n)");
+          "payAndPutBack!(n)",
+          "payAndHandBack!(n + 1)");
 
   /** Each owes a carrier 500 at its close, whatever {@code WORK} does with a caller's values. */
   private static final List<String> ESCROWS =
@@ -192,12 +193,13 @@ class RewritesTest {
       parts.add(random.nextInt(parts.size() + 1), pick(PARTS, random));
     }
     return """
-        new out(`rho:io:stdout`), call, drain, state, rate, helper, putBack, payAndPutBack in {
+        new out(`rho:io:stdout`), call, drain, state, rate, helper, putBack, payAndPutBack, payAndHandBack in {
           publish call | publish drain | state!(0) | rate!(1) |
           contract call(@flag: Bool) = { for (@n <- state) { %s } } |
           contract helper() = { DRAW } |
           contract putBack(@n) = { state!(n + 1) } |
           contract payAndPutBack(@n) = { DRAW | state!(n + 1) } |
+          contract payAndHandBack(@n) = { DRAW | state!(n) } |
           contract drain() = { for (@n <- state) { out!(n) } }
         }"""
         .formatted(String.join(" | ", parts))

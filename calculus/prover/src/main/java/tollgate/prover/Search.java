@@ -261,6 +261,9 @@ final class Search {
       for (int item : usesBoxes ? Boxes.countedItems(found, linker.types) : List.<Integer>of()) {
         hasNews |= rewrites.treatAsItem(item);
       }
+      for (int send : Declines.handingsBack(found)) {
+        hasNews |= rewrites.handBack(send);
+      }
       if (!hasNews) {
         return found;
       }

@@ -145,6 +145,8 @@ class MeaningTest {
         "if (n > 0) emit(count(pay) / n) | deposit(pay, payer); 0; false",
         "if (n > 0) share!(pay) else deposit(pay, payer); 0; false",
         "share!(pay); 0; true",
+        "let @gaps <- n - 1 in emit(count(pay) / gaps); 1; true",
+        "let @gaps <- n - 1 in if (gaps > 0) emit(count(pay) / gaps); 1; false",
         "split pay at n into part, rest { Nil } else { Nil }; -1; true",
         "down!(n); -1; true",
         "down!(n); 0; false"

@@ -3,8 +3,10 @@ package tollgate.prover.draft;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import tollgate.kernel.Sort;
 
 /** The variables of a draft, by number. */
@@ -16,6 +18,7 @@ public final class Variables {
   private final BitSet countdowns = new BitSet();
   private final BitSet boxes = new BitSet();
   private final BitSet callers = new BitSet();
+  private final Set<Integer> askingContracts = new HashSet<>();
 
   private final Map<Integer, Long> offers = new HashMap<>();
 
@@ -35,6 +38,15 @@ public final class Variables {
   public int addCaller(int at) {
     callers.set(count());
     return add("caller()", at);
+  }
+
+  /** Notes that {@code caller()} is written in a contract. A variable may hold the same value. */
+  public void noteCallerIn(int contract) {
+    askingContracts.add(contract);
+  }
+
+  public boolean hasCallerIn(int contract) {
+    return askingContracts.contains(contract);
   }
 
   public boolean isCaller(int variable) {

@@ -126,18 +126,19 @@ public final class Audit {
         }
       }
     }
-    Set<Expr> named = new HashSet<>();
-    for (int i = 0; i < tests.size(); i++) {
-      if (tests.get(i) instanceof Expr.Var variable && named.add(variable)) {
-        Terms.forEachPart(flow.nesting().resolve(variable), tests::add);
-      }
-    }
     return mentions(tests, given);
   }
 
-  private boolean mentions(List<Expr> exprs, Set<Value> given) {
-    return exprs.stream()
-        .anyMatch(it -> it instanceof Expr.Var && !Collections.disjoint(flow.values(it), given));
+  /** Whether some parts of expressions, or what their variables were bound to, may be arguments. */
+  private boolean mentions(List<Expr> parts, Set<Value> given) {
+    List<Expr> all = new ArrayList<>(parts);
+    Set<Expr> named = new HashSet<>();
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i) instanceof Expr.Var variable && named.add(variable)) {
+        Terms.forEachPart(flow.nesting().resolve(variable), all::add);
+      }
+    }
+    return named.stream().anyMatch(it -> !Collections.disjoint(flow.values(it), given));
   }
 
   private static Objection fault(int at, String how) {

@@ -97,14 +97,19 @@ final class CallerPaths {
   Proc.@Nullable Receive anchor(Proc proc) {
     List<Proc.Receive> takers = nesting.takers(proc);
     return takers.stream()
-        .filter(it -> isPublished(it) || flow.successions().callerOf(it) != null)
+        .filter(this::isEntry)
         .findFirst()
         .or(() -> takers.stream().filter(Proc.Receive::persistent).findFirst())
         .or(() -> takers.stream().findFirst())
         .orElse(null);
   }
 
-  boolean isPublished(Proc.Receive receive) {
+  /** Whether it is on a published name, or succeeds a contract that is. */
+  boolean isEntry(Proc.Receive receive) {
+    return isPublished(receive) || flow.successions().callerOf(receive) != null;
+  }
+
+  private boolean isPublished(Proc.Receive receive) {
     return receive.binds().stream().anyMatch(it -> flow.isPublishedName(it.channel()));
   }
 

@@ -8,8 +8,10 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
@@ -30,22 +32,50 @@ public final class Declines {
   private final Custody custody;
   private final Set<Route> allowances = new HashSet<>();
 
-  private Declines(Flow flow, Routes routes) {
+  private Declines(Flow flow, Routes routes, List<Proc.Split> draws) {
     this.flow = flow;
     this.routes = routes;
     this.custody = new Custody(flow, routes);
+    draws.forEach(
+        it -> allowances.add(routes.of((Proc.Send) Terms.children(it.tooFew()).getFirst())));
+  }
+
+  /** Where a draw's block only passes on state that it was handed, which it can do unpaid too. */
+  public static List<Integer> handingsBack(Flow flow) {
+    List<Integer> found = new ArrayList<>();
+    List<Proc.Split> draws = drawsIn(flow);
+    Declines declines = draws.isEmpty() ? null : new Declines(flow, Routes.of(flow, false), draws);
+    for (Proc.Split draw : draws) {
+      Objects.requireNonNull(declines).addHandingsBack(draw.enough(), draw, found);
+    }
+    return found;
+  }
+
+  private void addHandingsBack(Proc proc, Proc.Split draw, List<Integer> found) {
+    if (proc instanceof Proc.Par par) {
+      par.parts().forEach(part -> addHandingsBack(part, draw, found));
+    } else if (proc instanceof Proc.Send send && send.timeMs() == null && !send.persistent()) {
+      Route route = routes.of(send);
+      if (custody.isState(route)
+          && !allowances.contains(route)
+          && custody.at(draw).stillHeld().contains(route)
+          && !isTakenAround(draw, route)
+          && Terms.parts(send).stream()
+              .allMatch(it -> it instanceof Expr.Var || it instanceof Expr.Const)) {
+        found.add(send.at());
+      }
+    }
+  }
+
+  private static List<Proc.Split> drawsIn(Flow flow) {
+    return flow.procs.stream().filter(Allowances::isDraw).map(Proc.Split.class::cast).toList();
   }
 
   /** Objects if state could go back twice, and unless faults are allowed, if it could be lost. */
   public static void check(Flow flow, Routes routes, boolean allowsFaults) {
-    List<Proc.Split> draws =
-        flow.procs.stream().filter(Allowances::isDraw).map(Proc.Split.class::cast).toList();
+    List<Proc.Split> draws = drawsIn(flow);
     if (!draws.isEmpty()) {
-      Declines declines = new Declines(flow, routes);
-      draws.forEach(
-          it ->
-              declines.allowances.add(
-                  routes.of((Proc.Send) Terms.children(it.tooFew()).getFirst())));
+      Declines declines = new Declines(flow, routes, draws);
       draws.forEach(it -> declines.check(it, allowsFaults));
     }
   }
@@ -54,7 +84,9 @@ public final class Declines {
     Set<Route> putBack = new LinkedHashSet<>();
     custody.addSent(draw.tooFew(), putBack);
     for (Route route : putBack) {
-      if (!allowances.contains(route) && maySend(beside(draw, route), route, draw)) {
+      if (!allowances.contains(route)
+          && isTakenAround(draw, route)
+          && maySend(beside(draw, route), route, draw)) {
         throw new Objection(
             "unsupported",
             draw.at(),
@@ -73,6 +105,10 @@ public final class Declines {
             ADVICE);
       }
     }
+  }
+
+  private boolean isTakenAround(Proc.Split draw, Route route) {
+    return flow.nesting().takers(draw).stream().anyMatch(it -> takes(it, route));
   }
 
   private boolean isLost(Route route, Proc.Split draw) {

@@ -28,6 +28,7 @@ import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
+import tollgate.prover.lower.Constants;
 
 /**
  * The values that each expression of a draft may have, found by going over it until none is new.
@@ -64,6 +65,7 @@ public final class Flow {
   /** The places in {@link #procs} of the sends on one channel. */
   private record Senders(SortedSet<Integer> places) {}
 
+  private boolean knowsArguments;
   private @Nullable Nesting nesting;
   private @Nullable Successions successions;
   private @Nullable Set<Value> givenToAnyone;
@@ -98,6 +100,7 @@ public final class Flow {
   }
 
   private void seed(List<Data> arguments) {
+    knowsArguments = !arguments.isEmpty();
     for (List<Integer> inputs : List.of(draft.inputs(), draft.purses())) {
       for (int input : inputs) {
         int parameter = arguments.isEmpty() ? -1 : draft.parameters().indexOf(input);
@@ -161,13 +164,29 @@ public final class Flow {
         switch (expr) {
           case Expr.Var _ -> Set.of();
           case Expr.Const constant -> Set.of(new Value.Constant(constant.value()));
-          case Expr.Apply apply -> operations.apply(apply, operandValues(apply));
+          case Expr.Apply apply ->
+              worksOut(apply) instanceof Expr.Const(Data known)
+                  ? Set.of(new Value.Constant(known))
+                  : operations.apply(apply, operandValues(apply));
           case Expr.Matches _ -> Set.of(new Value.Computed(Kind.BOOL));
           case Expr.Quote quote -> Set.of(code(quote));
         };
     if (!values.isEmpty()) {
       store.add(results.computeIfAbsent(expr, _ -> new LinkedHashSet<>()), values);
     }
+  }
+
+  /** Where the arguments are known, so is what is made of them alone. */
+  private Expr worksOut(Expr.Apply apply) {
+    if (!knowsArguments || apply.operands().isEmpty() || !isFixed(apply)) {
+      return apply;
+    }
+    List<Expr> operands = new ArrayList<>();
+    for (Expr operand : apply.operands()) {
+      List<Data> known = literals(List.of(operand));
+      operands.add(known.size() == 1 ? new Expr.Const(known.getFirst()) : operand);
+    }
+    return Constants.fold(apply.at(), apply.op(), operands);
   }
 
   private Value code(Expr.Quote quote) {

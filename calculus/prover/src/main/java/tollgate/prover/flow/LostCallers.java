@@ -11,6 +11,7 @@ import tollgate.kernel.Proc;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
 
 /**
  * Objects wherever {@code caller()} cannot be shown to name the party that set the code off. It
@@ -66,6 +67,7 @@ public final class LostCallers {
           .filter(send -> paths.isDeployer(paths.anchor(send)))
           .forEach(send -> requireOwn(send, paths.anchor(send)));
     }
+    flow.listeners.stream().filter(it -> it.receive().persistent()).forEach(this::checkShared);
     Triggers unchecked = new Triggers(flow, paths.routes, flow::checksItsCaller);
     for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
       if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
@@ -95,6 +97,51 @@ public final class LostCallers {
               ? "`caller()` in this `for` is that of the contract around it, which is always the deployer, whoever sent the message"
               : "anyone can set this code off, and `caller()` would be the deployer",
           "Take the messages with a contract in place of the `for`, or on a published name. If you mean the deployer, write `deployer()`.");
+    }
+  }
+
+  /**
+   * A contract inside a published one keeps that one's caller, so its name must be that caller's.
+   */
+  private void checkShared(Flow.Listener listener) {
+    Proc.Receive contract = listener.receive();
+    Proc.Receive outer = paths.anchor(contract);
+    if (outer == null || !paths.isEntry(outer) || paths.isEntry(contract)) {
+      return;
+    }
+    boolean asks =
+        flow.draft.variables().hasCallerIn(contract.at())
+            || Stream.concat(
+                    paths.carrying.stream().flatMap(it -> it.sends.stream()),
+                    paths.ownCalls.stream().filter(paths::isRecursion))
+                .anyMatch(
+                    it ->
+                        paths.anchor(it) == outer
+                            && flow.nesting().takers(it).stream()
+                                .anyMatch(taker -> taker == contract));
+    Set<Value> own = new HashSet<>();
+    Terms.forEachProc(
+        outer,
+        proc -> {
+          if (proc instanceof Proc.New fresh) {
+            own.add(new Value.Name(fresh.slot()));
+          }
+        });
+    boolean isCall =
+        Stream.concat(
+                paths.triggers.privateCalls(contract).stream(),
+                paths.triggers.outsideCalls(contract).stream())
+            .anyMatch(it -> it == listener.bind());
+    Set<Value> names = flow.values(listener.bind().channel());
+    if (asks
+        && isCall
+        && names.stream().anyMatch(it -> !own.contains(it) && !(it instanceof Value.Foreign))) {
+      throw new Objection(
+          CODE,
+          contract.at(),
+          "`caller()` in this contract is whoever called the published one around it, and others can send on `%s` too"
+              .formatted(paths.routes.of(listener.bind()).name()),
+          "Move this contract out of the published one. If you mean that one's caller, name it out there: `let @owner <- caller() in contract ...`.");
     }
   }
 

@@ -113,7 +113,7 @@ public final class Allowances {
       if (isTried) {
         throw unsupported(at, "a draw on an allowance cannot stand under `try`");
       }
-      result = guarded(result, used.get(i), undoing(at, used.subList(0, i), held));
+      result = guarded(result, used.get(i), undoing(at, used.subList(0, i), held, statements));
     }
     return result;
   }
@@ -227,8 +227,11 @@ public final class Allowances {
         pot, left -> new Proc.Split(pot.at(), left, drawOf(due).amount(), due, served, declined));
   }
 
-  /** Says why a block does not run, and puts back its earlier draws and its state. */
-  private Proc undoing(int at, List<Integer> earlier, List<Proc.Bind> held) {
+  /**
+   * Says why a block does not run, and puts back its earlier draws and the state that it took or
+   * was handed.
+   */
+  private Proc undoing(int at, List<Integer> earlier, List<Proc.Bind> held, List<Proc> block) {
     List<Proc> parts =
         new ArrayList<>(List.of(new Proc.Emit(at, new Expr.Const(Data.NIL), USED_UP)));
     for (int due : earlier) {
@@ -240,6 +243,11 @@ public final class Allowances {
     for (Proc.Bind bind : held) {
       List<Expr> fields = bind.patterns().stream().map(it -> valueOf(it, at)).toList();
       parts.add(Processes.send(at, bind.channel(), fields, false, null));
+    }
+    for (Proc statement : block) {
+      if (statement instanceof Proc.Send it && lowering.rewrites.handsBack(it.at())) {
+        parts.add(Terms.rewrite(it, (_, copy) -> copy));
+      }
     }
     return new Proc.Par(parts);
   }

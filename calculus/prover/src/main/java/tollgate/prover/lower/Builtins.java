@@ -87,6 +87,9 @@ final class Builtins {
       case "caller" -> {
         arguments(call, 0);
         Scope.Caller caller = scope.caller();
+        if (caller != null) {
+          lowering.variables.noteCallerIn(caller.contract());
+        }
         if (caller != null && caller.forwarded() != null) {
           yield caller.forwarded();
         }

@@ -18,10 +18,10 @@ import tollgate.kernel.Pattern;
  * Works out the few primitives that literals and loop counters are made of. All else, and all that
  * would fault, is left for the machine.
  */
-final class Constants {
+public final class Constants {
   private Constants() {}
 
-  static Expr fold(int at, Op op, List<Expr> operands) {
+  public static Expr fold(int at, Op op, List<Expr> operands) {
     return fold(at, op, operands, values -> compute(op, values));
   }
 

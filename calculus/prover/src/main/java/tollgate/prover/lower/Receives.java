@@ -106,13 +106,14 @@ final class Receives {
     private Caller caller(List<Proc.Bind> binds, int anchor) {
       Integer forwarded = patterns.variable(Upgrades.CALLER);
       if (forwarded != null) {
-        return new Caller(Caller.Rank.PUBLISHED, anchor, new Expr.Var(forwarded));
+        return new Caller(Caller.Rank.PUBLISHED, anchor, new Expr.Var(forwarded), at(receive));
       }
       if (binds.stream().map(Proc.Bind::channel).anyMatch(lowering.inputs::isPublished)) {
-        return new Caller(Caller.Rank.PUBLISHED, anchor, null);
+        return new Caller(Caller.Rank.PUBLISHED, anchor, null, at(receive));
       }
       boolean persistent = receive.binds().getFirst().arrow() == Arrow.REPEAT;
-      return new Caller(persistent ? Caller.Rank.CONTRACT : Caller.Rank.ONE_SHOT, anchor, null);
+      return new Caller(
+          persistent ? Caller.Rank.CONTRACT : Caller.Rank.ONE_SHOT, anchor, null, at(receive));
     }
 
     private Scope specialize(

@@ -24,6 +24,7 @@ public final class Rewrites {
 
   private final Map<Integer, Map<Integer, List<Data>>> spelt = new TreeMap<>();
   private final Set<Integer> items = new TreeSet<>();
+  private final Set<Integer> handingsBack = new TreeSet<>();
   private boolean growsLiterals;
   private boolean nestsTests;
 
@@ -109,6 +110,15 @@ public final class Rewrites {
   /** Notes that a counted variable is an item of a collection. Returns whether this is news. */
   public boolean treatAsItem(int variable) {
     return items.add(variable);
+  }
+
+  /** Has a send run even if the direct debit beside it is used up. Returns whether this is news. */
+  public boolean handBack(int send) {
+    return handingsBack.add(send);
+  }
+
+  boolean handsBack(int send) {
+    return handingsBack.contains(send);
   }
 
   boolean isItem(int variable) {

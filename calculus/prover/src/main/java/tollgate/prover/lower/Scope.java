@@ -27,8 +27,9 @@ record Scope(@Nullable Entry innermost, Place place, @Nullable Caller caller, bo
    * The receive whose sender {@code caller()} names. An inner one of a lower rank does not.
    *
    * @param forwarded the field that holds it, in an upgrade
+   * @param contract the place of the innermost contract: that receive's own, or one inside it
    */
-  record Caller(Rank rank, int variable, @Nullable Expr forwarded) {
+  record Caller(Rank rank, int variable, @Nullable Expr forwarded, int contract) {
     enum Rank {
       ONE_SHOT,
       CONTRACT,
@@ -62,7 +63,16 @@ record Scope(@Nullable Entry innermost, Place place, @Nullable Caller caller, bo
 
   Scope calledBy(Caller inner) {
     boolean outranked = caller != null && caller.rank().compareTo(inner.rank()) > 0;
-    return outranked ? this : new Scope(innermost, place, inner, isUnrolling);
+    if (!outranked || caller == null) {
+      return new Scope(innermost, place, inner, isUnrolling);
+    }
+    return inner.rank() == Caller.Rank.ONE_SHOT
+        ? this
+        : new Scope(
+            innermost,
+            place,
+            new Caller(caller.rank(), caller.variable(), caller.forwarded(), inner.contract()),
+            isUnrolling);
   }
 
   @Nullable Binding find(String name) {

@@ -1,0 +1,33 @@
+package tollgate.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class OpenBugsTest {
+  @Test
+  @ExpectedToFail("journal/bugs/slow-growth-unchecked.md")
+  void aSetOfIntsThatCallsFillIsRefusedWhereStateIsAtStake() {
+    String source =
+        """
+        new pay, seen, rate in { publish pay | seen!(Set()) | rate!(1) |
+          contract pay(@id: Nat, @money: Stack) = {
+            for (@ids <- seen; _ <<- rate) { seen!(ids.add(id)) | deposit(money, deployer()) } } }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/valid-rholang-refused.md")
+  void aRecursionThatItsAnswersSteerHasABound() {
+    String source =
+        """
+        param items: List
+        new tail, walk in {
+          contract tail(@xs, ret) = { match xs { [_ ...rest] => ret!(rest) } } |
+          contract walk(@xs) = { new ret in { tail!(xs, *ret) | for (@rest <- ret) { walk!(rest) } } } |
+          walk!(items)
+        }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Proof.class);
+  }
+}
