@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Pattern;
+import tollgate.kernel.Shape;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.state.Channel;
@@ -166,8 +167,8 @@ final class Arrival {
   /** Whether an open name has taken another shape since the term's type test. */
   private boolean isReshaped() {
     for (Port port : term.ports()) {
-      Port inUse = port.open() == null ? null : state.space().openPort(port.id());
-      if (inUse != null && !inUse.shape().equals(port.shape())) {
+      Shape inUse = port.open() == null ? null : state.space().openShape(port.id());
+      if (inUse != null && !inUse.equals(port.shape())) {
         return true;
       }
     }

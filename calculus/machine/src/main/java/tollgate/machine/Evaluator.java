@@ -113,13 +113,16 @@ final class Evaluator {
       case STACK_REHOME -> rehome((Stack) x[0], Operands.address(x[1]));
       case STDOUT -> SystemName.STDOUT;
       case STDERR -> SystemName.STDERR;
-      case NOW -> new Value.Int(activation.run().timeMs());
-      case HEIGHT -> new Value.Int(activation.run().height());
+      case NOW -> new Value.Int(activation.nowMs());
+      case HEIGHT -> new Value.Int(activation.height());
       case DEPLOYER -> Value.of(author.deployer());
       case DEPLOYER_ID -> new SystemName(author.deployer());
       case DEPLOYMENT_ID -> Value.of(author.id());
-      case SIGNERS ->
-          new Value.Items(Kind.LIST, Rope.of(author.signers().stream().map(Value::of).toList()));
+      case SIGNERS -> {
+        Extras.charge(Extras.SIGNER_TICKS * (author.signers().size() - 1L), activation.cut());
+        yield new Value.Items(
+            Kind.LIST, Rope.of(author.signers().stream().map(Value::of).toList()));
+      }
       case CALLER -> Value.of(activation.caller());
       case REGISTER -> register(x[0]);
       case LOOKUP -> lookUp(x[0]);
@@ -144,6 +147,7 @@ final class Evaluator {
   }
 
   private Value register(Value value) {
+    Extras.charge(Extras.REGISTER_TICKS, activation.cut());
     String uri = REGISTRY_SCHEME + Name.id(activation.run().origin(), activation.takeNameIndex());
     activation.add(new Effect.Register(uri, value));
     return new Value.Uri(new Value.Text(uri));

@@ -42,6 +42,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     private final Hash purse;
     private final int countMax;
     private final Agenda agenda;
+    private final ReadLimit limit;
     private long missing;
     private long runsLeft = RUNS_MAX;
 
@@ -49,6 +50,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
       this.purse = purse;
       this.countMax = countMax;
       this.agenda = state.agenda();
+      this.limit = new ReadLimit(state);
       this.missing = state.held().tokensOf(purse);
     }
 
@@ -66,7 +68,7 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
       if (!own.isEmpty()) {
         add(2 * term.serial() + 1, ofDeposit(own, term, agenda));
       }
-      return missing > 0 && found.size() < countMax && runsLeft > 0;
+      return missing > 0 && found.size() < countMax && runsLeft > 0 && limit.allowsMore();
     }
 
     private void add(long place, Holding holding) {
@@ -114,10 +116,10 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
           switch (task.work()) {
             case Task.Delivery delivery -> at(amount, Kind.QUEUED, delivery.terms().getFirst());
             case Task.Payment _, Task.Chore _ ->
-                in(amount, Kind.QUEUED, agenda.runOf(task).deployment(), Hash.ZERO, Position.NONE);
+                in(amount, Kind.QUEUED, agenda.deploymentOf(task), Hash.ZERO, Position.NONE);
             case Task.Firing firing -> at(amount, Kind.QUEUED, firing.continuation());
             case Task.Start start ->
-                in(amount, Kind.QUEUED, agenda.runOf(task).deployment(), start.author(), 0);
+                in(amount, Kind.QUEUED, agenda.deploymentOf(task), start.author(), 0);
           };
       default -> at(amount, Kind.CONTINUATION, term);
     };

@@ -6,23 +6,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.SequencedSet;
 import java.util.function.LongFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Position;
-import tollgate.kernel.Proc;
-import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.Limits;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
-import tollgate.machine.state.Space;
+import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Order;
 import tollgate.machine.value.Printer;
@@ -33,24 +28,21 @@ import tollgate.machine.value.Value;
 final class Inspection {
   private static final int VISITS_MAX = 1_000;
   private static final int NAMES_MAX = 64;
-  private static final int PORTS_MAX = 2 * NAMES_MAX;
   private static final long PAGE_BYTES_MAX = 128 << 10;
-  private static final int WORD_CHARS_MAX = 64;
-  private static final Pattern IDENTIFIER = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_']*");
 
-  private final Space space;
+  private final State state;
   private final Name published;
+  private final Author owner;
   private final Contents.Query query;
-  private final VerifiedProgram program;
-  private final List<String> source;
+  private final Spellings spellings;
   private final @Nullable Value key;
 
-  Inspection(Space space, Name published, Contents.Query query) {
-    this.space = space;
+  Inspection(State state, Name published, Contents.Query query) {
+    this.state = state;
     this.published = published;
+    this.owner = published.owner();
     this.query = query;
-    this.program = published.owner().code().program();
-    this.source = program.program().source().lines().toList();
+    this.spellings = new Spellings(owner.code().program().program());
     this.key = query.key().map(Value::of).orElse(null);
   }
 
@@ -59,78 +51,78 @@ final class Inspection {
         query
             .channel()
             .map(this::messagesOn)
-            .orElse(serial -> space.firstOwnedBy(published.owner().serial(), serial));
+            .orElse(serial -> state.space().firstOwnedBy(owner.serial(), serial));
     List<Contents.Row> rows = new ArrayList<>();
+    ReadLimit limit = new ReadLimit(state);
     long bytes = 0;
     Term term = firstFrom.apply(query.fromSerial());
     for (int visits = 0;
         term != null
             && visits < VISITS_MAX
             && rows.size() < query.limit()
-            && bytes < PAGE_BYTES_MAX;
+            && bytes < PAGE_BYTES_MAX
+            && (visits == 0 || limit.allowsMore());
         visits++) {
-      if (term instanceof Message message && hasKey(message)) {
+      if (term instanceof Message message && isListed(message)) {
         rows.add(rowOf(message));
         bytes += message.values().bytes();
       }
       term = firstFrom.apply(term.serial() + 1);
     }
     OptionalLong next = term == null ? OptionalLong.empty() : OptionalLong.of(term.serial());
-    return new Contents(published.owner().id(), rows, next);
+    return new Contents(owner.id(), rows, next);
   }
 
   /** Goes by the channel's own index of first fields, so a key passes over no other message. */
   private LongFunction<@Nullable Term> messagesOn(String label) {
     Channel.Key filedUnder = key == null ? Channel.NO_KEY : new Channel.Key(key);
-    List<Channel> channels = channelsCalled(label);
+    List<Channel> channels = channelsFor(label);
     return serial ->
         channels.stream()
-            .flatMap(
-                channel -> Stream.ofNullable(channel.firstMessage(filedUnder, serial, _ -> true)))
-            .min(Comparator.comparingLong(Message::serial))
+            .min(
+                Comparator.comparingLong(
+                    it -> it.firstSerial(filedUnder, serial).orElse(Long.MAX_VALUE)))
+            .map(oldest -> oldest.firstMessage(filedUnder, serial, _ -> true))
             .orElse(null);
   }
 
-  /**
-   * Compiled code has no names, so this tries the first that the deployment's run made, at the
-   * arities with which the source sends on one so spelt.
-   */
-  private List<Channel> channelsCalled(String label) {
-    Set<Integer> arities = new TreeSet<>();
-    List<ChannelType> types = new ArrayList<>();
-    published
-        .owner()
-        .code()
-        .forEachProc(
-            proc -> {
-              if (proc instanceof Proc.New fresh) {
-                types.addAll(fresh.types());
-              } else if (proc instanceof Proc.Send send
-                  && wordAt(send.at()).equals(Optional.of(label))) {
-                arities.add(send.arguments().size());
-              }
-            });
-    int names = program.program().header().publications().size() + types.size();
-    return IntStream.range(0, Math.min(names, NAMES_MAX))
-        .mapToObj(
-            index ->
-                new Name(
-                    published.origin(),
-                    published.run(),
-                    index,
-                    published.owner(),
-                    ChannelType.PLAIN,
-                    false))
-        .flatMap(name -> arities.stream().map(arity -> Port.ofUnforgeable(name, arity)))
-        .limit(PORTS_MAX)
-        .map(space::channel)
-        .filter(channel -> isCalled(label, channel))
-        .toList();
+  /** Those of the names that the source calls so, and of the others that it may. */
+  private List<Channel> channelsFor(String label) {
+    List<Channel> channels = new ArrayList<>();
+    for (int index = 0; index < NAMES_MAX; index++) {
+      Name name =
+          new Name(published.origin(), published.run(), index, owner, ChannelType.PLAIN, false);
+      boolean isCalledSo = spellings.of(index).contains(label);
+      IntStream.rangeClosed(0, Limits.ARITY_MAX)
+          .filter(arity -> isCalledSo || spellings.untracedArities(label).contains(arity))
+          .mapToObj(arity -> state.space().channel(Port.ofUnforgeable(name, arity)))
+          .filter(Channel::hasMessages)
+          .forEach(channels::add);
+    }
+    return channels;
   }
 
-  private boolean isCalled(String label, Channel channel) {
-    Message oldest = channel.firstMessage(Channel.NO_KEY, 0, _ -> true);
-    return oldest != null && label.equals(labelOf(oldest));
+  private boolean isListed(Message message) {
+    return !isAStrangersOwn(message)
+        && hasKey(message)
+        && query.channel().map(label -> isCalled(label, message)).orElse(true);
+  }
+
+  /** Anyone can compute a name from a published one, and what they leave there is not its state. */
+  private boolean isAStrangersOwn(Message message) {
+    return message.port().open() != null
+        && anchorOf(message).published()
+        && message.sender().author() != owner.serial();
+  }
+
+  /** Where the code does not tell a name's word, its oldest message may. */
+  private boolean isCalled(String label, Message message) {
+    Optional<String> wanted = Optional.of(label);
+    return wordsForNameOf(message).contains(label)
+        || wordOf(message.sender()).equals(wanted)
+        || Optional.ofNullable(state.space().channel(message.port()).oldestSender())
+            .flatMap(this::wordOf)
+            .equals(wanted);
   }
 
   private boolean hasKey(Message message) {
@@ -152,18 +144,26 @@ final class Inspection {
   }
 
   private String labelOf(Message message) {
-    return Optional.of(message.sender())
-        .filter(sender -> sender.program().equals(program.hash()))
-        .flatMap(sender -> wordAt(sender.at()))
-        .orElse("#" + Objects.requireNonNull(message.port().anchor(), "it has an owner").index());
+    SequencedSet<String> words = wordsForNameOf(message);
+    return wordOf(message.sender())
+        .filter(word -> words.isEmpty() || words.contains(word))
+        .or(() -> words.stream().findFirst())
+        .orElse("#" + anchorOf(message).index());
   }
 
-  private Optional<String> wordAt(int at) {
-    int line = Position.line(at) - 1;
-    String text = line >= 0 && line < source.size() ? source.get(line) : "";
-    int from = Math.clamp(Position.column(at) - 1, 0, text.length());
-    Matcher word =
-        IDENTIFIER.matcher(text).region(from, Math.min(text.length(), from + WORD_CHARS_MAX));
-    return word.lookingAt() ? Optional.of(word.group()) : Optional.empty();
+  private SequencedSet<String> wordsForNameOf(Message message) {
+    Name name = anchorOf(message);
+    boolean isOfFirstRun = message.port().open() == null && name.run() == published.run();
+    return spellings.of(isOfFirstRun ? name.index() : Spellings.UNKNOWN);
+  }
+
+  private Optional<String> wordOf(Message.Sender sender) {
+    return sender.program().equals(owner.code().program().hash())
+        ? spellings.wordAt(sender.at())
+        : Optional.empty();
+  }
+
+  private static Name anchorOf(Message message) {
+    return Objects.requireNonNull(message.port().anchor(), "it has an owner");
   }
 }

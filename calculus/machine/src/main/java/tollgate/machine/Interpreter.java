@@ -62,6 +62,7 @@ final class Interpreter {
   private Proc enter(Task.Start start) {
     activation.step(Position.NONE, start.entrySteps());
     if (start.isRoot()) {
+      activation.requireMeaningInBytes();
       claimLabels();
     }
     return author.code().bodyOf(start.site());
@@ -224,6 +225,10 @@ final class Interpreter {
 
   private Proc makeNames(Proc.New fresh) {
     activation.step(activation.at(), (long) Steps.NEW_NAME * fresh.types().size());
+    if (fresh.types().isEmpty()) {
+      Extras.charge(Extras.EMPTY_NEW_TICKS, cut);
+      return fresh.body();
+    }
     Run run = activation.run();
     Hash origin = run.origin();
     for (int i = 0; i < fresh.types().size(); i++) {
@@ -329,7 +334,8 @@ final class Interpreter {
     activation.add(new Effect.Emit(topic, text));
   }
 
-  private static long amount(Linear form, IntToLongFunction sizeOf) {
+  private long amount(Linear form, IntToLongFunction sizeOf) {
+    Extras.charge(Extras.ticksOf(form), cut);
     long amount = form.at(sizeOf);
     if (amount == Linear.NOT_NATURAL) {
       throw new Fault(Fault.Reason.OUT_OF_RANGE, "a counter that a cost depends on is negative");

@@ -12,7 +12,6 @@ import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
-import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
@@ -218,21 +217,28 @@ public final class Machine {
 
   /** The shape of each arity of an open name that something waits on, in ascending order. */
   public List<Shape> openShapes(Data openName) {
+    return openShapes(openName, Long.MAX_VALUE).orElseThrow();
+  }
+
+  /** The same, unless {@link #loadTicks} passes a mark before it is done. */
+  public Optional<List<Shape>> openShapes(Data openName, long loadTicksMax) {
     Hash name = Port.Id.of(Value.of(openName), 0).name();
     List<Shape> shapes = new ArrayList<>();
     for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
-      Port port = state.space().openPort(new Port.Id(name, arity));
-      if (port != null) {
-        shapes.add(port.shape());
+      if (state.ticks() > loadTicksMax) {
+        return Optional.empty();
+      }
+      Shape shape = state.space().openShape(new Port.Id(name, arity));
+      if (shape != null) {
+        shapes.add(shape);
       }
     }
-    return shapes;
+    return Optional.of(shapes);
   }
 
-  /** Whether something waits on an open name under another shape than this declaration's. */
-  public boolean conflicts(Header.Open declared) {
-    return openShapes(declared.name()).stream()
-        .anyMatch(shape -> !shape.equals(declared.type().shape(shape.arity())));
+  /** A count that grows by the work of each load. A cut starts it afresh. */
+  public long loadTicks() {
+    return state.ticks();
   }
 
   /** The type of the name in the registry under a Uri, bundled or not, if it is a name. */
@@ -300,7 +306,7 @@ public final class Machine {
   /** A page of the state of the deployment that publishes a name, if one does. */
   public Optional<Contents> contents(Hash publisher, String label, Contents.Query query) {
     return Optional.ofNullable(state.directory().published(publisher, label))
-        .map(found -> new Inspection(state.space(), found.name(), query).read());
+        .map(found -> new Inspection(state, found.name(), query).read());
   }
 
   public Outcome.Totals totals() {

@@ -27,6 +27,7 @@ final class Ports {
       throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be sent on");
     }
     Port port = find(Bundle.open(channel), assumed, activation);
+    Extras.charge(Extras.ticksOf(assumed) + Extras.ticksOf(port.shape()), activation.cut());
     for (int i = 0; i < assumed.arity(); i++) {
       if (isStack(assumed, i) != isStack(port.shape(), i)) {
         throw new Fault(Fault.Reason.WRONG_TYPE, "this name takes other fields");
@@ -44,6 +45,7 @@ final class Ports {
       throw new Fault(Fault.Reason.NO_RIGHT, "this name may not be received on");
     }
     Port port = find(Bundle.open(channel), assumed, activation);
+    Extras.charge(Extras.ticksOf(assumed), activation.cut());
     if (!port.shape().allowsReceive(new Shape(assumed.fields(), Linear.ZERO))) {
       throw new Fault(Fault.Reason.WRONG_TYPE, "this name brings other fields");
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Workers;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Pacing;
 import tollgate.machine.state.Run;
@@ -13,6 +14,8 @@ import tollgate.machine.state.Run;
  * get a whole slice, one for timers, and one for the runs that need more.
  */
 final class Scheduler {
+  private static final Gate STOPS_WHEN_OVERRUN = Gate.since(5);
+
   private static final int BUSY_CUTS_IN_A_ROW = 16;
 
   /** About what it takes to start a small deployment and to carry it. */
@@ -82,6 +85,9 @@ final class Scheduler {
           accepted.subList(started, end),
           Arrays.copyOfRange(slices, started, end),
           spareTicks,
+          mayStop && cut.has(STOPS_WHEN_OVERRUN)
+              ? endTicks + Budget.HEADROOM_TICKS
+              : Long.MAX_VALUE,
           workers);
       started = end;
     }
@@ -138,8 +144,12 @@ final class Scheduler {
     }
   }
 
-  /** Gives each deployment its first slice. */
-  private void startAll(List<Accepted> accepted, long[] slices, long spareTicks, Workers workers) {
+  /**
+   * Gives each deployment its first slice. Each may overrun that by a heavy term, so past some
+   * ticks the rest are only launched, and are the next cut's first work.
+   */
+  private void startAll(
+      List<Accepted> accepted, long[] slices, long spareTicks, long ticksMax, Workers workers) {
     Isolation isolation = new Isolation(cut, budget);
     Isolation.@Nullable Trial[] trials = isolation.run(accepted, slices, spareTicks, workers);
     for (int i = 0; i < slices.length; i++) {
@@ -148,7 +158,7 @@ final class Scheduler {
       if (trial == null || !isolation.adopt(trial)) {
         Run run = Launcher.launch(accepted.get(i), cut);
         long start = slice.ticks();
-        worker.serve(run, slices[i] - served, false);
+        worker.serve(run, committedTicks() < ticksMax ? slices[i] - served : 0, false);
         served += slice.ticks() - start;
       }
       promptWork.spend(Math.max(0, served - budget.leastTicks()));

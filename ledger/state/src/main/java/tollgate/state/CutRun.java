@@ -33,6 +33,8 @@ final class CutRun {
   /** A kept id can be found only by its window, which a call that pins it does not know. */
   private static final Gate SHELVES_PUBLISHERS = Gate.since(5);
 
+  private static final Gate RATIONS_DELAYED_IMPORTS = Gate.since(5);
+
   private final Books books;
   private final CheckedCut cut;
   private final Checkpoint previous;
@@ -59,6 +61,9 @@ final class CutRun {
   Applied apply() {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
+    if (books.has(RATIONS_DELAYED_IMPORTS)) {
+      books.delayed().rationImports(cut.height(), pricing.imports());
+    }
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     List<Candidate> order =
         Intake.lightPayersFirst(

@@ -4,11 +4,8 @@ import static tollgate.merge.Ruling.Plain.ACCEPT;
 import static tollgate.merge.Ruling.Plain.DELAY;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.machine.Publication;
@@ -26,14 +23,14 @@ final class CutStanding implements LedgerView<Candidate> {
   private final Books books;
   private final Pricing pricing;
   private final long timeMs;
-  // The types that this cut's accepted deployments give to open names, by name and arity.
-  private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
+  private final OpenNames openNames;
   private int vacancies;
 
   CutStanding(Books books, Pricing pricing, long timeMs) {
     this.pricing = pricing;
     this.books = books;
     this.timeMs = timeMs;
+    this.openNames = new OpenNames(books);
     this.vacancies = books.machine().vacancies();
   }
 
@@ -59,6 +56,9 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public Ruling examine(Candidate candidate) {
+    if (!pricing.imports().mayLoadFor(candidate.id())) {
+      return DELAY;
+    }
     Header header = header(candidate);
     List<Import> imports = candidate.call().intent().imports();
     for (int i = 0; i < imports.size(); i++) {
@@ -67,10 +67,9 @@ final class CutStanding implements LedgerView<Candidate> {
         return ruling;
       }
     }
-    for (Header.Open open : header.opens()) {
-      if (books.machine().conflicts(open) || conflictsWithinCut(open)) {
-        return refuse(new Refusal.TypeConflict(describe(open.name())));
-      }
+    Ruling typed = openNames.examine(candidate);
+    if (typed != ACCEPT) {
+      return typed;
     }
     Refusal full = pricing.refusalOf(candidate);
     if (full != null) {
@@ -83,11 +82,7 @@ final class CutStanding implements LedgerView<Candidate> {
   @Override
   public void onAccepted(Candidate candidate) {
     vacancies--;
-    for (Header.Open open : header(candidate).opens()) {
-      for (Shape shape : open.type().shapes()) {
-        declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
-      }
-    }
+    openNames.onAccepted(candidate);
   }
 
   private Ruling examine(Import wanted, ChannelType assumed, Candidate importer) {
@@ -112,12 +107,6 @@ final class CutStanding implements LedgerView<Candidate> {
         || (books.judged().contains(id) && !books.carried().contains(id));
   }
 
-  private boolean conflictsWithinCut(Header.Open open) {
-    Map<Integer, Shape> earlier = declared.getOrDefault(open.name(), Map.of());
-    return open.type().shapes().stream()
-        .anyMatch(shape -> !earlier.getOrDefault(shape.arity(), shape).equals(shape));
-  }
-
   private static boolean allowsSends(ChannelType actual, ChannelType assumed) {
     for (Shape shape : assumed.shapes()) {
       if (!actual.shape(shape.arity()).allowsSend(shape)) {
@@ -125,12 +114,6 @@ final class CutStanding implements LedgerView<Candidate> {
       }
     }
     return true;
-  }
-
-  private static String describe(Data openName) {
-    return openName instanceof Data.Text(String text) && text.length() <= 128
-        ? "the open name @\"" + text + "\""
-        : "an open name";
   }
 
   private static Header header(Candidate candidate) {

@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +42,18 @@ final class DelayedQueue {
 
   int size() {
     return queue.size();
+  }
+
+  /** Passes over those whose imports this cut has no time to load. */
+  void rationImports(long height, Imports imports) {
+    List<Waiting> order = new ArrayList<>(queue.values());
+    Collections.rotate(order, -ImportAllowance.firstOf(order.size(), height));
+    ImportAllowance allowance = new ImportAllowance(imports, height);
+    for (Waiting waiting : order) {
+      if (!allowance.take(waiting.call())) {
+        imports.passOver(waiting.call().id());
+      }
+    }
   }
 
   List<Candidate> candidatesAt(long height, Pricing pricing) {

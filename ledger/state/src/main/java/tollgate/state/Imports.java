@@ -2,9 +2,11 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.Machine;
@@ -28,9 +30,19 @@ final class Imports {
 
   private final Machine machine;
   private final Map<Name, Label> labels = new HashMap<>();
+  private final Set<Hash> passedOver = new HashSet<>();
 
   Imports(Machine machine) {
     this.machine = machine;
+  }
+
+  /** Has a delayed deployment's imports left alone in this cut. */
+  void passOver(Hash deployment) {
+    passedOver.add(deployment);
+  }
+
+  boolean mayLoadFor(Hash deployment) {
+    return !passedOver.contains(deployment);
   }
 
   /** Overlaps the reads that some names will need. */

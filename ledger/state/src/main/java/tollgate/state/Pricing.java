@@ -53,7 +53,7 @@ final class Pricing {
       Call call, Need need, long cutsWaited, long sinceMs, Candidate.@Nullable Origin origin) {
     List<Growth> growths = new ArrayList<>(call.intent().imports().size());
     for (Import wanted : call.intent().imports()) {
-      Publication found = imports.published(wanted.name());
+      Publication found = imports.mayLoadFor(call.id()) ? imports.published(wanted.name()) : null;
       if (found != null && found.deployment().equals(wanted.pin())) {
         growths.add(found.growth());
       }

@@ -61,6 +61,78 @@ class ContentsTest {
     assertThat(fieldsOf("offers", Optional.of(new Data.Text("2")))).isEmpty();
   }
 
+  @Test
+  void aChannelIsKnownWhoeverSentItsOldestMessageAndWhateverIsOnItsLine() {
+    String board =
+        """
+        new post, loads, quotes, put, out(`rho:io:stdout`) in {
+          publish post as "post" | contract post() = { Nil } |
+          contract put(book, @id) = { book!(id) | loads!(id + 1) } | put!(*loads, 1) |
+          out!("🚚 posted") | quotes!(3) |
+          contract post(@_) = { for (_ <- loads & _ <- quotes) { Nil } }
+        }""";
+    exchange.cut(exchange.deploy(2, board));
+    exchange.settle();
+
+    assertThat(channelsIn(2, "post", Optional.of("loads"))).containsExactly("loads", "loads");
+    assertThat(channelsIn(2, "post", Optional.of("quotes"))).containsExactly("quotes");
+  }
+
+  @Test
+  void aChannelIsKnownThoughALoopMadeOtherNamesFirst() {
+    String late =
+        """
+        new post, setUp in {
+          publish post as "post" | setUp!(5) |
+          contract setUp(@i) = {
+            if (i > 0) { new ack in { ack!() | for (<- ack) { setUp!(i - 1) } } }
+            else { new loads in { loads!(1) | contract post() = { for (_ <- loads) { Nil } } } }
+          }
+        }""";
+    exchange.cut(exchange.deploy(2, late));
+    exchange.settle();
+
+    assertThat(channelsIn(2, "post", Optional.of("loads"))).containsExactly("loads");
+  }
+
+  @Test
+  void aChannelIsKnownAfterAnUpgradeHasSentOnIt() {
+    String body =
+        "(@money: Stack) keeps pot = { for (@all: Stack <- pot) { pot!(join(all, money)) } }";
+    CheckedCut.Entry bank =
+        exchange.deploy(
+            2,
+            "new save, pot in { publish save | pot!(()) | upgradable<40> contract save"
+                + body
+                + " }");
+    exchange.cut(bank);
+    exchange.cut(exchange.callOf(2, "import save\nupgrade contract save" + body, bank, "save"));
+    exchange.settle();
+    exchange.cut(exchange.callOf(3, "import save\nsave!(draw(payer, 5))", bank, "save"));
+    exchange.settle();
+
+    assertThat(channelsIn(2, "save", Optional.of("pot"))).containsExactly("pot");
+  }
+
+  @Test
+  void whatAStrangerLeavesOnANameComputedFromAPublishedOneIsNotListed() {
+    CheckedCut.Entry desk = exchange.deploy(2, "new c in { publish c | contract c() = { Nil } }");
+    exchange.cut(desk);
+    CheckedCut.Entry planted = exchange.callOf(3, "import c\n@[*c]!(\"paid\")", desk, "c");
+    exchange.cut(planted);
+
+    assertThat(exchange.fate(planted)).isEqualTo("EXECUTED");
+    assertThat(channelsIn(2, "c", Optional.empty())).isEmpty();
+  }
+
+  private List<String> channelsIn(int user, String label, Optional<String> channel) {
+    Name name = new Name(Exchange.main(user).address(), label);
+    var query = new Contents.Query(channel, Optional.empty(), 0, 10);
+    return exchange.ledger.contents(name, query).orElseThrow().rows().stream()
+        .map(Contents.Row::channel)
+        .toList();
+  }
+
   private List<List<Contents.Field>> fieldsOf(String channel, Optional<Data> key) {
     Contents page = read(new Contents.Query(Optional.of(channel), key, 0, 10));
     assertThat(page.next()).isEmpty();

@@ -2,9 +2,11 @@ package tollgate.machine.state;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
+import tollgate.kernel.Shape;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.TableKey.Part;
@@ -91,11 +93,26 @@ public final class Channel {
 
   /** The port as one of those who wait here made it. */
   public Port port(Port.Id id) {
-    Table.Entry any = hasMessages() ? anyOn(MESSAGES) : anyOn(WAITING);
-    return termOf(Objects.requireNonNull(any, "nothing waits here")).ports().stream()
-        .filter(port -> port.id().equals(id))
-        .findFirst()
-        .orElseThrow();
+    return anyTerm().portOf(id);
+  }
+
+  /** That port's shape. It counts the same loads, but decodes next to nothing. */
+  public Shape shape(Port.Id id) {
+    return anyTerm().shapeOn(id);
+  }
+
+  /** The serial of the oldest message from one on that fits a key. It loads no message. */
+  public OptionalLong firstSerial(Key key, long fromSerial) {
+    return Arrays.stream(numbersOf(key))
+        .mapToObj(number -> first(MESSAGES, number, fromSerial))
+        .filter(Objects::nonNull)
+        .mapToLong(first -> first.key().d())
+        .min();
+  }
+
+  public Message.@Nullable Sender oldestSender() {
+    Table.Entry oldest = first(MESSAGES, UNKEYED, 0);
+    return oldest == null ? null : storedOf(oldest).sender();
   }
 
   /** The oldest message from a serial on that passes a test, of those that fit a bind's key. */
@@ -186,6 +203,15 @@ public final class Channel {
   }
 
   private Term termOf(Table.Entry entry) {
-    return terms.find(entry.number(), entry.key().d());
+    return storedOf(entry).term();
+  }
+
+  private Stored anyTerm() {
+    Table.Entry any = hasMessages() ? anyOn(MESSAGES) : anyOn(WAITING);
+    return storedOf(Objects.requireNonNull(any, "nothing waits here"));
+  }
+
+  private Stored storedOf(Table.Entry entry) {
+    return terms.stored(entry.number(), entry.key().d());
   }
 }

@@ -58,8 +58,13 @@ public final class Cost {
     return Math.max(0, bytes - SMALL_TERM_BYTES);
   }
 
+  /** The part of reading a page that goes by its weight. */
+  static long ofBytes(long weight) {
+    return weight / PAGE_BYTES_PER_TICK;
+  }
+
   static long ofReading(long weight) {
-    return RECORD_TICKS + weight / PAGE_BYTES_PER_TICK;
+    return RECORD_TICKS + ofBytes(weight);
   }
 
   static long ofWriting(long weight) {
@@ -67,7 +72,11 @@ public final class Cost {
   }
 
   static long ofLoading(Code code) {
-    return RECORD_TICKS + (long) PROGRAM_BYTE_TICKS * code.program().bytes().length;
+    return ofLoadingProgram(code.program().bytes().length);
+  }
+
+  static long ofLoadingProgram(int bytes) {
+    return RECORD_TICKS + (long) PROGRAM_BYTE_TICKS * bytes;
   }
 
   /** What a term weighs in its page. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
@@ -31,7 +32,7 @@ final class Page {
   boolean isDirty;
 
   // As of its record, if it has one.
-  byte @Nullable [] record;
+  @Nullable Supplier<byte[]> record;
   List<Hash> references = List.of();
   long weight;
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -21,8 +22,8 @@ final class PageRecord {
 
   private PageRecord() {}
 
-  static Page read(Hash key, byte[] record, SharedRecords shared) {
-    Frame frame = Frame.of(record);
+  static Page read(Hash key, Supplier<byte[]> record, Pager pager) {
+    Frame frame = Frame.of(record.get());
     Decoder in = frame.body();
     Page page = new Page(key);
     page.record = record;
@@ -43,7 +44,7 @@ final class PageRecord {
           switch (form) {
             case NUMBER -> number;
             case HELD -> Held.Entry.read(in);
-            default -> new Stored(readTerm(in, record, page.references), shared);
+            default -> new Stored(readTerm(in, record, page.references), pager);
           };
       page.append(words, 0, value);
     }
@@ -93,7 +94,7 @@ final class PageRecord {
     return step == 0 ? number : Long.valueOf(number + step);
   }
 
-  private static Stored.Encoded readTerm(Decoder in, byte[] record, List<Hash> ofPage) {
+  private static Stored.Encoded readTerm(Decoder in, Supplier<byte[]> record, List<Hash> ofPage) {
     long weight = in.nat();
     int count = in.count(ofPage.size());
     List<Hash> references = ofPage;
@@ -130,6 +131,6 @@ final class PageRecord {
       out.nat(
           places.size() == 1 ? 0 : Objects.requireNonNull(places.get(term.references().get(i))));
     }
-    out.nat(term.length()).raw(term.bytes(), term.offset(), term.length());
+    out.nat(term.length()).raw(term.bytes().get(), term.offset(), term.length());
   }
 }

@@ -6,11 +6,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.value.Fault;
+import tollgate.machine.value.WorkingSet;
+import tollgate.machine.value.WorkingSet.Unpacked;
 
 /**
  * Loads and stores the pages of tables. A page stays decoded only for the cut that touches it: to
@@ -38,12 +43,25 @@ final class Pager {
 
   private static final int VISIT_TICKS = 4;
 
-  /** Between cuts, pages are let go whenever so many have been read. */
+  /** Decoding values and building the parts of quotes count as work, each time. */
+  private static final Gate CHARGES_UNPACKING = Gate.since(5);
+
+  /** Enough to decode any data that may be loaded. */
+  private static final int UNPACKING_PER_LOAD = 4;
+
+  /** Between cuts, pages are let go whenever so many have been read, or so much. */
   private static final int IDLE_PAGES_MAX = 256;
+
+  private static final long IDLE_TICKS_MAX = 1 << 21;
+
+  /** Only a page of one heavy term is longer. Its bytes may be let go, and read again. */
+  private static final int LIGHT_RECORD_BYTES = 32 << 10;
 
   private final Records records;
   private final Tally tally;
   private final SharedRecords shared;
+  private final WorkingSet workingSet;
+  private final boolean chargesUnpacking;
   private final Sightings sightings = new Sightings();
   private final Encoder scratch = new Encoder();
 
@@ -55,9 +73,17 @@ final class Pager {
   private List<Table> changed = new ArrayList<>();
   private List<Page> deleted = new ArrayList<>();
   private int pagesRead;
+  private long ticksRead;
   private long ticksMax = Long.MAX_VALUE;
 
-  Pager(Records records, Cache cache, Tally tally) {
+  /** The part of the ticks that went into unpacking, which has a limit of its own. */
+  private long unpacked;
+
+  private long unpackedMax = Long.MAX_VALUE;
+
+  Pager(Edition edition, Records records, Cache cache, Tally tally) {
+    this.chargesUnpacking = edition.has(CHARGES_UNPACKING);
+    this.workingSet = new WorkingSet(this::checkUnpacking, this::countUnpacking);
     this.records = records;
     this.tally = tally;
     this.shared = new SharedRecords(records, cache, tally);
@@ -65,6 +91,25 @@ final class Pager {
 
   SharedRecords shared() {
     return shared;
+  }
+
+  WorkingSet workingSet() {
+    return workingSet;
+  }
+
+  /** It comes before the work, so that the first term to be looked at can be of any weight. */
+  void checkUnpacking() {
+    if (unpacked > unpackedMax) {
+      throw new Fault(Fault.Reason.WORK_LIMIT, TOO_MUCH);
+    }
+  }
+
+  /** A read between cuts is no part of any rules, and always counts it. */
+  void countUnpacking(long ticks) {
+    if (chargesUnpacking || isIdle()) {
+      tally.ticks += ticks;
+      unpacked += ticks;
+    }
   }
 
   Sightings sightings() {
@@ -85,11 +130,13 @@ final class Pager {
 
   /** Has a load fault once the ticks pass so many more. Nothing may change meanwhile. */
   void limitLoads(long moreTicks) {
-    ticksMax = tally.ticks + moreTicks;
+    ticksMax = tally.ticks - unpacked + moreTicks;
+    unpackedMax = unpacked + UNPACKING_PER_LOAD * moreTicks;
   }
 
   void unlimitLoads() {
     ticksMax = Long.MAX_VALUE;
+    unpackedMax = Long.MAX_VALUE;
   }
 
   Table table(long serial) {
@@ -178,7 +225,7 @@ final class Pager {
     }
     Map<Hash, Integer> references = PageRecord.referencesOf(page);
     byte[] record = PageRecord.write(page, references, scratch);
-    if (!Arrays.equals(record, page.record)) {
+    if (page.record == null || !Arrays.equals(record, page.record.get())) {
       records.put(page.key, record, page.record == null);
       replace(page, record, List.copyOf(references.keySet()));
     }
@@ -192,7 +239,7 @@ final class Pager {
   void forEachStored(Consumer<Stored> action) {
     for (byte[] record : records.all()) {
       if (Frame.of(record).type() == RecordType.PAGE) {
-        Page page = PageRecord.read(Hash.ZERO, record, shared);
+        Page page = PageRecord.read(Hash.ZERO, () -> record, this);
         for (int at = 0; at < page.size(); at++) {
           if (page.valueAt(at) instanceof Stored stored) {
             action.accept(stored);
@@ -218,7 +265,7 @@ final class Pager {
     if (Family.WORK.hasNumbered(page.key)) {
       tally.tablesWithWork += (record == null ? 0 : 1) - (page.record == null ? 0 : 1);
     }
-    page.record = record;
+    page.record = record == null ? null : () -> record;
     page.references = references;
     page.weight = page.weigh();
   }
@@ -239,22 +286,38 @@ final class Pager {
   }
 
   private Page read(Hash key, byte @Nullable [] record) {
-    Page page = record == null ? new Page(key) : PageRecord.read(key, record, shared);
+    Page page = record == null ? new Page(key) : PageRecord.read(key, hold(key, record), this);
+    long start = tally.ticks;
     page.references.forEach(shared::touch);
     tally.ticks += Cost.ofReading(page.weight);
     tally.pagesUsed++;
     pagesRead++;
+    ticksRead += tally.ticks - start;
     return page;
   }
 
+  private Supplier<byte[]> hold(Hash key, byte[] record) {
+    return record.length <= LIGHT_RECORD_BYTES || records.hasChanged(key)
+        ? () -> record
+        : workingSet.keep(fetched(record), () -> fetched(records.original(key)));
+  }
+
+  private static Unpacked<byte[]> fetched(byte[] record) {
+    return new Unpacked<>(record, record.length, Cost.ofReading(record.length));
+  }
+
+  private boolean isIdle() {
+    return tally.firstSerial == Long.MAX_VALUE;
+  }
+
   private void checkLoads() {
-    if (tally.ticks > ticksMax) {
+    if (tally.ticks - unpacked > ticksMax) {
       throw new Fault(Fault.Reason.WORK_LIMIT, TOO_MUCH);
     }
   }
 
   private void releaseIfIdle() {
-    if (tally.firstSerial == Long.MAX_VALUE && pagesRead > IDLE_PAGES_MAX) {
+    if (isIdle() && (pagesRead > IDLE_PAGES_MAX || ticksRead > IDLE_TICKS_MAX)) {
       release();
     }
   }
@@ -265,6 +328,8 @@ final class Pager {
     changed = new ArrayList<>();
     deleted = new ArrayList<>();
     pagesRead = 0;
+    ticksRead = 0;
+    workingSet.clear();
     sightings.take();
     records.forgetFetched();
     shared.release();

@@ -31,6 +31,8 @@ import tollgate.machine.value.Shared;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.SystemName;
 import tollgate.machine.value.Value;
+import tollgate.machine.value.WorkingSet;
+import tollgate.machine.value.WorkingSet.Unpacked;
 
 /** Reads a record that {@link RecordWriter} wrote, or one of rules 3. */
 final class RecordReader {
@@ -39,12 +41,37 @@ final class RecordReader {
   private static final RecordType[] TYPES = RecordType.values();
   private static final RopeForm[] ROPE_FORMS = RopeForm.values();
 
+  /** Values that take less of the heap stay with their term. */
+  private static final int LIGHT_BYTES = 2048;
+
+  /** A term's values may be let go together, and each of them alone. */
+  private static final int LEVELS_LET_GO = 2;
+
+  /** A term of a page, whose large values may be let go, and read from its bytes again. */
+  private record Source(Stored.Encoded term, Function<Hash, Shared> resolver, WorkingSet set) {
+    Unpacked<Rope> readAgain(int position, int level, int hashesBefore, List<Hash> recalled) {
+      RecordReader reader = new RecordReader(this, term.decoderAt(position));
+      reader.level = level;
+      reader.hashesForgotten = hashesBefore - recalled.size();
+      reader.recall(recalled);
+      return reader.unpack();
+    }
+  }
+
   private final Decoder in;
   private final List<Hash> references;
   private final Function<Hash, Shared> resolver;
   private final int layout;
   private final List<Hash> hashes = new ArrayList<>();
   private final List<Stack.Tokens> tokens = new ArrayList<>(2);
+
+  private @Nullable Source source;
+  private int level;
+  private int hashesForgotten;
+  private long nodes;
+
+  /** What the working set answers for, of all that has been read. */
+  private long heapBytesShed;
 
   /** Rules 3 listed a reference each time that it was used. */
   private int referencesUsed;
@@ -64,12 +91,35 @@ final class RecordReader {
     this.layout = layout;
   }
 
+  private RecordReader(Source source, Decoder in) {
+    this(in, source.term().references(), source.resolver(), RecordType.VERSION);
+    this.source = source;
+  }
+
+  RecordReader(Stored.Encoded term, Function<Hash, Shared> resolver, WorkingSet set) {
+    this(new Source(term, resolver, set), term.decoder());
+  }
+
   /** Begins on a term of a page. */
   @Nullable Stack deposit() {
     if (in.bool()) {
       RecordWriter.addHashesOf(next(Author.class), hashes);
     }
+    return depositAfterOwner();
+  }
+
+  @Nullable Stack depositAfterOwner() {
     return in.bool() ? new Stack(rope()) : null;
+  }
+
+  /** Takes these hashes as read. */
+  void recall(List<Hash> known) {
+    hashes.addAll(known);
+  }
+
+  /** The work of making the values that it has read. */
+  long ticks() {
+    return WorkingSet.NODE_TICKS * nodes;
   }
 
   /** It follows its {@link #deposit}. */
@@ -139,7 +189,7 @@ final class RecordReader {
               in.nat(),
               new Placeholder.Subject(in.tag(Placeholder.Kind.values()), hash()),
               in.nat());
-      default -> new Term.Exposed(in.nat(), run(), rope());
+      default -> new Term.Exposed(in.nat(), run(), values());
     };
   }
 
@@ -181,7 +231,7 @@ final class RecordReader {
     return new Stack(rope());
   }
 
-  private <T extends Shared> T next(Class<T> type) {
+  <T extends Shared> T next(Class<T> type) {
     Shared reference = resolver.apply(reference());
     if (!type.isInstance(reference)) {
       throw new MalformedException("a record lacks a reference to " + type.getSimpleName());
@@ -197,8 +247,11 @@ final class RecordReader {
     return references.get(place);
   }
 
-  private Hash hash() {
-    int place = isOfRules3() ? hashes.size() : in.natUpTo(hashes.size());
+  Hash hash() {
+    int place =
+        isOfRules3()
+            ? hashes.size()
+            : in.natUpTo(hashesForgotten + hashes.size()) - hashesForgotten;
     if (place == hashes.size()) {
       hashes.add(in.hash());
     }
@@ -221,7 +274,7 @@ final class RecordReader {
     return switch (in.tag(WorkForm.values())) {
       case START -> {
         Author author = next(Author.class);
-        yield new Task.Start(author, site(author), rope(), new Stack(rope()), in.nat());
+        yield new Task.Start(author, site(author), values(), new Stack(rope()), in.nat());
       }
       case FIRING -> new Task.Firing(continuation(), in.list(Limits.JOIN_MAX, _ -> message()));
       case ARRIVING_MESSAGE -> Task.Delivery.of(message());
@@ -238,15 +291,12 @@ final class RecordReader {
 
   private Message message() {
     return new Message(
-        in.nat(),
-        in.nat(),
-        hash(),
-        new Message.Sender(
-            in.nat(), hash(), hash(), index(), optional(), isOfRules3() || in.bool()),
-        port(),
-        rope(),
-        new Stack(rope()),
-        in.bool());
+        in.nat(), in.nat(), hash(), sender(), port(), values(), new Stack(rope()), in.bool());
+  }
+
+  Message.Sender sender() {
+    return new Message.Sender(
+        in.nat(), hash(), hash(), index(), optional(), isOfRules3() || in.bool());
   }
 
   private Continuation continuation() {
@@ -257,7 +307,7 @@ final class RecordReader {
     Proc.Receive receive = (Proc.Receive) site(author);
     List<Port> ports = in.list(Limits.JOIN_MAX, _ -> port());
     return new Continuation(
-        serial, run, cause, author, receive, ports, rope(), new Stack(rope()), in.nat());
+        serial, run, cause, author, receive, ports, values(), new Stack(rope()), in.nat());
   }
 
   private Node site(Author author) {
@@ -283,6 +333,7 @@ final class RecordReader {
 
   private Value value() {
     Kind kind = in.tag(KINDS);
+    nodes++;
     return switch (kind) {
       case NIL -> Value.Nil.VALUE;
       case BOOL -> Value.of(in.bool());
@@ -293,13 +344,13 @@ final class RecordReader {
           isOfRules3() && in.bool()
               ? next(Value.Blob.class)
               : new Value.Blob(in.bytes(in.remaining()));
-      case LIST, TUPLE, SET, SEND, PERSISTENT_SEND -> new Value.Items(kind, rope());
-      case MAP -> new Value.MapOf(rope(), rope());
+      case LIST, TUPLE, SET, SEND, PERSISTENT_SEND -> new Value.Items(kind, values());
+      case MAP -> new Value.MapOf(values(), values());
       case NAME -> name();
       case SYSTEM_NAME -> new SystemName(hash());
       case BUNDLE -> new Bundle(value(), in.bool(), in.bool());
       case PROCESS -> isOfRules3() ? next(Quoted.class) : quoted();
-      case OPAQUE -> new Quoted.Opaque(hash(), index(), index(), rope());
+      case OPAQUE -> new Quoted.Opaque(hash(), index(), index(), values());
       case STACK -> {
         Stack stack = new Stack(rope());
         yield isOfRules3() && stack.runCount() > Stack.UNORDERED_RUNS_MAX ? stack.byOwner() : stack;
@@ -315,12 +366,14 @@ final class RecordReader {
   }
 
   private Quoted quoted() {
-    return (Quoted) (in.bool() ? closure() : Quoted.of(rope(), null));
+    return (Quoted) (in.bool() ? closure() : Quoted.of(values(), null));
   }
 
   private Value closure() {
     Author author = next(Author.class);
-    return Quoted.of(new Quoted.Closure(author, (Expr.Quote) site(author), rope()), _ -> {});
+    Quoted.Closure closure = new Quoted.Closure(author, (Expr.Quote) site(author), values());
+    nodes += 2 + closure.captures().size();
+    return source == null ? Quoted.of(closure, _ -> {}) : new Quoted(closure, source.set());
   }
 
   private Value.Text text() {
@@ -329,7 +382,44 @@ final class RecordReader {
         : new Value.Text(in.text(in.remaining()));
   }
 
+  /** A rope that is not a stack's. */
+  private Rope values() {
+    Source from = source;
+    if (from == null || level == LEVELS_LET_GO) {
+      return rope();
+    }
+    int position = in.position();
+    int atLevel = level;
+    int held = hashes.size();
+    Unpacked<Rope> read = unpack();
+    if (read.heapBytes() <= LIGHT_BYTES) {
+      return read.value();
+    }
+    heapBytesShed += read.heapBytes();
+    int before = hashesForgotten + held;
+    List<Hash> recalled =
+        List.copyOf(hashes.subList(Math.max(0, held - RecordWriter.RECALLED_HASHES), held));
+    return read.value()
+        .standIn(from.set().keep(read, () -> from.readAgain(position, atLevel, before, recalled)));
+  }
+
+  private Unpacked<Rope> unpack() {
+    int position = in.position();
+    long nodesBefore = nodes;
+    long shedBefore = heapBytesShed;
+    level++;
+    Rope rope = rope();
+    level--;
+    long made = nodes - nodesBefore;
+    int length = in.position() - position;
+    return new Unpacked<>(
+        rope,
+        WorkingSet.NODE_BYTES * made + 2L * length - (heapBytesShed - shedBefore),
+        WorkingSet.NODE_TICKS * made + Cost.ofBytes(length));
+  }
+
   private Rope rope() {
+    nodes++;
     return switch (in.tag(ROPE_FORMS)) {
       case LEAF -> leaf();
       case BRANCH -> new Rope.Branch(rope(), rope());
@@ -346,9 +436,9 @@ final class RecordReader {
   }
 
   /** It keeps hold of the resolver alone, and not of this reader's bytes. */
-  private Rope storedNode(Hash key, Function<Hash, Shared> source) {
+  private Rope storedNode(Hash key, Function<Hash, Shared> records) {
     var outline = new Rope.Branch.Outline(index(), index(), in.nat(), in.nat(), in.nat());
-    Rope node = new Rope.Branch(outline, () -> (Rope.Branch) source.apply(key));
+    Rope node = new Rope.Branch(outline, () -> (Rope.Branch) records.apply(key));
     node.rememberRecordHash(key);
     return node;
   }

@@ -24,7 +24,7 @@ final class RecordWriter {
   static final int INLINE_RUNS_MAX = 32;
 
   /** A hash that is among the last so many is written as its place. */
-  private static final int RECALLED_HASHES = 16;
+  static final int RECALLED_HASHES = 16;
 
   /** How a rope's node is written. */
   enum RopeForm {
@@ -100,8 +100,9 @@ final class RecordWriter {
       stack(deposit);
     }
     write(stored.term());
+    byte[] bytes = out.toArray();
     stored.setEncoded(
-        new Stored.Encoded(out.toArray(), 0, out.size(), references, stored.weight()), tokens);
+        new Stored.Encoded(() -> bytes, 0, out.size(), references, stored.weight()), tokens);
   }
 
   byte[] write(Shared value) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,15 @@ final class Records {
     }
     Optional<byte[]> known = fetched.get(key);
     return known != null ? known.orElse(null) : source.get(key);
+  }
+
+  boolean hasChanged(Hash key) {
+    return changes.containsKey(key);
+  }
+
+  /** A record as it was before this cut. */
+  byte[] original(Hash key) {
+    return Objects.requireNonNull(source.get(key), "a record went while it was in use");
   }
 
   /** A record that another refers to. */

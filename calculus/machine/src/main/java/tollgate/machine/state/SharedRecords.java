@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
@@ -26,9 +28,6 @@ import tollgate.machine.value.Stack;
  * only if they are more than one.
  */
 final class SharedRecords {
-
-  private record Loaded(Shared value, List<Hash> references, int bytes) {}
-
   /** A record whose holders have changed since the last commit. */
   private static final class Count {
     /** Unknown until it matters. */
@@ -45,7 +44,7 @@ final class SharedRecords {
   private final Encoder scratch = new Encoder();
 
   /** What this cut has read or made. Only programs outlast it, in the cache. */
-  private Map<Hash, Loaded> loaded = new HashMap<>();
+  private Map<Hash, Shared> loaded = new HashMap<>();
 
   private Set<Hash> touched = new HashSet<>();
   private Map<Hash, Count> counts = new LinkedHashMap<>();
@@ -76,17 +75,29 @@ final class SharedRecords {
       Frame frame = Frame.of(records.require(key));
       return new RecordReader(frame, this::get).shared(frame.type());
     }
-    return load(key).value();
+    return load(key);
   }
 
-  /** Counts the load of what a page refers to, once in a cut. A stack's terms count their own. */
+  /**
+   * Counts the load of what a page refers to, once in a cut. A stack's terms count their own. It
+   * checks no program, since most of a page's terms are never decoded.
+   */
   void touch(Hash key) {
-    if (!Family.STACK.hasNumbered(key) && touched.add(key)) {
-      Loaded found = load(key);
-      tally.ticks +=
-          found.value() instanceof Code code ? Cost.ofLoading(code) : Cost.ofReading(found.bytes());
-      found.references().forEach(this::touch);
+    if (Family.STACK.hasNumbered(key) || !touched.add(key)) {
+      return;
     }
+    Code cached = cached(key);
+    if (cached != null) {
+      tally.ticks += Cost.ofLoading(cached);
+      return;
+    }
+    byte[] record = records.require(key);
+    Frame frame = Frame.of(record);
+    tally.ticks +=
+        frame.type() == RecordType.CODE
+            ? Cost.ofLoadingProgram(frame.body().count(record.length))
+            : Cost.ofReading(record.length);
+    frame.references().forEach(this::touch);
   }
 
   Hash keyOf(Shared shared) {
@@ -192,7 +203,7 @@ final class SharedRecords {
     storeReferents(writer, onTokens);
     writer.references().forEach(this::hold);
     if (!(value instanceof Rope)) {
-      loaded.put(key, new Loaded(value, writer.references(), record.length));
+      loaded.put(key, value);
     }
   }
 
@@ -242,23 +253,25 @@ final class SharedRecords {
     return counts.computeIfAbsent(key, _ -> new Count());
   }
 
-  private Loaded load(Hash key) {
-    Loaded found = loaded.get(key);
+  private @Nullable Code cached(Hash key) {
+    return Family.AUTHOR.hasNumbered(key) ? null : cache.get(key);
+  }
+
+  private Shared load(Hash key) {
+    Shared found = loaded.get(key);
     if (found == null) {
-      Code cached = Family.AUTHOR.hasNumbered(key) ? null : cache.get(key);
-      found = cached != null ? new Loaded(cached, List.of(), 0) : read(key);
+      found = Objects.requireNonNullElseGet(cached(key), () -> read(key));
       loaded.put(key, found);
     }
     return found;
   }
 
-  private Loaded read(Hash key) {
-    byte[] record = records.require(key);
-    Frame frame = Frame.of(record);
+  private Shared read(Hash key) {
+    Frame frame = Frame.of(records.require(key));
     Shared value = new RecordReader(frame, this::get).shared(frame.type());
     if (value instanceof Code code) {
       cache.put(key, code);
     }
-    return new Loaded(value, frame.references(), record.length);
+    return value;
   }
 }

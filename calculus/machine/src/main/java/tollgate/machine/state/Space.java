@@ -1,6 +1,7 @@
 package tollgate.machine.state;
 
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Shape;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
@@ -32,6 +33,12 @@ public final class Space {
   public @Nullable Port openPort(Port.Id id) {
     Channel channel = channel(id);
     return channel.isEmpty() ? null : channel.port(id);
+  }
+
+  /** Only the shape of that port. */
+  public @Nullable Shape openShape(Port.Id id) {
+    Channel channel = channel(id);
+    return channel.isEmpty() ? null : channel.shape(id);
   }
 
   /** The oldest of a deployment's receives, and of all that waits or is timed on its names. */

@@ -54,7 +54,7 @@ public final class State {
   public State(Edition edition, RecordSource source, long cacheBytes) {
     this.edition = edition;
     records = new Records(source);
-    pager = new Pager(records, new Cache(cacheBytes), tally);
+    pager = new Pager(edition, records, new Cache(cacheBytes), tally);
     terms = new Terms(pager);
     space = new Space(edition, pager, terms);
     agenda = new Agenda(edition, pager, terms, tally, this::touch);

@@ -2,9 +2,11 @@ package tollgate.machine.state;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Shape;
 import tollgate.machine.value.Stack;
 
 /**
@@ -19,15 +21,23 @@ final class Stored {
    *
    * @param references the shared records that it names by their place in this list
    */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Encoded(byte[] bytes, int offset, int length, List<Hash> references, long weight) {}
+  record Encoded(
+      Supplier<byte[]> bytes, int offset, int length, List<Hash> references, long weight) {
+    Decoder decoder() {
+      return decoderAt(offset);
+    }
+
+    Decoder decoderAt(int position) {
+      return new Decoder(bytes.get(), position, offset + length - position);
+    }
+  }
 
   private @Nullable Term term;
   private @Nullable Stack deposit;
   private @Nullable Encoded encoded;
 
-  /** Where the references lead, until the term is decoded. */
-  private @Nullable SharedRecords shared;
+  /** What it was read by, until the term is decoded. */
+  private @Nullable Pager pager;
 
   /** The runs of tokens in the encoded form, once it is decoded. */
   private List<Stack.Tokens> tokens = List.of();
@@ -45,14 +55,34 @@ final class Stored {
     this.deposit = deposit;
   }
 
-  Stored(Encoded encoded, SharedRecords shared) {
+  Stored(Encoded encoded, Pager pager) {
     this.encoded = encoded;
-    this.shared = shared;
+    this.pager = pager;
   }
 
   Term term() {
     decode();
     return Objects.requireNonNull(term);
+  }
+
+  /** Who sent it, if it is a message. Its values are not decoded for this. */
+  Message.Sender sender() {
+    return pager != null && encoded != null
+        ? new Heading(encoded, pager.shared()::get).sender()
+        : ((Message) term()).sender();
+  }
+
+  /** The shape of a port that it waits on. Neither its values nor its programs are decoded. */
+  Shape shapeOn(Port.Id id) {
+    Shape seen =
+        pager != null && encoded != null
+            ? new Heading(encoded, pager.shared()::get).shapeOn(id)
+            : null;
+    return seen != null ? seen : portOf(id).shape();
+  }
+
+  Port portOf(Port.Id id) {
+    return term().ports().stream().filter(port -> port.id().equals(id)).findFirst().orElseThrow();
   }
 
   /** Null until the term is counted as kept. */
@@ -100,14 +130,15 @@ final class Stored {
   }
 
   private void decode() {
-    if (shared != null && encoded != null) {
-      Decoder in = new Decoder(encoded.bytes(), encoded.offset(), encoded.length());
-      RecordReader reader =
-          new RecordReader(in, encoded.references(), shared::get, RecordType.VERSION);
+    if (pager != null && encoded != null) {
+      pager.checkUnpacking();
+      RecordReader reader = new RecordReader(encoded, pager.shared()::get, pager.workingSet());
       deposit = reader.deposit();
       term = reader.term();
       tokens = reader.tokens();
-      shared = null;
+      // Loading its page has paid for about one node in each two values.
+      pager.countUnpacking(Math.max(0, reader.ticks() - Cost.ofBytes(encoded.weight())));
+      pager = null;
     }
   }
 }

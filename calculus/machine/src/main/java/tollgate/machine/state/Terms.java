@@ -39,10 +39,15 @@ final class Terms {
 
   /** The term that an index entry points to. */
   Term find(long home, long serial) {
+    return stored(home, serial).term();
+  }
+
+  /** The same, before it is decoded. */
+  Stored stored(long home, long serial) {
     Table table = pager.table(home);
     for (Part part : BY_SERIAL) {
       if (table.get(part.at(serial)) instanceof Stored stored) {
-        return stored.term();
+        return stored;
       }
     }
     throw new IllegalStateException("an index outlived term " + serial);

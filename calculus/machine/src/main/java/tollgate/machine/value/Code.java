@@ -29,6 +29,7 @@ public final class Code extends Shared {
   private final TreeMap<Value, ChannelType> declaredOpens = new TreeMap<>(Order::compare);
   private final List<ChannelType> types = new ArrayList<>();
   private final IdentityHashMap<ChannelType, Integer> typeIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr.Quote, Blueprint> blueprints = new IdentityHashMap<>(2);
   private @Nullable Profile profile;
 
   private @Nullable Flow flow;
@@ -72,6 +73,11 @@ public final class Code extends Shared {
       flow = Flow.of(program.program());
     }
     return flow;
+  }
+
+  /** Only the thread that reads the state may ask. */
+  Blueprint blueprint(Expr.Quote quote) {
+    return blueprints.computeIfAbsent(quote, _ -> new Blueprint(this, quote));
   }
 
   /** The process that one of the program's {@link VerifiedProgram#sites} runs. */

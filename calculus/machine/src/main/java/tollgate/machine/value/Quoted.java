@@ -2,23 +2,45 @@ package tollgate.machine.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Proc;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.WorkingSet.Unpacked;
 
 /**
- * A process as a value. It is always stored in a record of its own, since its parts are read off
- * its code again on restoring, and that must happen once however many terms hold it.
+ * A process as a value. A quote is stored as its captures alone, and once it has been read back its
+ * parts are built only if something looks at them.
  */
 public final class Quoted extends Shared implements Value {
-  private final Rope parts;
+  private final Supplier<Rope> parts;
   private final @Nullable Closure closure;
+  private final long partsBytes;
+  private final int depth;
+  private final boolean isStored;
 
   /** A quote in a program, with the values that it captured. */
-  public record Closure(Author author, Expr.Quote quote, Rope captures) {}
+  public record Closure(Author author, Expr.Quote quote, Rope captures) {
+    Value valueOf(Expr atom) {
+      return atom instanceof Expr.Var variable
+          ? captures.get(variable.slot())
+          : author.code().constant(((Expr.Const) atom).value());
+    }
+
+    Value hiddenPart(int ordinal) {
+      VerifiedProgram program = author.code().program();
+      return new Opaque(program.hash(), program.indexOf(quote), ordinal, captures);
+    }
+
+    private Blueprint blueprint() {
+      return author.code().blueprint(quote);
+    }
+  }
 
   /**
    * A part that patterns cannot look inside.
@@ -59,8 +81,20 @@ public final class Quoted extends Shared implements Value {
   }
 
   private Quoted(Rope parts, @Nullable Closure closure) {
-    this.parts = parts;
+    this.parts = () -> parts;
     this.closure = closure;
+    this.partsBytes = parts.bytes();
+    this.depth = 1 + Math.max(parts.depth(), captures().depth());
+    this.isStored = false;
+  }
+
+  /** One that is read back from a record. */
+  public Quoted(Closure closure, WorkingSet workingSet) {
+    this.parts = workingSet.onDemand(() -> build(closure));
+    this.closure = closure;
+    this.partsBytes = closure.blueprint().bytes(closure.captures());
+    this.depth = 1 + closure.blueprint().depth(closure.captures());
+    this.isStored = true;
   }
 
   /**
@@ -71,10 +105,10 @@ public final class Quoted extends Shared implements Value {
   public static Value of(Closure closure, LongConsumer charge) {
     Reading reading = new Reading(closure, charge);
     reading.read(closure.quote().body().proc());
-    int comparisons = Integer.SIZE - Integer.numberOfLeadingZeros(reading.parts.size() / 2);
-    charge.accept(comparisons * reading.bytes / Limits.NODE_BYTES);
-    reading.parts.sort(Order::compare);
-    return of(Rope.of(reading.parts), closure);
+    charge.accept(ticksToSort(reading.count, reading.bytes));
+    List<Value> parts = new ArrayList<>(reading.count);
+    reading.pieces.forEach(piece -> partsOf(piece).forEach(parts::add));
+    return of(sorted(parts), closure);
   }
 
   /** The process that has these parts, which are in order. */
@@ -89,10 +123,49 @@ public final class Quoted extends Shared implements Value {
   /** The parts of any value: Nil has none, and data is its own. */
   public static Rope partsOf(Value value) {
     return switch (value) {
-      case Quoted process -> process.parts;
+      case Quoted process -> process.parts();
       case Nil _ -> Rope.EMPTY;
       default -> Rope.of(value);
     };
+  }
+
+  static long bytesOfParts(Value value) {
+    return switch (value) {
+      case Quoted process -> process.partsBytes;
+      case Nil _ -> 0;
+      default -> value.bytes();
+    };
+  }
+
+  /** The same as {@link #partsOf}, in an order that a stable sort turns into that. */
+  static List<Value> gather(Value value, LongConsumer onNodes) {
+    if (value instanceof Quoted process && process.isStored && process.closure != null) {
+      return process.closure.blueprint().gather(process.closure, onNodes);
+    }
+    List<Value> parts = new ArrayList<>();
+    partsOf(value).forEach(parts::add);
+    onNodes.accept(parts.size() / Limits.NODE_BYTES);
+    return parts;
+  }
+
+  private static Unpacked<Rope> build(Closure closure) {
+    LongAdder nodes = new LongAdder();
+    Rope parts = sorted(closure.blueprint().gather(closure, nodes::add));
+    nodes.add(parts.size() / 2);
+    return new Unpacked<>(
+        parts,
+        WorkingSet.NODE_BYTES * nodes.sum(),
+        WorkingSet.NODE_TICKS * nodes.sum() + ticksToSort(parts.size(), parts.bytes()));
+  }
+
+  private static Rope sorted(List<Value> parts) {
+    parts.sort(Order::compare);
+    return Rope.of(parts);
+  }
+
+  private static long ticksToSort(int count, long bytes) {
+    int comparisons = Integer.SIZE - Integer.numberOfLeadingZeros(count / 2);
+    return comparisons * bytes / Limits.NODE_BYTES;
   }
 
   @Override
@@ -100,8 +173,8 @@ public final class Quoted extends Shared implements Value {
     return Footprint.OBJECT
         + Footprint.RECORD
         + (closure == null
-            ? parts.footprint()
-            : captures().footprint() + Footprint.QUOTED_BYTE * parts.bytes());
+            ? parts().footprint()
+            : captures().footprint() + Footprint.QUOTED_BYTE * partsBytes);
   }
 
   @Override
@@ -111,22 +184,22 @@ public final class Quoted extends Shared implements Value {
 
   @Override
   public long bytes() {
-    return Limits.NODE_BYTES + Math.max(parts.bytes(), captures().bytes());
+    return Limits.NODE_BYTES + Math.max(partsBytes, captures().bytes());
   }
 
   @Override
   public int depth() {
-    return 1 + Math.max(parts.depth(), captures().depth());
+    return depth;
   }
 
   @Override
   public long newestRun() {
-    return Math.max(parts.newestRun(), captures().newestRun());
+    return (closure == null ? parts() : captures()).newestRun();
   }
 
   @Override
   public boolean holdsCode() {
-    return closure != null || parts.holdsCode();
+    return closure != null || parts().holdsCode();
   }
 
   /**
@@ -134,7 +207,7 @@ public final class Quoted extends Shared implements Value {
    * A process that is one piece of data is that data, and never a {@code Quoted}.
    */
   public Rope parts() {
-    return parts;
+    return parts.get();
   }
 
   /** What {@code *x} runs. A piece that a pattern took from a process has nothing. */
@@ -146,11 +219,15 @@ public final class Quoted extends Shared implements Value {
     return closure == null ? Rope.EMPTY : closure.captures();
   }
 
-  /** Reads the parts off a quote's body, and faults as soon as they weigh too much. */
+  /**
+   * Reads the parts off a quote's body, and faults as soon as they weigh too much. It copies none,
+   * since they are paid for only once all are known.
+   */
   private static final class Reading {
     private final Closure closure;
     private final LongConsumer charge;
-    private final List<Value> parts = new ArrayList<>();
+    private final List<Value> pieces = new ArrayList<>();
+    private int count;
     private long bytes;
     private int opaqueParts;
 
@@ -161,43 +238,21 @@ public final class Quoted extends Shared implements Value {
 
     void read(Proc proc) {
       charge.accept(proc instanceof Proc.Send send ? 4L + send.arguments().size() : 1);
-      switch (proc) {
-        case Proc.Par par -> par.parts().forEach(this::read);
-        case Proc.Eval eval when isAtom(eval.code()) ->
-            partsOf(atom(eval.code())).forEach(this::add);
-        case Proc.Send send when isPlain(send) -> {
-          List<Value> items = new ArrayList<>(List.of(atom(send.channel())));
-          send.arguments().forEach(argument -> items.add(atom(argument)));
-          add(new Items(send.persistent() ? Kind.PERSISTENT_SEND : Kind.SEND, Rope.of(items)));
-        }
-        default -> {
-          Code code = closure.author().code();
-          int quote = code.program().indexOf(closure.quote());
-          add(new Opaque(code.program().hash(), quote, opaqueParts++, closure.captures()));
-        }
+      if (proc instanceof Proc.Par par) {
+        par.parts().forEach(this::read);
+        return;
       }
-    }
-
-    private void add(Value part) {
-      bytes += part.bytes();
+      Value piece =
+          switch (Blueprint.Step.of(proc)) {
+            case Blueprint.Splice splice -> closure.valueOf(splice.atom());
+            case Blueprint.Send send -> send.in(closure);
+            case Blueprint.Hidden _ -> closure.hiddenPart(opaqueParts++);
+          };
+      bytes += bytesOfParts(piece);
       Value.checkWeight(bytes);
-      parts.add(part);
-    }
-
-    private static boolean isPlain(Proc.Send send) {
-      return send.timeMs() == null
-          && isAtom(send.channel())
-          && send.arguments().stream().allMatch(Reading::isAtom);
-    }
-
-    private static boolean isAtom(Expr expr) {
-      return expr instanceof Expr.Var || expr instanceof Expr.Const;
-    }
-
-    private Value atom(Expr expr) {
-      return expr instanceof Expr.Var variable
-          ? closure.captures().get(variable.slot())
-          : closure.author().code().constant(((Expr.Const) expr).value());
+      count +=
+          piece instanceof Quoted process ? process.parts().size() : piece instanceof Nil ? 0 : 1;
+      pieces.add(piece);
     }
   }
 }

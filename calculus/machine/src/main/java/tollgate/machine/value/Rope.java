@@ -96,7 +96,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
         node = branch.right();
       }
     }
-    return ((Leaf) node).items[rest];
+    return ((Leaf) node).items()[rest];
   }
 
   /** The items from {@code from}, included, to {@code to}, excluded. */
@@ -108,7 +108,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       return this;
     }
     return switch (this) {
-      case Leaf leaf -> new Leaf(Arrays.copyOfRange(leaf.items, from, to));
+      case Leaf leaf -> new Leaf(Arrays.copyOfRange(leaf.items(), from, to));
       case Branch branch -> {
         int middle = branch.left().size;
         yield branch
@@ -141,10 +141,10 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   public final Rope splice(int index, int removed, Value... added) {
     return switch (this) {
       case Leaf leaf -> {
-        Value[] items = Arrays.copyOf(leaf.items, size - removed + added.length);
+        Value[] items = Arrays.copyOf(leaf.items(), size - removed + added.length);
         System.arraycopy(added, 0, items, index, added.length);
         System.arraycopy(
-            leaf.items, index + removed, items, index + added.length, size - index - removed);
+            leaf.items(), index + removed, items, index + added.length, size - index - removed);
         yield of(items);
       }
       case Branch branch ->
@@ -184,8 +184,8 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     return switch (this) {
       case Leaf leaf -> {
         int count = 0;
-        for (long rest = tokensMax; count < size && leaf.items[count].tokens() <= rest; count++) {
-          rest -= leaf.items[count].tokens();
+        for (long rest = tokensMax; count < size && leaf.items()[count].tokens() <= rest; count++) {
+          rest -= leaf.items()[count].tokens();
         }
         yield count;
       }
@@ -198,7 +198,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
 
   @Override
   public final Iterator<Value> iterator() {
-    return this instanceof Leaf leaf ? Arrays.asList(leaf.items).iterator() : new Walk(this);
+    return this instanceof Leaf leaf ? Arrays.asList(leaf.items()).iterator() : new Walk(this);
   }
 
   /** Joins two balanced trees whose heights differ by two at most. */
@@ -222,12 +222,33 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     return height;
   }
 
+  /** The same rope, which holds only what it adds up to, and asks for its items at each use. */
+  public final Rope standIn(Supplier<Rope> whole) {
+    Rope standIn = this instanceof Leaf ? new Leaf(whole) : new Branch(whole);
+    standIn.size = size;
+    standIn.height = height;
+    standIn.depth = depth;
+    standIn.bytes = bytes;
+    standIn.footprint = footprint;
+    standIn.tokens = tokens;
+    standIn.newestRun = newestRun;
+    standIn.holdsCode = holdsCode;
+    return standIn;
+  }
+
   /** A few items. */
   public static final class Leaf extends Rope {
-    private final Value[] items;
+    private final Value @Nullable [] items;
+    private final @Nullable Supplier<Rope> whole;
+
+    private Leaf(Supplier<Rope> whole) {
+      this.items = null;
+      this.whole = whole;
+    }
 
     private Leaf(Value[] items) {
       this.items = items;
+      this.whole = null;
       super.size = items.length;
       for (Value item : items) {
         // Naming the common classes lets the compiler inline five calls for each item.
@@ -254,9 +275,13 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     }
 
     private Leaf merge(Leaf after) {
-      Value[] both = Arrays.copyOf(items, items.length + after.items.length);
-      System.arraycopy(after.items, 0, both, items.length, after.items.length);
+      Value[] both = Arrays.copyOf(items(), size() + after.size());
+      System.arraycopy(after.items(), 0, both, size(), after.size());
       return new Leaf(both);
+    }
+
+    private Value[] items() {
+      return items != null ? items : ((Leaf) Objects.requireNonNull(whole).get()).items();
     }
   }
 
@@ -268,6 +293,11 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     private @Nullable Rope left;
     private @Nullable Rope right;
     private @Nullable Supplier<Branch> stored;
+    private @Nullable Supplier<Rope> whole;
+
+    private Branch(Supplier<Rope> whole) {
+      this.whole = whole;
+    }
 
     /** A node of a stack that is loaded when its sides are first asked for. */
     public Branch(Outline outline, Supplier<Branch> stored) {
@@ -295,12 +325,16 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
 
     public Rope left() {
       load();
-      return Objects.requireNonNull(left);
+      return left != null ? left : whole().left();
     }
 
     public Rope right() {
       load();
-      return Objects.requireNonNull(right);
+      return right != null ? right : whole().right();
+    }
+
+    private Branch whole() {
+      return (Branch) Objects.requireNonNull(whole).get();
     }
 
     private void load() {
@@ -338,7 +372,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
           ahead.push(branch.right());
           node = branch.left();
         }
-        items = ((Leaf) node).items;
+        items = ((Leaf) node).items();
         next = 0;
       }
       return items[next++];

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.TableKey.Part;
 
 class TableTest {
@@ -26,7 +27,7 @@ class TableTest {
     Map<Hash, byte[]> stored = new HashMap<>();
     Records records = new Records(RecordSource.of(stored));
     Tally tally = new Tally();
-    Pager pager = new Pager(records, new Cache(cacheBytes), tally);
+    Pager pager = new Pager(Edition.NEWEST, records, new Cache(cacheBytes), tally);
     TreeMap<TableKey, Long> model =
         new TreeMap<>(Comparator.comparingLong(TableKey::a).thenComparingLong(TableKey::c));
     Random random = new Random(3);

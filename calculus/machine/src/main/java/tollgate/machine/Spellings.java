@@ -1,0 +1,199 @@
+package tollgate.machine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
+import tollgate.kernel.Body;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Header;
+import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
+import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Program;
+
+/**
+ * What a program's source calls its names. Compiled code has no words, so they are read where it
+ * sends. A run numbers its names in the order that it makes them, which the code tells until its
+ * first activation makes one in a branch.
+ */
+final class Spellings {
+  /** The index of no name. */
+  static final int UNKNOWN = -1;
+
+  private static final int WORD_CHARS_MAX = 64;
+  private static final java.util.regex.Pattern IDENTIFIER =
+      java.util.regex.Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_']*");
+
+  private final List<String> source;
+  private final Map<Long, SequencedSet<String>> byIndex = new TreeMap<>();
+  private final Map<String, Set<Integer>> untracedArities = new HashMap<>();
+  private long nextIndex;
+
+  /** How a piece of code comes to run. */
+  private enum Path {
+    SURELY,
+    PERHAPS,
+    LATER;
+
+    Path inBranch() {
+      return this == SURELY ? PERHAPS : this;
+    }
+  }
+
+  Spellings(Program program) {
+    source = program.source().lines().toList();
+    Header header = program.header();
+    int slot = header.firstDrawSlot() - header.opens().size() - header.publications().size();
+    walk(program.body(), withNames(Map.of(), slot, header.publications().size()), Path.SURELY);
+  }
+
+  /** The words for the name of an index in the deployment's first run, if that is known. */
+  SequencedSet<String> of(long index) {
+    return byIndex.getOrDefault(index, new LinkedHashSet<>());
+  }
+
+  /** The arities of the sends on a word that may stand for any name, as a parameter does. */
+  Set<Integer> untracedArities(String word) {
+    return untracedArities.getOrDefault(word, Set.of());
+  }
+
+  Optional<String> wordAt(int at) {
+    int line = Position.line(at) - 1;
+    String text = line >= 0 && line < source.size() ? source.get(line) : "";
+    int from = 0;
+    for (int column = 1; column < Position.column(at) && from < text.length(); column++) {
+      from += Character.charCount(text.codePointAt(from));
+    }
+    Matcher word =
+        IDENTIFIER.matcher(text).region(from, Math.min(text.length(), from + WORD_CHARS_MAX));
+    return word.lookingAt() ? Optional.of(word.group()) : Optional.empty();
+  }
+
+  /** The names are the index in each slot that has a known one. */
+  private void walk(Proc proc, Map<Integer, Long> names, Path path) {
+    operandsOf(proc).forEach(operand -> walk(operand, names, path));
+    switch (proc) {
+      case Proc.Par par -> par.parts().forEach(part -> walk(part, names, path));
+      case Proc.New fresh when path == Path.SURELY ->
+          walk(fresh.body(), withNames(names, fresh.slot(), fresh.types().size()), path);
+      case Proc.New fresh -> {
+        loseCount(path);
+        walk(fresh.body(), names, path);
+      }
+      case Proc.Send send -> wordAt(send.at()).ifPresent(word -> note(word, send, names));
+      case Proc.Receive receive -> {
+        Map<Integer, Long> captured = capturedBy(receive.body(), names);
+        walk(receive.body().proc(), captured, Path.LATER);
+        if (receive.deadline() != null) {
+          walk(receive.deadline().otherwise(), captured, Path.LATER);
+        }
+      }
+      case Proc.Match match -> {
+        boolean isLet =
+            match.cases().size() == 1 && match.cases().getFirst().pattern() instanceof Pattern.Bind;
+        match.cases().forEach(it -> walk(it.body(), names, isLet ? path : path.inBranch()));
+      }
+      case Proc.Fund fund -> {
+        walk(fund.body().proc(), capturedBy(fund.body(), names), Path.LATER);
+        walkBranches(names, path, fund.otherwise());
+      }
+      case Proc.If branch -> walkBranches(names, path, branch.then(), branch.otherwise());
+      case Proc.Try attempt -> walkBranches(names, path, attempt.attempt(), attempt.otherwise());
+      case Proc.Split split -> walkBranches(names, path, split.enough(), split.tooFew());
+      case Proc.Eval _, Proc.Deposit _, Proc.Emit _, Proc.Retire _ -> {}
+    }
+  }
+
+  private void walkBranches(Map<Integer, Long> names, Path path, Proc... branches) {
+    for (Proc branch : branches) {
+      walk(branch, names, path.inBranch());
+    }
+  }
+
+  private void walk(Expr expr, Map<Integer, Long> names, Path path) {
+    switch (expr) {
+      case Expr.Apply apply -> {
+        apply.operands().forEach(operand -> walk(operand, names, path));
+        if (apply.op() == Op.REGISTER) {
+          loseCount(path);
+        }
+      }
+      case Expr.Matches matches -> walk(matches.target(), names, path);
+      case Expr.Quote quote ->
+          walk(quote.body().proc(), capturedBy(quote.body(), names), Path.LATER);
+      case Expr.Var _, Expr.Const _ -> {}
+    }
+  }
+
+  private static List<Expr> operandsOf(Proc proc) {
+    return switch (proc) {
+      case Proc.Send send ->
+          Stream.of(
+                  Stream.of(send.channel()),
+                  send.arguments().stream(),
+                  Stream.ofNullable(send.timeMs()))
+              .flatMap(each -> each)
+              .toList();
+      case Proc.Receive receive -> {
+        List<Expr> operands = new ArrayList<>();
+        receive.binds().forEach(bind -> operands.add(bind.channel()));
+        if (receive.deadline() != null) {
+          operands.add(receive.deadline().timeMs());
+        }
+        yield operands;
+      }
+      case Proc.If branch -> List.of(branch.condition());
+      case Proc.Match match -> List.of(match.target());
+      case Proc.Eval eval -> List.of(eval.code());
+      case Proc.Split split -> List.of(split.stack(), split.amount());
+      case Proc.Deposit deposit -> List.of(deposit.stack(), deposit.address());
+      case Proc.Emit emit -> List.of(emit.audience(), emit.value());
+      case Proc.Par _, Proc.New _, Proc.Fund _, Proc.Try _, Proc.Retire _ -> List.of();
+    };
+  }
+
+  private void note(String word, Proc.Send send, Map<Integer, Long> names) {
+    Long index = send.channel() instanceof Expr.Var variable ? names.get(variable.slot()) : null;
+    if (index == null) {
+      untracedArities.computeIfAbsent(word, _ -> new TreeSet<>()).add(send.arguments().size());
+    } else {
+      byIndex.computeIfAbsent(index, _ -> new LinkedHashSet<>()).add(word);
+    }
+  }
+
+  private void loseCount(Path path) {
+    nextIndex = path == Path.LATER ? nextIndex : UNKNOWN;
+  }
+
+  private Map<Integer, Long> withNames(Map<Integer, Long> names, int firstSlot, int count) {
+    if (nextIndex == UNKNOWN || count == 0) {
+      return names;
+    }
+    Map<Integer, Long> more = new HashMap<>(names);
+    for (int i = 0; i < count; i++) {
+      more.put(firstSlot + i, nextIndex++);
+    }
+    return more;
+  }
+
+  private static Map<Integer, Long> capturedBy(Body body, Map<Integer, Long> names) {
+    Map<Integer, Long> captured = new HashMap<>();
+    for (int slot = 0; slot < body.captures().size(); slot++) {
+      Long index = names.get(body.captures().get(slot));
+      if (index != null) {
+        captured.put(slot, index);
+      }
+    }
+    return captured;
+  }
+}

@@ -1,0 +1,100 @@
+package tollgate.state;
+
+import static tollgate.merge.Ruling.Plain.ACCEPT;
+import static tollgate.merge.Ruling.Plain.DELAY;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Shape;
+import tollgate.machine.Machine;
+import tollgate.machine.edition.Gate;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Refusal;
+
+/**
+ * Compares the types that one merge's programs declare for open names with those in use. A type is
+ * read off a term that waits on the name, which may be heavy, and no one has paid yet.
+ */
+final class OpenNames {
+  private static final Gate LIMITS_LOADS = Gate.since(5);
+
+  /**
+   * A program whose names take more is refused. That gives a stranger nothing new, who could as
+   * well leave a term of another type there.
+   */
+  private static final long PROGRAM_TICKS_MAX = 1 << 23;
+
+  /** Past so much, the rest wait. Those that wait already have as much again, apart. */
+  private static final long CUT_TICKS_MAX = 1 << 22;
+
+  private static final Refusal TOO_HEAVY =
+      new Refusal.NoRoom("reading all that waits on the open names that this program declares");
+
+  private final Machine machine;
+  private final boolean isLimited;
+  // The types that this cut's accepted deployments give to open names, by name and arity.
+  private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
+  private final long[] ticksUsed = new long[2];
+
+  OpenNames(Books books) {
+    this.machine = books.machine();
+    this.isLimited = books.has(LIMITS_LOADS);
+  }
+
+  Ruling examine(Candidate candidate) {
+    List<Header.Open> opens = opensOf(candidate);
+    int share = candidate.cutsWaited() == 0 ? 0 : 1;
+    if (isLimited && !opens.isEmpty() && ticksUsed[share] > CUT_TICKS_MAX) {
+      return DELAY;
+    }
+    long start = machine.loadTicks();
+    Ruling ruling = examine(opens, isLimited ? start + PROGRAM_TICKS_MAX : Long.MAX_VALUE);
+    ticksUsed[share] += machine.loadTicks() - start;
+    return ruling;
+  }
+
+  void onAccepted(Candidate candidate) {
+    for (Header.Open open : opensOf(candidate)) {
+      for (Shape shape : open.type().shapes()) {
+        declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
+      }
+    }
+  }
+
+  private Ruling examine(List<Header.Open> opens, long loadTicksMax) {
+    for (Header.Open open : opens) {
+      Optional<List<Shape>> inUse = machine.openShapes(open.name(), loadTicksMax);
+      if (inUse.isEmpty()) {
+        return new Ruling.Refuse(TOO_HEAVY);
+      }
+      if (conflicts(open, inUse.get()) || conflictsWithinCut(open)) {
+        return new Ruling.Refuse(new Refusal.TypeConflict(describe(open.name())));
+      }
+    }
+    return ACCEPT;
+  }
+
+  private static boolean conflicts(Header.Open open, List<Shape> inUse) {
+    return inUse.stream().anyMatch(shape -> !shape.equals(open.type().shape(shape.arity())));
+  }
+
+  private boolean conflictsWithinCut(Header.Open open) {
+    Map<Integer, Shape> earlier = declared.getOrDefault(open.name(), Map.of());
+    return open.type().shapes().stream()
+        .anyMatch(shape -> !earlier.getOrDefault(shape.arity(), shape).equals(shape));
+  }
+
+  private static String describe(Data openName) {
+    return openName instanceof Data.Text(String text) && text.length() <= 128
+        ? "the open name @\"" + text + "\""
+        : "an open name";
+  }
+
+  private static List<Header.Open> opensOf(Candidate candidate) {
+    return candidate.call().program().program().header().opens();
+  }
+}
