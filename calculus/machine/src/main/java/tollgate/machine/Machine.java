@@ -172,7 +172,7 @@ public final class Machine {
   }
 
   public Need needOf(Instance instance) {
-    return Need.of(instance, state.codeOf(instance.program()).profile());
+    return Need.of(instance, state.codeOf(instance.program()).profile(), state.edition());
   }
 
   public Optional<Publication> published(Hash publisher, String label) {

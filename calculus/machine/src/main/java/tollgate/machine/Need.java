@@ -8,6 +8,8 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Profile;
 import tollgate.machine.value.Value;
@@ -18,9 +20,13 @@ import tollgate.machine.value.Weight;
  *
  * @param growth that of its own code, with its arguments
  * @param payees the addresses among its arguments and purses that its root pays
+ * @param spareBytes what its payer has chosen to put up for besides, so that its run never waits
  */
-public record Need(Instance instance, Profile profile, Growth growth, List<Hash> payees) {
-  public static Need of(Instance instance, Profile profile) {
+public record Need(
+    Instance instance, Profile profile, Growth growth, List<Hash> payees, long spareBytes) {
+  private static final Gate TAKES_SPARE_BYTES = Gate.since(5);
+
+  public static Need of(Instance instance, Profile profile, Edition edition) {
     long valueBytes = 0;
     if (profile.rootBytes() > 0) {
       for (Data argument : instance.arguments()) {
@@ -28,7 +34,12 @@ public record Need(Instance instance, Profile profile, Growth growth, List<Hash>
       }
     }
     Growth growth = profile.growth().or(new Growth(0, 0, valueBytes));
-    return new Need(instance, profile, growth, payeesOf(instance, profile));
+    return new Need(
+        instance,
+        profile,
+        growth,
+        payeesOf(instance, profile),
+        edition.has(TAKES_SPARE_BYTES) ? spareBytesOf(instance) : 0);
   }
 
   /**
@@ -45,7 +56,9 @@ public record Need(Instance instance, Profile profile, Growth growth, List<Hash>
     long bytes = profile.rootBytes() + profile.rootCopies() * growth.valueBytes();
     long forProgram = profile.mayStay() ? Weight.unitsOf(instance.program()) : 0;
     long units =
-        forProgram + (bytes == 0 ? 0 : Tariff.units(bytes + all.bytesIn(instance.bound())));
+        forProgram
+            + Tariff.units(spareBytes)
+            + (bytes == 0 ? 0 : Tariff.units(bytes + all.bytesIn(instance.bound())));
     for (Hash payee : payees) {
       units += isNew.test(payee) ? 1 : 0;
     }
@@ -61,6 +74,17 @@ public record Need(Instance instance, Profile profile, Growth growth, List<Hash>
     }
     long limitBytes = isCall ? tariff.capacityBytes() : tariff.nearlyFullBytes();
     return deposit.units() <= (limitBytes - usedBytes) / Tariff.UNIT_BYTES;
+  }
+
+  private static long spareBytesOf(Instance instance) {
+    List<Header.Parameter> parameters = instance.program().program().header().parameters();
+    for (int i = 0; i < parameters.size(); i++) {
+      if (parameters.get(i).name().equals("spareBytes")
+          && instance.arguments().get(i) instanceof Data.Int(long bytes)) {
+        return Math.clamp(bytes, 0, Tariff.CAPACITY_BYTES_MAX);
+      }
+    }
+    return 0;
   }
 
   private static List<Hash> payeesOf(Instance instance, Profile profile) {

@@ -14,6 +14,7 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.edition.Edition;
@@ -79,6 +80,23 @@ class OtherRulesTest {
         .extracting(Receipt::status)
         .containsExactly(Receipt.Status.EXECUTED, Receipt.Status.EXECUTED);
     assertThat(ledger.rules().admit(NEWER)).isInstanceOf(Verdict.Valid.class);
+  }
+
+  @Test
+  void soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion() {
+    Rulebook book =
+        Rulebook.of(
+            new GatedRules(
+                Edition.RULES_4,
+                tollgate.machine.Budget.DEFAULT,
+                Tariff.DEVELOPMENT,
+                ProgramCodec.LINEAR_VERSION));
+
+    assertThat(
+            Ledger.create(GENESIS, book)
+                .apply(cut(1, entry(0, true), entry(1, false)))
+                .checkpoint())
+        .isEqualTo(Ledger.create(GENESIS, book).apply(cut(1)).checkpoint());
   }
 
   @Test

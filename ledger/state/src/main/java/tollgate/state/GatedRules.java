@@ -15,7 +15,13 @@ import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /** Rules 4 and later. They share one ledger and one machine, and differ only at gates. */
-public record GatedRules(Edition edition, Budget budget, Tariff tariff) implements Rules {
+public record GatedRules(Edition edition, Budget budget, Tariff tariff, int programVersionMax)
+    implements Rules {
+  /** A version of programs that is added later must be for later rules alone. */
+  public GatedRules(Edition edition, Budget budget, Tariff tariff) {
+    this(edition, budget, tariff, ProgramCodec.NONLINEAR_VERSION);
+  }
+
   /** At the price of a development network. */
   public static GatedRules standard(Edition edition) {
     return new GatedRules(edition, Budget.DEFAULT, Tariff.DEVELOPMENT);
@@ -24,14 +30,6 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff) implemen
   @Override
   public int version() {
     return edition.version();
-  }
-
-  @Override
-  public int programVersionMax() {
-    return switch (edition) {
-      case RULES_4 -> ProgramCodec.NONLINEAR_VERSION;
-      case RULES_5 -> ProgramCodec.VERSION_MAX;
-    };
   }
 
   @Override

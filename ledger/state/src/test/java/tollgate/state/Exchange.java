@@ -53,7 +53,7 @@ final class Exchange {
   static final long CUT_MS = 50;
   static final long LIFETIME_MS = 60_000;
 
-  private static final Domain NEThasCarriedWork = new Domain(Hash.ofText("test"), 0);
+  private static final Domain NETWORK = new Domain(Hash.ofText("test"), 0);
   private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
 
   final Ledger ledger;
@@ -132,8 +132,7 @@ final class Exchange {
 
   CheckedCut.Entry deploy(int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
     Intent.Builder builder =
-        Intent.builder(
-            NEThasCarriedWork, program.hash(), Window.starting(nowMs, lifetimeMs), nonce++);
+        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, lifetimeMs), nonce++);
     builder.signer(key(user).publicKey()).purse(main(user));
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     return attach(Deployment.unsigned(more.apply(builder).build()).signedBy(key(user)), program);
@@ -143,8 +142,7 @@ final class Exchange {
   CheckedCut.Entry sweep(int from, long amount, int to) {
     VerifiedProgram program = programOf(example("transfer.rho"));
     Intent intent =
-        Intent.builder(
-                NEThasCarriedWork, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++)
+        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, LIFETIME_MS), nonce++)
             .signer(key(to).publicKey())
             .signer(key(from).publicKey())
             .purse(main(to))
@@ -156,7 +154,7 @@ final class Exchange {
 
   private static CheckedCut.Entry attach(Deployment signed, VerifiedProgram program) {
     Deployment deployment = signed.withProgram(Bytes.wrap(program.bytes()));
-    return new CheckedCut.Entry(Authorized.check(deployment, NEThasCarriedWork).orThrow(), program);
+    return new CheckedCut.Entry(Authorized.check(deployment, NETWORK).orThrow(), program);
   }
 
   CheckedCut.Entry deploy(int user, String source, Data... arguments) {
@@ -192,13 +190,14 @@ final class Exchange {
   }
 
   /** A call to a program that is not among the examples, proved against what it has published. */
-  CheckedCut.Entry callOf(int user, String source, CheckedCut.Entry callee, String label) {
+  CheckedCut.Entry callOf(
+      int user, String source, CheckedCut.Entry callee, String label, Data... arguments) {
     Name name = new Name(callee.authorized().parties().caller(), label);
     Imports imports = Imports.NONE.orLookup(_ -> ledger.published(name).map(PublishedName::type));
     pinned.computeIfAbsent(
         source,
         _ -> Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
-    return call(user, source, callee, label);
+    return call(user, source, callee, label, arguments);
   }
 
   /** A program that is proved against the types that open names have now. */

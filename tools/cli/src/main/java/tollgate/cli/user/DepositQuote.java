@@ -10,6 +10,7 @@ import tollgate.client.ValidatorApi;
 import tollgate.kernel.Tariff;
 import tollgate.machine.KeptId;
 import tollgate.machine.Need;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Code;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -39,7 +40,7 @@ final class DepositQuote {
   }
 
   static Need needOf(Call call) {
-    return Need.of(call.instance(), new Code(call.program()).profile());
+    return Need.of(call.instance(), new Code(call.program()).profile(), Edition.NEWEST);
   }
 
   /** Whether the network is known to take deposits, and so long windows. Rules 3 do not. */

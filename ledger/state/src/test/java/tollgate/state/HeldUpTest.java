@@ -1,0 +1,154 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Budget;
+import tollgate.protocol.Receipt;
+
+/** What strangers can make an accepted run wait for, and what a payer can do about it. */
+class HeldUpTest {
+  private static final String JOURNAL =
+      """
+      new add, archive, follow, entries, copies, keep in {
+        publish add | publish archive | publish follow | entries!([]) | @"copies"!(*copies) |
+        contract add(@entry: String) = { for (@all <- entries) { entries!(all ++ [entry]) | emit(1) } } |
+        contract archive() = { for (@all <- entries) { keep!(all) } } |
+        contract keep(@all) = { entries!(all) | copies!(all) } |
+        contract follow() = { for (@all <- entries) { @"bell"!() | entries!(all) } }
+      }""";
+
+  /** Stores copies of a text from a funding slot, and so with no deposit behind them. */
+  private static final String HOARD =
+      """
+      new loop in {
+        contract loop(@i, @v) = { if (i > 0) { @"hog"!(v) | loop!(i - 1, v) } } |
+        let @fuel <- draw(payer, 2000) in {% loop!(200, text) %}[fuel] else Nil
+      }""";
+
+  private Exchange exchange =
+      new Exchange(Budget.DEFAULT, 1L << 50, new Tariff(1000, 4 << 20)).withoutChecks();
+
+  @Test
+  void aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack() {
+    CheckedCut.Entry journal = fullJournal();
+    rationRoom();
+    Receipt receipt = send(call(journal, "archive", "archive!()", new Data.Int(100_000)));
+
+    assertThat(receipt.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(receipt.surcharge().deposit()).isGreaterThan(1000 * Tariff.units(100_000));
+    assertThat(receipt.charge().held()).isLessThan(1000 * Tariff.units(30_000));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/strangers-hold-a-contract.md")
+  void aCallThatCopiesGrownStateHoldsNoOtherCallerUp() {
+    CheckedCut.Entry journal = fullJournal();
+    rationRoom();
+    send(call(journal, "archive", "archive!()", new Data.Int(0)));
+
+    Receipt added = send(call(journal, "add", "add!(\"one more\")", new Data.Int(0)));
+    assertThat(added.effects().events()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/strangers-code-stops-a-run.md")
+  void aStrangersCodeThatACallWakesDoesNotStopIt() {
+    CheckedCut.Entry journal = fullJournal();
+    String listener = "param text: String\nfor (<- @\"bell\") { " + HOARD + " }";
+    send(exchange.sendTo(6, listener, new Data.Text("x".repeat(20_000))));
+    rationRoom();
+
+    assertThat(send(call(journal, "follow", "follow!()", new Data.Int(0))).status())
+        .isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/deadline-beats-long-call.md")
+  void aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline() {
+    String source =
+        """
+        param deadline: Int
+        new knock, knocked in {
+          publish knock | contract knock() = { knocked!() } |
+          for (<- knocked) { retire() } until deadline else { retire() }
+        }""";
+    exchange = new Exchange(Budget.DEFAULT, 1L << 50).withoutChecks();
+    CheckedCut.Entry gate = exchange.deploy(0, source, new Data.Int(exchange.nowMs + 200));
+    send(gate);
+    String slow =
+        "new loop in { contract loop(@i) = { if (i > 0) { loop!(i - 1) } else { knock!() } } | loop!(400000) }";
+    Receipt last = send(call(gate, "knock", slow, new Data.Int(0)));
+    while (last.status() == Receipt.Status.RUNNING) {
+      last = receiptOf(last, exchange.cut());
+    }
+
+    assertThat(last.status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/reader-pays-for-wide-state.md")
+  void aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors() {
+    String source =
+        """
+        new read, rows, fill, take in {
+          publish read | fill!(40) | contract fill(@i: Nat) = { if (i > 0) { rows!(i) | fill!(i - 1) } } |
+          contract read() = { %s %s %s }
+        }"""
+            .formatted(
+                String.join(
+                    " ",
+                    IntStream.range(0, 40).mapToObj("for (@r%d <- rows) {"::formatted).toList()),
+                String.join(
+                    " | ", IntStream.range(0, 40).mapToObj("rows!(r%d)"::formatted).toList()),
+                "}".repeat(40));
+    CheckedCut.Entry board = exchange.deploy(0, source);
+    send(board);
+    exchange.settle();
+    send(call(board, "read", "read!()", new Data.Int(0)));
+    exchange.settle();
+
+    assertThat(exchange.ledger.held(Exchange.main(1).address())).isZero();
+  }
+
+  private CheckedCut.Entry fullJournal() {
+    CheckedCut.Entry journal = exchange.deploy(0, JOURNAL);
+    send(journal);
+    for (int i = 0; i < 20; i++) {
+      send(call(journal, "add", "add!(\"" + "x".repeat(1000) + "\")", new Data.Int(0)));
+    }
+    return journal;
+  }
+
+  private void rationRoom() {
+    send(exchange.deploy(7, "param text: String\n" + HOARD, new Data.Text("x".repeat(20_000))));
+    IntStream.range(0, 10).forEach(_ -> exchange.cut());
+    StorageUse use = exchange.ledger.storageUse().orElseThrow();
+    assertThat(use.unpaidBytes()).isGreaterThan(use.tariff().unpaidBytesMax());
+  }
+
+  private CheckedCut.Entry call(CheckedCut.Entry callee, String label, String body, Data spare) {
+    String source = "param spareBytes: Nat\nimport " + label + "\n" + body;
+    return exchange.callOf(1, source, callee, label, spare);
+  }
+
+  private Receipt send(CheckedCut.Entry entry) {
+    List<Receipt> receipts = exchange.cut(entry).receipts();
+    return receipts.stream()
+        .filter(it -> it.id().equals(entry.authorized().id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Receipt receiptOf(Receipt earlier, Applied cut) {
+    return cut.receipts().stream()
+        .filter(it -> it.id().equals(earlier.id()))
+        .findFirst()
+        .orElse(earlier);
+  }
+}
