@@ -3,6 +3,7 @@ package tollgate.machine.state;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
 import tollgate.machine.state.TableKey.Part;
 
 /**
@@ -63,6 +64,7 @@ final class ShelvedRuns {
             instanceof Stored stored)) {
       return null;
     }
+    Invariant.check(tally.firstSerial != Long.MAX_VALUE, "only a cut brings a run back");
     Run run = (Run) stored.term();
     run.deposit = stored.depositOrNone();
     run.isStored = false;
