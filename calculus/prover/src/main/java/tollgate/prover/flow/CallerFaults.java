@@ -41,7 +41,7 @@ public final class CallerFaults {
     this.custody = new Custody(flow, routes);
     this.triggers = new Triggers(flow, routes, _ -> false);
     this.hazards = hazards;
-    this.doubts = new Doubts(flow, routes, hazards);
+    this.doubts = new Doubts(flow, routes, hazards, triggers);
     this.handlesTokens = routes.handleTokens();
   }
 

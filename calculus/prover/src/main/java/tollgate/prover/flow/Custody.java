@@ -1,11 +1,10 @@
 package tollgate.prover.flow;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Terms;
@@ -17,6 +16,7 @@ import tollgate.prover.draft.Terms;
  * activation sends on that name again, and whatever that activation sets off before then holds it
  * too. A caller's own message is not state: if its contract faults, it just bounces.
  */
+@SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 final class Custody {
   /**
    * What a place in the code answers for.
@@ -48,8 +48,8 @@ final class Custody {
   private final Routes routes;
   private final IdentityHashMap<Proc, Place> places = new IdentityHashMap<>();
 
-  /** What the senders on each route may be holding. */
-  private final Map<Route, Set<Route>> handedOn = new HashMap<>();
+  /** What the senders on each route, and the code that runs each quote, may be holding. */
+  private final IdentityHashMap<Object, Set<Route>> handedOn = new IdentityHashMap<>();
 
   /** The routes whose messages outlive a call. */
   private final Set<Route> state = new HashSet<>();
@@ -78,6 +78,14 @@ final class Custody {
 
   private void walk(Proc proc, Place place) {
     places.put(proc, place);
+    for (Expr part : Terms.parts(proc)) {
+      if (part instanceof Expr.Quote quote) {
+        walk(
+            quote.body().proc(),
+            new Place(Set.of(), Set.of(), Set.of(), place.local())
+                .inner(Set.of(), handedOn(quote)));
+      }
+    }
     switch (proc) {
       case Proc.Par par -> {
         Set<Route> returned = new HashSet<>(place.returned());
@@ -91,6 +99,9 @@ final class Custody {
         walk(fresh.body(), new Place(place.held(), place.earlier(), place.returned(), local));
       }
       case Proc.Send send -> hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
+      case Proc.Eval eval ->
+          flow.quotes(eval.code())
+              .forEach(it -> hasGrown |= handedOn(it).addAll(place.stillHeld()));
       case Proc.Receive receive -> receive(receive, place);
       case Proc.Fund fund -> {
         walk(fund.body().proc(), place.inner(Set.of(), Set.of()));
@@ -108,8 +119,8 @@ final class Custody {
     }
   }
 
-  private Set<Route> handedOn(Route route) {
-    return handedOn.computeIfAbsent(route, _ -> new LinkedHashSet<>());
+  private Set<Route> handedOn(Object routeOrQuote) {
+    return handedOn.computeIfAbsent(routeOrQuote, _ -> new LinkedHashSet<>());
   }
 
   private void receive(Proc.Receive receive, Place place) {
@@ -128,7 +139,12 @@ final class Custody {
       if (isPrivate && isState) {
         state.add(route);
       }
-      handed.addAll(isState ? Set.of() : handedOn(route));
+      boolean isJoinsCall =
+          receive.persistent()
+              && route.sends.stream()
+                  .noneMatch(
+                      it -> flow.nesting().takers(it).stream().anyMatch(taker -> taker == receive));
+      handed.addAll(isState && !isJoinsCall ? Set.of() : handedOn(route));
     }
     boolean wasAtRoot = isAtRoot;
     isAtRoot &= !receive.persistent();

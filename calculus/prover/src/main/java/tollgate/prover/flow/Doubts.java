@@ -1,7 +1,12 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Data;
@@ -25,10 +30,13 @@ final class Doubts {
   private final Flow flow;
   private final Nesting nesting;
   private final Hazards hazards;
+  private final Triggers triggers;
   private final Origins origins;
   private final Numbers numbers;
+  private final IdentityHashMap<Expr, List<Site>> built = new IdentityHashMap<>();
 
-  Doubts(Flow flow, Routes routes, Hazards hazards) {
+  Doubts(Flow flow, Routes routes, Hazards hazards, Triggers triggers) {
+    this.triggers = triggers;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.hazards = hazards;
@@ -43,7 +51,10 @@ final class Doubts {
       if (mayBeMissing(operand)) {
         return doubt(need.at(), operand, "may be Nil, for a key that is not in its map");
       }
-      if (need.kind() == Kind.NAT && !numbers.isNatural(operand)) {
+      if (mayBeOtherThan(need.kinds(), operand)) {
+        return doubt(need.at(), operand, "may be of the wrong type");
+      }
+      if (need.kinds().equals(List.of(Kind.NAT)) && !numbers.isNatural(operand)) {
         return doubt(need.at(), operand, "may be negative");
       }
     }
@@ -62,14 +73,17 @@ final class Doubts {
     if (apply.operands().isEmpty() || flow.isFixed(apply)) {
       return Optional.empty();
     }
+    if (growsWithCalls(site)) {
+      return doubt(at, site, "may grow until it is too large or too deep");
+    }
     Site first = site.operand(0);
     Site last = site.operand(apply.operands().size() - 1);
     return switch (flow.op(apply)) {
       case DIVIDE, REMAINDER -> unless(numbers.isNotZero(last), at, last, "may be 0");
       case MULTIPLY ->
           unless(
-              (origins.isFixed(first) && !comesFrom(last, apply))
-                  || (origins.isFixed(last) && !comesFrom(first, apply)),
+              (origins.isFixed(first) && !comesFrom(last, site))
+                  || (origins.isFixed(last) && !comesFrom(first, site)),
               at,
               first,
               "may make it overflow");
@@ -167,6 +181,91 @@ final class Doubts {
                     && !isThere(it.operand(0), get.operands().get(1), site.proc()));
   }
 
+  /**
+   * An entry under a fixed key, and an argument with no sort, are taken to be what they are used
+   * as.
+   */
+  private boolean mayBeOtherThan(List<Kind> kinds, Site site) {
+    Predicate<Value> fits =
+        value ->
+            value.kind() == Kind.ANY
+                || kinds.stream()
+                    .anyMatch(it -> value.kind().isWithin(it == Kind.NAT ? Kind.INT : it));
+    Predicate<Site> isSettled =
+        it ->
+            flow.values(it.expr()).stream().allMatch(fits)
+                || numbers.isTestedAgainst(it, Op.NOT_EQUAL, NIL);
+    for (Site origin : origins.of(site, isSettled)) {
+      boolean isLookUp =
+          origin.expr() instanceof Expr.Apply it
+              && (it.op() == Op.GET || it.op() == Op.GET_OR_ELSE);
+      boolean isShown =
+          isLookUp
+              ? origins.isFixed(origin.operand(1))
+                  || Flow.present(flow.values(origin.expr())).stream().allMatch(fits)
+              : origin.expr() instanceof Expr.Const
+                  ? isForNoTokens(origin, site.proc())
+                  : flow.isFixed(origin.expr());
+      if (!isShown) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a value, such as no bidder, comes with an empty stack, and a test has found tokens. */
+  private boolean isForNoTokens(Site origin, Proc use) {
+    return origin.proc() instanceof Proc.Send send
+        && send.arguments().stream()
+            .anyMatch(it -> it instanceof Expr.Apply empty && empty.op() == Op.STACK_EMPTY)
+        && nesting.facts(use).stream()
+            .flatMap(it -> Stream.of(it.left(), it.right()))
+            .anyMatch(
+                it ->
+                    nesting.resolve(it) instanceof Expr.Apply count
+                        && count.op() == Op.STACK_COUNT
+                        && numbers.isNotZero(new Site(it, use)));
+  }
+
+  /** Whether it builds on a value that each call can make from the last one. */
+  private boolean growsWithCalls(Site site) {
+    return builds(site)
+        && Stream.concat(Stream.of(site), parts(site).stream())
+            .anyMatch(
+                it ->
+                    !hazards.addsInt((Expr.Apply) it.expr())
+                        && triggers.isForOthers(it.proc())
+                        && parts(it).stream().anyMatch(part -> isSameTerm(part, it)));
+  }
+
+  private boolean builds(Site site) {
+    return site.expr() instanceof Expr.Apply it && Hazards.GROWING.contains(flow.op(it));
+  }
+
+  /** The terms that built a value's operands, and their operands in turn. */
+  private List<Site> parts(Site whole) {
+    return built.computeIfAbsent(
+        whole.expr(),
+        _ -> {
+          List<Site> found = new ArrayList<>();
+          Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+          for (int next = -1; next < found.size(); next++) {
+            Site each = next < 0 ? whole : found.get(next);
+            for (int i = 0; i < ((Expr.Apply) each.expr()).operands().size(); i++) {
+              origins.of(each.operand(i)).stream()
+                  .filter(it -> builds(it) && seen.add(it.expr()))
+                  .forEach(found::add);
+            }
+          }
+          return found;
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private static boolean isSameTerm(Site one, Site other) {
+    return one.expr() == other.expr();
+  }
+
   /** Whether a pattern or a sort has already kept Nil out. */
   private boolean isNarrowed(Site site) {
     return site.expr() instanceof Expr.Var(int variable)
@@ -195,9 +294,8 @@ final class Doubts {
     return Stream.of(true, false).allMatch(it -> keys.contains(new Expr.Const(new Data.Bool(it))));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-  private boolean comesFrom(Site site, Expr term) {
-    return origins.of(site).stream().anyMatch(it -> it.expr() == term);
+  private boolean comesFrom(Site site, Site term) {
+    return origins.of(site).stream().anyMatch(it -> isSameTerm(it, term));
   }
 
   private boolean isInRange(Site sequence, Site index) {
@@ -211,8 +309,12 @@ final class Doubts {
       return !mayBeMissing(sequence);
     }
     Expr length = new Expr.Apply(Position.NONE, Op.LENGTH, List.of(sequence.expr()));
+    boolean isRemainder =
+        nesting.resolve(index.expr()) instanceof Expr.Apply it
+            && it.op() == Op.REMAINDER
+            && nesting.isSame(it.operands().getLast(), length);
     return numbers.isNatural(index)
-        && numbers.isBelow(index, it -> nesting.isSame(it, length), false);
+        && (isRemainder || numbers.isBelow(index, it -> nesting.isSame(it, length), false));
   }
 
   private Optional<Hazard> unless(boolean isShown, int at, Site operand, String how) {

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
@@ -30,11 +32,11 @@ final class Hazards {
   /** A fault that needs no caller's help, and whether a process in a value's place is why. */
   record Certainty(int at, String how, boolean isProcess) {}
 
-  /** An operand that must not be Nil, and the first of the kinds that it may be. */
-  record Need(int at, Expr operand, Kind kind) {}
+  /** An operand that must be of one of some kinds. */
+  record Need(int at, Expr operand, List<Kind> kinds) {}
 
   private static final Set<Op> ADDING = EnumSet.of(Op.PUT, Op.INSERT, Op.CONCAT, Op.UNION);
-  private static final Set<Op> GROWING =
+  static final Set<Op> GROWING =
       EnumSet.of(
           Op.PUT,
           Op.INSERT,
@@ -93,7 +95,7 @@ final class Hazards {
       case Proc.Receive receive -> {
         for (Proc.Bind bind : receive.binds()) {
           never(receive.at(), bind.channel(), "may not be a name to listen on");
-          needs.add(new Need(receive.at(), bind.channel(), Kind.NAME));
+          needs.add(new Need(receive.at(), bind.channel(), List.of(Kind.values())));
         }
         if (receive.deadline() != null) {
           expect(receive.at(), receive.deadline().timeMs(), Kind.INT);
@@ -173,7 +175,7 @@ final class Hazards {
             .anyMatch(it -> it instanceof Value.Collection && made.contains(it));
   }
 
-  private boolean addsInt(Expr.Apply apply) {
+  boolean addsInt(Expr.Apply apply) {
     return flow.op(apply) == Op.INSERT && flow.isWithin(apply.operands().getLast(), Kind.INT);
   }
 
@@ -182,6 +184,20 @@ final class Hazards {
     List<Sort> sorts = shapes.apply(routes.of(send)).fields();
     for (int i = 0; i < send.arguments().size(); i++) {
       expect(send.at(), send.arguments().get(i), Kind.of(sorts.get(i)));
+    }
+    // The proof keeps a loop's own turns from passing the end that it counts down to.
+    boolean isTurn =
+        flow.nesting().takers(send).stream()
+            .flatMap(it -> it.binds().stream())
+            .anyMatch(it -> routes.of(it).equals(routes.of(send)));
+    for (Linear.Term term :
+        isTurn ? List.<Linear.Term>of() : shapes.apply(routes.of(send)).toll().terms()) {
+      Measure measure = term.measure();
+      if (measure.natural()
+          && measure.high() != Measure.NONE
+          && flow.isInt(send.arguments().get(measure.high()))) {
+        needs.add(new Need(send.at(), send.arguments().get(measure.high()), List.of(Kind.NAT)));
+      }
     }
     if (send.timeMs() != null) {
       expect(send.at(), send.timeMs(), Kind.INT);
@@ -288,7 +304,7 @@ final class Hazards {
 
   private void expect(int at, Expr operand, Kind... kinds) {
     if (kinds[0] != Kind.ANY) {
-      needs.add(new Need(at, operand, kinds[0]));
+      needs.add(new Need(at, operand, List.of(kinds)));
     }
     String wanted = kinds[0].name().toLowerCase(Locale.ROOT);
     if (Stream.of(kinds).noneMatch(kind -> flow.mayBe(operand, kind))) {
