@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Edition;
+import tollgate.machine.value.Fault;
 
 /** What rules 5 changed so that no caller can take another's place, time or state. */
 class RightPartyTest {
@@ -70,6 +71,21 @@ class RightPartyTest {
   }
 
   @Test
+  void aRunThatIsCarriedIsToldThePresent() {
+    World world = new World();
+    Hash late =
+        run(
+            world,
+            "eve",
+            """
+            new out(`rho:io:stdout`), loop in {
+              loop!(50000) | contract loop(@i) = { if (i > 0) loop!(i - 1) else out!(now(), height()) }
+            }""");
+    assertThat(world.timeMs).isGreaterThan(10);
+    assertThat(world.outputOf(late)).containsExactly("" + world.timeMs, "" + world.timeMs / 10);
+  }
+
+  @Test
   void aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft() {
     World world = new World();
     run(
@@ -91,6 +107,17 @@ class RightPartyTest {
       run(world, "eve", "import save\nsave!(0)");
       assertThat(world.outputOf(run(world, "bob", "import save\nsave!(1)"))).containsExactly("500");
     }
+  }
+
+  @Test
+  void noProgramStartsWhoseMeaningRestsOnItsSource() {
+    World world = new World();
+    Hash id = world.deploy("alice", Scenario.built("joins"));
+    world.settle();
+    assertThat(world.noticesOf(id))
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.NO_RIGHT);
+    assertThat(world.machine.census().isEmpty()).isTrue();
   }
 
   @Test

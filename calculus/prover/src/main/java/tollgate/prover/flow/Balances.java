@@ -94,7 +94,7 @@ public final class Balances {
     Terms.forEachInActivation(
         receive.body().proc(),
         proc -> {
-          if (proc instanceof Proc.Match match && flow.isCaller(match.target())) {
+          if (proc instanceof Proc.Match match && flow.trust.isCaller(match.target())) {
             Terms.bound(match).forEach(variable -> found.add(new Expr.Var(variable)));
           }
         });

@@ -70,7 +70,7 @@ final class Doubts {
   /** No default, so that a new primitive must be placed here. */
   private Optional<Hazard> of(Expr.Apply apply, Site site) {
     int at = apply.at();
-    if (apply.operands().isEmpty() || flow.isFixed(apply)) {
+    if (apply.operands().isEmpty() || flow.trust.isFixed(apply)) {
       return Optional.empty();
     }
     if (growsWithCalls(site)) {
@@ -205,7 +205,7 @@ final class Doubts {
                   || Flow.present(flow.values(origin.expr())).stream().allMatch(fits)
               : origin.expr() instanceof Expr.Const
                   ? isForNoTokens(origin, site.proc())
-                  : flow.isFixed(origin.expr());
+                  : flow.trust.isFixed(origin.expr());
       if (!isShown) {
         return true;
       }

@@ -33,7 +33,7 @@ final class Entries {
               .anyMatch(
                   it ->
                       !Flow.hasIdentity(it)
-                          || (it instanceof Value.Name && flow.givenToAnyone().contains(it)));
+                          || (it instanceof Value.Name && flow.trust.givenToAnyone().contains(it)));
       open.set(
           listener.site(),
           (handlesTokens && isAnyones) || flow.successions().callerOf(listener.receive()) != null);

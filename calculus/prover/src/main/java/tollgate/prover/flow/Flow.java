@@ -44,6 +44,7 @@ public final class Flow {
   static final long ALLOWANCE = 100;
 
   final Draft draft;
+  final Trust trust = new Trust(this);
   final List<Proc> procs = new ArrayList<>();
   final List<Proc.Send> sends = new ArrayList<>();
   final List<Listener> listeners = new ArrayList<>();
@@ -68,7 +69,6 @@ public final class Flow {
   private boolean knowsArguments;
   private @Nullable Nesting nesting;
   private @Nullable Successions successions;
-  private @Nullable Set<Value> givenToAnyone;
 
   private Flow(Draft draft) {
     this.draft = draft;
@@ -178,7 +178,7 @@ public final class Flow {
 
   /** Where the arguments are known, so is what is made of them alone. */
   private Expr worksOut(Expr.Apply apply) {
-    if (!knowsArguments || apply.operands().isEmpty() || !isFixed(apply)) {
+    if (!knowsArguments || apply.operands().isEmpty() || !trust.isFixed(apply)) {
       return apply;
     }
     List<Expr> operands = new ArrayList<>();
@@ -343,72 +343,11 @@ public final class Flow {
         .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == op);
   }
 
-  /** Whether an expression is a receive's caller, as the machine or a message gave it. */
-  boolean isCaller(Expr expr) {
-    return Terms.isCaller(expr)
-        || (expr instanceof Expr.Var(int variable)
-            && (draft.variables().isCaller(variable) || successions().isCaller(variable)));
-  }
-
-  /** Whether an expression is made of nothing but literals and what the deployment gives. */
-  boolean isFixed(Expr expr) {
-    return switch (nesting().resolve(expr)) {
-      case Expr.Var(int variable) ->
-          draft.inputs().contains(variable) || draft.purses().contains(variable);
-      case Expr.Apply(_, Op op, List<Expr> operands) ->
-          operands.isEmpty()
-              ? op == Op.DEPLOYER || op == Op.SIGNERS
-              : operands.stream()
-                  .allMatch(
-                      it ->
-                          it instanceof Expr.Var
-                              ? !(nesting().resolve(it) instanceof Expr.Apply inner
-                                      && !inner.operands().isEmpty())
-                                  && isFixed(it)
-                              : isFixed(it));
-      case Expr.Const _ -> true;
-      case Expr.Matches _, Expr.Quote _ -> false;
-    };
-  }
-
-  /** Whether a branch is taken only for a caller whom the deployment itself has named. */
-  boolean checksItsCaller(Nesting.Step step) {
-    for (Nesting.Fact fact : nesting().facts(step)) {
-      boolean isLeft = fact.op() == Op.EQUAL && isCaller(nesting().resolve(fact.left()));
-      boolean isRight =
-          (fact.op() == Op.EQUAL || fact.op() == Op.CONTAINS)
-              && isCaller(nesting().resolve(fact.right()));
-      if ((isLeft && isFixed(fact.right())) || (isRight && isFixed(fact.left()))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   Successions successions() {
     if (successions == null) {
       successions = new Successions(this);
     }
     return successions;
-  }
-
-  /** What is registered, or sent on an open name or to a caller who was not checked. */
-  Set<Value> givenToAnyone() {
-    if (givenToAnyone == null) {
-      Set<Value> given = new HashSet<>(registered());
-      for (Proc.Send send : sends) {
-        if (values(send.channel()).stream().anyMatch(this::mayBeAnyones)
-            && nesting().around(send).stream().noneMatch(this::checksItsCaller)) {
-          send.arguments().forEach(it -> given.addAll(values(it)));
-        }
-      }
-      givenToAnyone = closure(given);
-    }
-    return givenToAnyone;
-  }
-
-  private boolean mayBeAnyones(Value channel) {
-    return channel instanceof Value.Foreign ? isFromCaller(channel) : !hasIdentity(channel);
   }
 
   /** The primitive that an application stands for. */

@@ -68,7 +68,7 @@ public final class LostCallers {
           .forEach(send -> requireOwn(send, paths.anchor(send)));
     }
     flow.listeners.stream().filter(it -> it.receive().persistent()).forEach(this::checkShared);
-    Triggers unchecked = new Triggers(flow, paths.routes, flow::checksItsCaller);
+    Triggers unchecked = new Triggers(flow, paths.routes, flow.trust::checksItsCaller);
     for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
       if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
         throw new Objection(

@@ -108,7 +108,7 @@ final class Numbers {
     if (site.expr() instanceof Expr.Const(Data literal)) {
       return !(literal instanceof Data.Int(long value)) || value >= floor;
     }
-    if (flow.isFixed(site.expr()) || assumed.get(floor).contains(site.expr())) {
+    if (flow.trust.isFixed(site.expr()) || assumed.get(floor).contains(site.expr())) {
       return true;
     }
     if (!(site.expr() instanceof Expr.Apply apply)) {

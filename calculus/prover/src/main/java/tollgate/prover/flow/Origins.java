@@ -91,7 +91,7 @@ final class Origins {
 
   /** Whether no call has any bearing on a value: the deployment alone gives it. */
   boolean isFixed(Site site) {
-    return of(site).stream().allMatch(it -> flow.isFixed(it.expr()));
+    return of(site).stream().allMatch(it -> flow.trust.isFixed(it.expr()));
   }
 
   /** The terms that may have made a map's values, or nothing if some are not in sight. */

@@ -113,7 +113,7 @@ final class Triggers {
   private boolean isAnswer(Proc.Bind bind) {
     Set<Value> names = flow.values(bind.channel());
     return names.stream().allMatch(it -> it instanceof Value.Name && !flow.published.contains(it))
-        && Collections.disjoint(names, flow.givenToAnyone());
+        && Collections.disjoint(names, flow.trust.givenToAnyone());
   }
 
   /** Whether only the root, and code that has first taken a message there, sends on its name. */
