@@ -10,7 +10,7 @@ An answer that users can make large is a `Draft`: what it is made from, an estim
 |---|---|---|
 | What it is made from is held | 32 MiB, counted by object identity | 500 readers of one receipt hold it once, so all can take turns. When it is full the heaviest goes, so large answers cannot keep out small ones. None counts for over half, so any can be sent |
 | A brief one, of up to 2 ms, is made on the loop | Paid for first | Ordinary receipts and events change no thread. A submission pays from what it was charged, and waits for no reader |
-| Any other waits for scratch room | 32 MiB | Writing a receipt takes copies of it, and a parsed value can take 40 times its text |
+| Any other waits for room to be made in | 48 MiB | Writing a receipt takes copies of it, and a parsed value can take 40 times its text. Its source moves to this account, so no newcomer cuts it short |
 | It is written on a virtual thread, which blocks after each 128 KiB | Each piece is paid for first, and made only when the last has left | The writer stays plain code, with `exact` and all. A client that leaves costs nothing more |
 
 ## Rejected

@@ -153,7 +153,7 @@ final class Submissions {
 
     void stopWaiting() {
       subscriptions.forEach(Subscription::cancel);
-      waiters -= subscriptions.size();
+      waiters -= awaited;
       subscriptions.clear();
       awaited = 0;
     }
@@ -179,6 +179,7 @@ final class Submissions {
     }
 
     private void onAwaited(Runnable noteAnswer) {
+      waiters--;
       awaited--;
       noteAnswer.run();
       reportSoon();

@@ -1,7 +1,5 @@
 package tollgate.api.http;
 
-import java.util.Comparator;
-import java.util.TreeSet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -15,16 +13,13 @@ final class Budget {
   /** Turns are granted in groups, since each timer costs a wake-up. */
   private static final long TICK_MICROS = 5_000;
 
-  private record Turn(long due, long number, long costMicros, Runnable proceed) {}
+  private record Turn(long costMicros, Runnable proceed) {}
 
   private final TokenBucket micros;
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMicros;
-  private final TreeSet<Turn> waiting =
-      new TreeSet<>(Comparator.comparingLong(Turn::due).thenComparingLong(Turn::number));
+  private final Turns<Turn> waiting = new Turns<>();
 
-  private long lastDue;
-  private long turns;
   private boolean ticking;
 
   Budget(int percent, ScheduledExecutorService loop, LongSupplier clockMicros) {
@@ -50,10 +45,9 @@ final class Budget {
 
   /** Runs {@code proceed} once the cost has been taken. The result gives up the turn. */
   Runnable await(long costMicros, Runnable proceed) {
-    Turn turn = new Turn(lastDue + costMicros, turns++, costMicros, proceed);
-    waiting.add(turn);
+    Runnable giveUp = waiting.add(costMicros, new Turn(costMicros, proceed));
     scheduleTick();
-    return () -> waiting.remove(turn);
+    return giveUp;
   }
 
   /** Takes the cost of work that has been done already, whatever the debt. */
@@ -72,8 +66,7 @@ final class Budget {
     while (!waiting.isEmpty()
         && microsUntilPaidUp() == 0
         && clockMicros.getAsLong() < untilMicros) {
-      Turn turn = waiting.removeFirst();
-      lastDue = turn.due();
+      Turn turn = waiting.take();
       take(turn.costMicros());
       turn.proceed().run();
     }

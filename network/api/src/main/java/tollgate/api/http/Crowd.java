@@ -31,7 +31,7 @@ public final class Crowd {
   private static final int PROBE_PERCENT = 5;
   private static final int SCREENING_PERCENT = 10;
   private static final long HELD_BYTES_MAX = 32 << 20;
-  private static final long SCRATCH_BYTES_MAX = 32 << 20;
+  private static final long WORKSHOP_BYTES_MAX = 48 << 20;
 
   private final Limits limits;
   private final EventExecutor loop;
@@ -43,7 +43,7 @@ public final class Crowd {
   private final Budget arrivals;
   private final Budget screening;
   private final Holdings holdings = new Holdings(HELD_BYTES_MAX);
-  private final Workshop workshop = new Workshop(SCRATCH_BYTES_MAX);
+  private final Workshop workshop = new Workshop(WORKSHOP_BYTES_MAX);
 
   /** For each phase, its connections and when they entered it, oldest first. */
   private final Map<Phase, SequencedMap<Connection, Long>> phases = new EnumMap<>(Phase.class);

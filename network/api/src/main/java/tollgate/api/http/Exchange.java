@@ -303,7 +303,8 @@ public final class Exchange {
       return;
     }
     stopRendering();
-    long coveredMicros = Math.clamp(bookedMicros() - renderedMicros, 0, draft.micros());
+    long allowedMicros = bookedMicros() + (usefulMicros > 0 ? Draft.BRIEF_MICROS_MAX : 0);
+    long coveredMicros = Math.clamp(allowedMicros - renderedMicros, 0, draft.micros());
     renderedMicros += draft.isBrief() ? draft.micros() : 0;
     Rendering begun =
         new Rendering(

@@ -62,8 +62,8 @@ final class Rendering implements Workshop.Job {
     } else {
       connection.leaveQueue();
       connection.enter(Phase.HELD);
-      long scratchBytes = draft.weight().scratchBytes() + 2L * Spool.PIECE_BYTES;
-      leaveWorkshop = crowd().workshop().add(scratchBytes, this);
+      long bytes = draft.weight().bytes() + draft.weight().scratchBytes() + 2L * Spool.PIECE_BYTES;
+      leaveWorkshop = crowd().workshop().add(bytes, draft.micros(), this);
       crowd().workshop().admit();
     }
   }
@@ -78,6 +78,8 @@ final class Rendering implements Workshop.Job {
 
   @Override
   public void begin() {
+    // The workshop counts it from here on, so no newcomer can cut it short.
+    release.run();
     Executor loop = connection.channel().eventLoop();
     spool =
         new Spool(

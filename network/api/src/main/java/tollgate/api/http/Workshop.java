@@ -1,10 +1,8 @@
 package tollgate.api.http;
 
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * The room in which large answers are made, a few at a time. The rest wait, and small ones overtake
@@ -19,36 +17,31 @@ final class Workshop {
     void hurry();
   }
 
-  private record Place(long due, long number, long bytes, Job job) {}
+  private record Place(long bytes, Job job) {}
 
   private final long bytesMax;
   private final Set<Place> working = new LinkedHashSet<>();
-  private final TreeSet<Place> waiting =
-      new TreeSet<>(Comparator.comparingLong(Place::due).thenComparingLong(Place::number));
+  private final Turns<Place> waiting = new Turns<>();
   private long bytes;
-  private long lastDue;
-  private long numbers;
 
   Workshop(long bytesMax) {
     this.bytesMax = bytesMax;
   }
 
   /** Queues a job, and returns what takes it out again. Then call {@link #admit}. */
-  Runnable add(long scratchBytes, Job job) {
-    long counted = Math.min(scratchBytes, bytesMax / 2);
-    Place place = new Place(lastDue + counted, numbers++, counted, job);
-    waiting.add(place);
+  Runnable add(long neededBytes, long micros, Job job) {
+    Place place = new Place(Math.min(neededBytes, bytesMax / 2), job);
+    Runnable giveUp = waiting.add(micros, place);
     return () -> {
-      waiting.remove(place);
+      giveUp.run();
       bytes -= working.remove(place) ? place.bytes() : 0;
       admit();
     };
   }
 
   void admit() {
-    while (!waiting.isEmpty() && bytes + waiting.first().bytes() <= bytesMax) {
-      Place place = waiting.removeFirst();
-      lastDue = place.due();
+    while (!waiting.isEmpty() && bytes + waiting.peek().bytes() <= bytesMax) {
+      Place place = waiting.take();
       working.add(place);
       bytes += place.bytes();
       place.job().begin();

@@ -91,6 +91,16 @@ class FloodTest {
   }
 
   @Test
+  void aCheapReadOvertakesACrowdOfDearOnesThatCameTogether() {
+    Stream.generate(bench::connect).limit(2_000).forEach(each -> each.get("/wait"));
+    bench.waiting.forEach(exchange -> exchange.afterPaying(1_000, () -> {}));
+    keepFlooding(List.of(), 100);
+    Socket cheap = bench.connect().get("/echo/cheap");
+    keepFlooding(List.of(), 20);
+    assertThat(cheap.received()).contains("200 OK");
+  }
+
+  @Test
   void aThousandWhomAStallTurnedAwayHaveTheirAnswersInHalfASecond() {
     List<Socket> clients =
         Stream.generate(() -> bench.connect().post("/shut", 300)).limit(1_000).toList();
