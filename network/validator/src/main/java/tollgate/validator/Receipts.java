@@ -1,6 +1,5 @@
 package tollgate.validator;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,7 +45,7 @@ public final class Receipts {
   private final Certifier certifier;
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> fullWaiters = new HashMap<>();
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
-  private final Queue<Held> held = new ArrayDeque<>();
+  private final SequencedSet<Held> held = new LinkedHashSet<>();
   private final SequencedSet<Hash> unsearched = new LinkedHashSet<>();
   private int searches;
 
@@ -189,14 +187,21 @@ public final class Receipts {
     if (newest.isEmpty()) {
       read.run();
     } else {
-      held.add(new Held(newest.getAsLong(), read));
-      loop.after(HOLD_MICROS, () -> stopHoldingFor(newest.getAsLong()));
+      Held own = new Held(newest.getAsLong(), read);
+      held.add(own);
+      loop.after(
+          HOLD_MICROS,
+          () -> {
+            if (held.remove(own)) {
+              read.run();
+            }
+          });
     }
   }
 
   private void stopHoldingFor(long height) {
-    while (!held.isEmpty() && held.element().height <= height) {
-      held.remove().read.run();
+    while (!held.isEmpty() && held.getFirst().height <= height) {
+      held.removeFirst().read.run();
     }
   }
 
