@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
 import {
+  address,
+  type News,
   formatAddress,
   formatPublicKey,
   Purse,
@@ -287,6 +289,94 @@ visit("an ended program's name shows its result on a phone, and a slip does not"
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
 });
 
+visit("a purse's history names no one who did not pay, and no deposit's program", async (page) => {
+  const [shipper, consignee] = [SigningKey.development(11), SigningKey.development(12)];
+  const carrier = formatAddress(new Purse(1, [alice], "carrier").address);
+  const [escrow, confirm] = await Promise.all([net.build("escrow"), net.build("confirm")]);
+  const { id: pin, height } = await net.deploy(escrow, {
+    signers: [shipper],
+    arguments: {
+      shipment: "s",
+      consignee: address(Purse.of(consignee)),
+      carrier,
+      amount: 5_000n,
+      deadline: 2n ** 50n,
+    },
+  });
+  await search(page, Purse.of(shipper).address, height);
+  await cardOf(page, "Where it is held").getByRole("cell", { name: "deposit" }).first().waitFor();
+  assert.equal(await page.getByTitle("00".repeat(32)).count(), 0);
+
+  const confirmed = await net.deploy(confirm, {
+    signers: [consignee],
+    arguments: { shipment: "s" },
+    imports: { confirm: { publisher: Purse.of(shipper).address, label: "confirm/s", pin } },
+  });
+  await search(page, carrier, confirmed.height);
+  const row = cardOf(page, "History").getByRole("row", { name: "+5,000" });
+  assert.equal(await row.locator(".parties").textContent(), "");
+});
+
+visit("a name shows how its auction ended, and not a late bidder's fault", async (page) => {
+  const [auction, close] = await Promise.all([net.build("auction"), net.build("close")]);
+  const open = (lot: string, closeAt: bigint) =>
+    net.deploy(auction, {
+      signers: [alice],
+      arguments: { lot, proceeds: formatAddress(publisher), reserve: 100n, closeAt },
+    });
+  const [expiring, opened] = [
+    await open("a", BigInt(Date.now() + 3_000)),
+    await open("b", 2n ** 50n),
+  ];
+  const closed = await net.deploy(close, {
+    signers: [alice],
+    arguments: { lot: "b" },
+    imports: { close: { publisher, label: "close/b", pin: opened.id } },
+  });
+  await page.route("**/bid%2Fb/history?limit=25", async (route) => {
+    const json = (await (await route.fetch()).json()) as { receipts: object[] };
+    const fault = { kind: "bounce", code: "no-contract", message: "late", program: opened.program };
+    const late = { id: "11".repeat(32), status: "faulted", height: closed.height, faults: [fault] };
+    await route.fulfill({
+      json: { ...json, receipts: [{ ...json.receipts[0], ...late }, ...json.receipts] },
+    });
+  });
+  await search(page, `${publisher}/bid/b`, closed.height);
+  await cardOf(page, "Output").getByText('("unsold", "b")').waitFor();
+  assert.equal(await cardOf(page, "Faults").count(), 0);
+
+  const ending = net.client.events({ deployment: expiring.id }, expiring.height);
+  const { receipt } = (await ending.next()).value as News;
+  await search(page, `${publisher}/bid/a`, receipt.height);
+  await cardOf(page, "Output").getByText('("unsold", "a")').waitFor();
+});
+
+visit("a deployment says that it has more follow-ups than it shows", async (page) => {
+  const paid = await net.deploy(transfer, {
+    signers: [alice],
+    arguments: { to: formatAddress(publisher), amount: 2n },
+  });
+  await page.route(`**/v1/deployments/${paid.id}`, async (route) => {
+    const json = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...json, moreFollowUps: true } });
+  });
+  await search(page, paid.id, paid.height);
+  await page.getByText("It may have more follow-ups").waitFor();
+  await cardOf(page, "History").getByTitle(paid.id).waitFor();
+});
+
+visit("a validator that is away or starting says nothing of the others", async (page) => {
+  await page.goto(origin);
+  await page.getByText("4 of 4").waitFor();
+  await page.route("**/v1/status", (route) => route.abort());
+  await page.locator(".figure", { hasText: "Validators up–" }).waitFor();
+  assert.equal(await page.getByText("1 of 1 up").count(), 0);
+  const json = { validator: 0, phase: "starting", height: 1, ageMs: 9_000, unlinked: [1, 2, 3] };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await page.getByText("· starting").waitFor();
+  assert.doesNotMatch((await page.locator(".banner").textContent()) ?? "", /stalled/);
+});
+
 // This stops validators, so it comes last.
 visit(
   "it names who is down, says when the network stalls, and still shows receipts",
@@ -311,5 +401,8 @@ visit(
     await cardOf(page, "Bound and charge").waitFor();
     await search(page, formatAddress(publisher));
     await cardOf(page, "History").getByTitle(paid.id).waitFor();
+    await cardOf(page, "History").getByText("there may be receipts after cut").waitFor();
+    await search(page, paid.program);
+    await page.getByText("it cannot tell what that hash is").waitFor();
   },
 );

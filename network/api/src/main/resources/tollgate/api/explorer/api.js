@@ -27,10 +27,11 @@
  * @property {Amount[]} credits
  * @property {Refusal} [refusal]
  * @property {Receipt[]} [followUps]
+ * @property {boolean} [moreFollowUps]
  * @property {string} [earlierReceipts]
  * @property {Pick<Receipt, "debits" | "credits" | "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
  *
- * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], fuel: string, source: string}} Program
+ * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], imports: unknown[], fuel: string, source: string}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
  * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
  * @typedef {{deployment: string, messages: {fields: string[], toll: string}[], program: Program}} Published
@@ -112,6 +113,9 @@ export const api = {
     /** @type {Promise<History>} */ (
       get(`${pathOf(...subject)}/history?limit=25${cursor ? `&cursor=${cursor}` : ""}`)
     ),
+  /** @param {string[]} subject */
+  oldest: (subject) =>
+    /** @type {Promise<History>} */ (get(`${pathOf(...subject)}/history?limit=25&order=oldest`)),
 };
 
 /**

@@ -56,13 +56,14 @@ async function render(fragment) {
 }
 
 async function poll() {
+  const before = feed.status;
   try {
     network ??= await api.network();
     feed.status = await api.status();
   } catch {
     feed.status = undefined;
   }
-  fill(outlook, warning(feed.status, network?.validators.length ?? 0));
+  fill(outlook, warning(feed.status, before, network?.validators.length ?? 0));
   if (!feed.status) {
     showHealth("Validator unreachable", false);
     return;

@@ -10,6 +10,7 @@ import { figure, receiptTable } from "./receipts.js";
  */
 
 const RECENT_SECONDS = 5;
+const UNKNOWN = "Unknown, since this validator does not answer.";
 
 /** The front page. It is built once, and redrawn from the feed. */
 export class Overview {
@@ -73,7 +74,7 @@ export class Overview {
   }
 
   draw() {
-    const { cuts, waits, nowMs, latest, troubled } = this.#feed;
+    const { cuts, waits, nowMs, latest, troubled, status } = this.#feed;
     const seconds = bySecond(cuts);
     fill(this.#figures, ...this.#headline(seconds.slice(-RECENT_SECONDS)));
     const statuses = /** @type {const} */ (["executed", "refused", "faulted"]);
@@ -115,7 +116,7 @@ export class Overview {
     );
     fillUnlessInUse(
       this.#grid,
-      regionGrid(this.#regions, cuts, this.#self, this.#feed.status?.unlinked ?? []),
+      status ? regionGrid(this.#regions, cuts, this.#self, status.unlinked) : el("p.note", UNKNOWN),
     );
     fillUnlessInUse(this.#latest, sampled(latest));
     fillUnlessInUse(this.#troubled, sampled(troubled));
@@ -123,7 +124,7 @@ export class Overview {
 
   /** @param {ReturnType<typeof bySecond>} recent */
   #headline(recent) {
-    const { cuts, waits, nowMs } = this.#feed;
+    const { cuts, waits, nowMs, status } = this.#feed;
     const [last, wait] = [cuts.at(-1), waits.at(-1)];
     if (!last) return [el("p.note", "Waiting for the next cut…")];
     const lately = recent.flatMap((second) => second.cuts ?? []);
@@ -137,16 +138,18 @@ export class Overview {
       ({ receipts: { executed = 0, refused = 0, faulted = 0 } }) => executed + refused + faulted,
     );
     const validators = this.#regions.flatMap(({ lanes }) => lanes).length;
-    const up = validators - (this.#feed.status?.unlinked.length ?? 0);
+    const up = status && validators - status.unlinked.length;
     return [
       figure("Certified height", count(last.height), `${rate(lately.length)} cuts a second`),
       figure("Deployments a second", rate(answered), "over the whole network"),
       figure("Median wait here", ms(wait?.p50), `p99 ${ms(wait?.p99)}`),
-      figure(
-        "Validators up",
-        `${count(up)} of ${count(validators)}`,
-        `${quorumOf(validators)} make a quorum, so ${Math.max(0, up - quorumOf(validators))} more can go`,
-      ),
+      up === undefined
+        ? figure("Validators up", "–", UNKNOWN)
+        : figure(
+            "Validators up",
+            `${count(up)} of ${count(validators)}`,
+            `${quorumOf(validators)} make a quorum, so ${Math.max(0, up - quorumOf(validators))} more can go`,
+          ),
       figure(
         "Tokens held in terms",
         count(last.supply.held),

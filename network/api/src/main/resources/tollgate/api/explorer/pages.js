@@ -2,11 +2,13 @@
 import { formatAddress, hexOf } from "./address.js";
 import { api, ifCurrent, ifKnown } from "./api.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
+import { lastWordsOf } from "./ending.js";
 import {
   badge,
   chargeCard,
   effectCards,
   figure,
+  isProgram,
   receiptTable,
   refusalCard,
   sourceCard,
@@ -34,7 +36,10 @@ function columns(left, right) {
 /** @param {string} id */
 export async function deploymentPage(id) {
   const receipt = await api.receipt(id);
-  const program = await ifCurrent(ifKnown(api.program(receipt.program)));
+  const program = isProgram(receipt.program)
+    ? await ifCurrent(ifKnown(api.program(receipt.program)))
+    : undefined;
+  const isPart = !receipt.wholeRun && receipt.earlierReceipts !== undefined;
   const isRunning = receipt.status === "running";
   return [
     heading("Deployment", id, badge(receipt)),
@@ -51,12 +56,11 @@ export async function deploymentPage(id) {
       ),
     receipt.refusal && refusalCard(receipt.refusal),
     columns([sourceCard(program, receipt.faults)], [chargeCard(receipt), ...effectCards(receipt)]),
-    !receipt.wholeRun &&
-      receipt.earlierReceipts !== undefined &&
+    isPart &&
       el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),
-    !receipt.wholeRun &&
-      receipt.earlierReceipts !== undefined &&
-      (await historyOf(["deployments", id])).card,
+    receipt.moreFollowUps &&
+      el("p.note", "It may have more follow-ups than those below. Its history has the rest."),
+    (isPart || receipt.moreFollowUps) && (await historyOf(["deployments", id])).card,
     ...(receipt.followUps ?? []).flatMap((later) => [
       el("h3", "Follow-up in cut ", cutLink(later.height)),
       ...effectCards(later),
@@ -83,6 +87,7 @@ async function describePurse(address) {
     return {
       parts: [heading("Purse", address), note, history.card],
       isUsed: history.newest.length > 0,
+      isCurrent: false,
     };
   }
   const unlisted = purse.holdings.reduce(
@@ -92,7 +97,7 @@ async function describePurse(address) {
   const holdings = purse.holdings.map(({ amount, kind, deployment, program, line }) => [
     hashLink("deployment", deployment),
     kind,
-    el("span", `line ${line} of `, hashLink("program", program)),
+    isProgram(program) && el("span", `line ${line} of `, hashLink("program", program)),
     count(amount),
   ]);
   const isUsed = purse.balance > 0 || purse.held > 0 || history.newest.length > 0;
@@ -117,7 +122,7 @@ async function describePurse(address) {
       ),
     history.card,
   ];
-  return { parts, isUsed };
+  return { parts, isUsed, isCurrent: true };
 }
 
 /**
@@ -131,9 +136,11 @@ export async function namePage(publisher, label) {
   ]);
   const published = found?.published;
   // A refusal may be of a call to a name that never was.
-  const last = history.newest.find(({ refusal }) => !refusal);
-  const wasUsed =
-    last !== undefined || history.newest.some(({ refusal }) => refusal?.code === "import-retired");
+  const wasUsed = history.newest.some(
+    ({ refusal }) => !refusal || refusal.code === "import-retired",
+  );
+  const hasEnded = found && !published && wasUsed;
+  const lastWords = hasEnded ? await lastWordsOf({ publisher, label }, history.newest) : [];
   const absence = !found
     ? "Unknown, since this validator is not up to date."
     : wasUsed
@@ -148,11 +155,12 @@ export async function namePage(publisher, label) {
     Takes: messages && el("div", ...messages),
   });
   return [
-    heading("Name", label, found && !published && wasUsed && el("span.badge.returned", "retired")),
+    heading("Name", label, hasEnded && el("span.badge.returned", "retired")),
     card("Interface", about),
-    ...(found && !published && last
-      ? [el("h3", "Last heard of in cut ", cutLink(last.height)), ...effectCards(last)]
-      : []),
+    ...lastWords.flatMap((last) => [
+      el("h3", "Last heard of in cut ", cutLink(last.height)),
+      ...effectCards(last),
+    ]),
     history.card,
     published && sourceCard(published.program),
   ];
@@ -196,11 +204,13 @@ export async function searchPage(query) {
   if (label !== undefined) return namePage(hash, label);
   // The validator checks it, and says whether it is mistyped or a public key.
   if (hash.startsWith("tg")) return pursePage(hash);
-  const known =
-    (await ifKnown(deploymentPage(hash))) ?? (await ifCurrent(ifKnown(programPage(hash))));
+  const deployment = await ifCurrent(ifKnown(deploymentPage(hash)).then((parts) => ({ parts })));
+  const known = deployment?.parts ?? (await ifCurrent(ifKnown(programPage(hash))));
   if (known) return known;
   // Every address has a balance, so only one that has been used is taken for a purse.
-  const { parts, isUsed } = await describePurse(hash);
+  const { parts, isUsed, isCurrent } = await describePurse(hash);
+  if (!isUsed && !(deployment && isCurrent))
+    throw new Error("This validator is not up to date, so it cannot tell what that hash is.");
   return isUsed
     ? parts
     : [
@@ -241,6 +251,11 @@ async function historyOf(subject, purse) {
     );
     fill(holder, receipts.length > 0 && receiptTable(receipts, purse), page.more ? older : end);
   }
-  await extend();
-  return { card: card("History", holder), newest: [...receipts] };
+  if (await ifCurrent(extend().then(() => true)))
+    return { card: card("History", holder), newest: [...receipts] };
+  // One that is not up to date gives no newest page, but does give what it has below a height.
+  const { height } = await api.status();
+  await ifCurrent(extend(String(height)));
+  const note = `This validator is not up to date, so there may be receipts after cut ${count(height)}.`;
+  return { card: card("History", el("p.note", note), holder), newest: [...receipts] };
 }

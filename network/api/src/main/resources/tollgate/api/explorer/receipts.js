@@ -81,20 +81,39 @@ function change(receipt, purse) {
 }
 
 /**
- * The purses that moved the other way, the largest first.
+ * Who paid this purse, or was paid by it, the largest first. A receipt also moves tokens that
+ * earlier deployments left in a contract, and does not say whose, so then it names no one.
+ * @param {Receipt} receipt
+ * @param {string} purse
+ */
+function counterparties(receipt, purse) {
+  const all = [...changes(receipt)];
+  const payees = all.filter(([, net]) => net > 0).sort(([, a], [, b]) => Number(b - a));
+  const paid = BigInt(receipt.charge.paid);
+  if (receipt.earlierReceipts || payees.reduce((sum, [, net]) => sum + net, 0n) !== paid) return [];
+  // One that lost no more than was burnt or held may have paid only for that.
+  const unpaid = -all.reduce((sum, [, net]) => sum + net, 0n);
+  const payers = all.filter(([, net]) => -net > unpaid).sort(([, a], [, b]) => Number(a - b));
+  const isClear =
+    payees.length === 1 ||
+    all.filter(([, net]) => net < 0).length === 1 ||
+    payers.some(([, net]) => -net >= paid);
+  const [from, to] = [payers.map(([each]) => each), payees.map(([each]) => each)];
+  if (!isClear || unpaid < 0) return [];
+  return to.includes(purse) ? from : from.includes(purse) ? to : [];
+}
+
+/**
  * @param {Receipt} receipt
  * @param {string} purse
  */
 function parties(receipt, purse) {
-  const all = changes(receipt);
-  const own = all.get(purse) ?? 0n;
-  const others = [...all]
-    .filter(([, net]) => net * own < 0)
-    .sort(([, a], [, b]) => Number((a - b) * own));
+  const own = changes(receipt).get(purse) ?? 0n;
+  const others = counterparties(receipt, purse);
   return el(
     "span.parties",
     others.length > 0 && (own > 0 ? "from" : "to"),
-    ...others.slice(0, PARTIES_MAX).flatMap(([other]) => [" ", hashLink("purse", other)]),
+    ...others.slice(0, PARTIES_MAX).flatMap((other) => [" ", hashLink("purse", other)]),
     others.length > PARTIES_MAX && ` and ${count(others.length - PARTIES_MAX)} more`,
   );
 }
@@ -194,13 +213,16 @@ export function effectCards(receipt) {
   ];
 }
 
+/** @param {string} hash all zeros for what is in no program, such as a deposit */
+export function isProgram(hash) {
+  return /[^0]/.test(hash);
+}
+
 /** @param {Fault} fault */
 function describeFault({ kind, code, message, program, line, column }) {
-  const place = el(
-    "span.note",
-    `${kind} at line ${line}, column ${column} of `,
-    hashLink("program", program),
-  );
+  const place =
+    isProgram(program) &&
+    el("span.note", `${kind} at line ${line}, column ${column} of `, hashLink("program", program));
   return el("p", el("strong", code), ": ", el("bdi", message), el("br"), place);
 }
 
