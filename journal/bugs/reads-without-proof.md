@@ -1,13 +1,15 @@
-# A contract's state, a dry run and a purse's holdings are one validator's word
+# A contract's state, a dry run and a purse's holdings were one validator's word
 
 - Ids: N20
-- Status: open
+- Status: fixed
 - Found by: a model reviewer, by reading
-- Test: [`OneValidatorsWordTest.aContractsStateIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java)
-- Exposed: whoever acts on `state`, a dry run or holdings from a lying validator
-- Meanwhile: act on receipts and their events, or ask a validator that you run
+- Test: [`OneValidatorsWordTest.aContractsStateIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts)
 
-One lying validator can give a false page of state, dry run or list of holdings. Each is labelled as one validator's word, and none is signed or paid on. Pins, histories and the errors that invite a second payment no longer rest on one.
+One lying validator could give a false page of state, dry run, list of holdings or toll.
 
-**Why it is open.** A proof of a page of state needs a new path through the store's pages. Asking several does not work as it does for pins: each answers for its own height, and a busy contract's state differs at every one.
-It needs reads at a height that the client names, and validators keep only the newest state.
+**Fix.** Both libraries and the command take such an answer only from two or three validators alike. Each answers for its own height, so the height is left out of the comparison.
+A busy contract's state differs at every height, so when answers differ the client asks several at once, again and again, and remembers who said what.
+
+**Cost.** Two or three times the reads, and more while the answer changes with every cut. It is still no proof: three liars that a client picked at random can deceive it.
+
+**What failed.** This was first left open, on the guess that validators at different heights would never agree.

@@ -126,12 +126,12 @@ export class Client {
   }
 
   /**
-   * What would happen now, by one validator's word. It changes nothing. The signatures are left
+   * What would happen now, as two or three validators foretell alike. It changes nothing. The signatures are left
    * off, since whoever saw them could submit it.
    */
   async dryRun(deployment: Deployment): Promise<Receipt> {
     const request = { path: "/v1/dry-runs", body: deployment.withoutSignatures().toBytes() };
-    return this.#read(async (peer, signal) =>
+    return this.#borneOut(async (peer, signal) =>
       Decoder.whole(await peer.fetch(request, signal), decodeReceipt),
     );
   }
@@ -221,13 +221,13 @@ export class Client {
     return { publisher: toAddress(name.publisher), label: name.label, pin };
   }
 
-  /** A page of the state of the contract that publishes a name, by one validator's word. */
+  /** A page of the state of the contract that publishes a name, as two or three validators give it. */
   async state(name: Name, query: StateQuery = {}): Promise<ContractState> {
     const request = {
       path: `${pathOf(name)}/state?${queryText(query)}`,
       accept: "application/json",
     };
-    return this.#read(async (peer, signal) =>
+    return this.#borneOut(async (peer, signal) =>
       readState(parseJson(await peer.fetch(request, signal))),
     );
   }
@@ -260,7 +260,19 @@ export class Client {
     return receipt;
   }
 
+  /** Validators may be at different heights, so they must agree on all else. */
+  async #borneOut<T extends { readonly height: number }>(ask: Read<T>): Promise<T> {
+    await this.#present.recent();
+    const gistOf = (answer: T) => JSON.stringify({ ...answer, height: 0, timeMs: 0 }, tagged);
+    return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf));
+  }
+
   #read<T>(ask: Read<T>, tally?: Tally<T>): Promise<T> {
     return inquire({ ask, tally }, this.#roster, this.#options);
   }
+}
+
+/** JSON has no `bigint`, and one must not pass for a text. */
+function tagged(_: string, value: unknown): unknown {
+  return typeof value === "bigint" ? { bigint: String(value) } : value;
 }

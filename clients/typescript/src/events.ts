@@ -1,4 +1,4 @@
-import { checkHash, Encoder, type Hash } from "./codec.js";
+import { checkHash, demand, Encoder, type Hash } from "./codec.js";
 import type { Name } from "./deployment.js";
 import type { Certified } from "./proofs.js";
 import type { Receipt } from "./receipt.js";
@@ -15,9 +15,10 @@ export interface News {
 
 export function pathOf(subject: Subject): string {
   if (isDeployment(subject)) return `/v1/deployments/${checkHash(subject.deployment)}`;
-  return typeof subject === "string"
-    ? `/v1/purses/${toAddress(subject)}`
-    : `/v1/names/${toAddress(subject.publisher)}/${encodeURIComponent(subject.label)}`;
+  if (typeof subject === "string") return `/v1/purses/${toAddress(subject)}`;
+  // A URL drops such a segment however it is escaped, and would then name something else.
+  demand(!/^\.\.?$/.test(subject.label), `no URL can hold the label "${subject.label}"`);
+  return `/v1/names/${toAddress(subject.publisher)}/${encodeURIComponent(subject.label)}`;
 }
 
 function isDeployment(subject: Subject): subject is { readonly deployment: Hash } {

@@ -9,8 +9,6 @@ import { demandCurrentOrPast, type Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
-/** A follower keeps a request waiting at each, so a third of a large committee is too many. */
-const WITNESSES_MAX = 3;
 const NEWS_ITEMS_MAX = 50;
 const WAIT_MS_MAX = 10_000;
 const PAUSE_MS = 1_000;
@@ -78,7 +76,7 @@ export class Histories {
       const pages = new Pages(subject, this.roster.committee, peer, request);
       return pages.placed(leg, `limit=${limit}&waitMs=${leftMs}`);
     };
-    const tally = new PageTally(leg, Math.min(WITNESSES_MAX, this.roster.witnessesMin), limit);
+    const tally = new PageTally(leg, this.roster.fewWitnesses, limit);
     return inquire({ ask, tally, waitMs, signal }, this.roster, this.options);
   }
 }

@@ -43,6 +43,7 @@ class Inquiry<T> {
   /** The open requests that are not overdue. */
   readonly #awaited = new Set<AbortController>();
   readonly #witnesses = new Set<string>();
+  readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
   readonly #timers = new Set<NodeJS.Timeout>();
   #bestProblem = new ApiError("unreachable", "no validator answered in time");
@@ -98,9 +99,8 @@ class Inquiry<T> {
   }
 
   #onAllAsked(): void {
-    const [again] = this.#toAskAgain;
     const isVain =
-      again === undefined ||
+      (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
       this.#denials + this.#prunings >= this.roster.witnessesMin ||
       this.#haveOthersPruned;
     if (
@@ -110,10 +110,11 @@ class Inquiry<T> {
       this.#finish();
     } else if (!this.#isPausing && !isVain) {
       this.#isPausing = true;
-      this.#toAskAgain.shift();
       this.#after(this.#pauseMs, () => {
         this.#isPausing = false;
-        this.#itinerary.release(again);
+        const differing = this.#tally.asksAgain ? this.#answered.splice(0) : [];
+        for (const peer of [...this.#toAskAgain.splice(0, 1), ...differing])
+          this.#itinerary.release(peer);
         this.#advance(this.#waitMs + this.timing.hedgeMs);
       });
       this.#pauseMs = Math.min(2 * this.#pauseMs, PAUSE_MS_MAX);
@@ -152,9 +153,10 @@ class Inquiry<T> {
     const identity = toHex(peer.validator.voteKey);
     // One that has left may still be the only archive, but it bears out no one else.
     const counts = peer.standing !== "left" || this.#prunings > 0 || this.#needsOneOnly;
-    if (counts && !this.#witnesses.has(identity)) {
+    if (counts && (!this.#witnesses.has(identity) || this.#tally.asksAgain)) {
       this.#witnesses.add(identity);
-      this.#tally.hear(answer);
+      this.#answered.push(peer);
+      this.#tally.hear(answer, identity);
     }
     for (const [request, other] of this.#open) this.#awaitFor(request, other, this.timing.hedgeMs);
   }

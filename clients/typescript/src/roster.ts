@@ -4,6 +4,7 @@ import type { Validator } from "./network.js";
 import { Peer } from "./peer.js";
 import type { ApiError } from "./problem.js";
 
+const FEW_WITNESSES = 3;
 const WATCH_MS = 10_000;
 const ASK_GAP_MS = 1_000;
 const ASK_TIMEOUT_MS = 5_000;
@@ -28,6 +29,11 @@ export class Roster {
   /** The fewest members of the newest committee among whom one is surely honest. */
   get witnessesMin(): number {
     return Math.ceil(this.#members.length / 3);
+  }
+
+  /** For reads that are too many or too heavy to put to a third of a large committee. */
+  get fewWitnesses(): number {
+    return Math.min(FEW_WITNESSES, this.witnessesMin);
   }
 
   includesAnHonestOne(witnesses: Iterable<Peer>): boolean {

@@ -19,7 +19,7 @@ export interface StateQuery {
   readonly minHeight?: number;
 }
 
-/** A page of the messages that wait on a contract's names, oldest first, by one validator's word. */
+/** A page of the messages that wait on a contract's names, oldest first. It has no proof. */
 export interface ContractState {
   readonly height: number;
   /** The one that publishes the name now. */

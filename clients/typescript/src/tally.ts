@@ -1,6 +1,8 @@
 /** Weighs the answers that different validators give to one question. */
 export interface Tally<T> {
-  hear(answer: T): void;
+  hear(answer: T, validator: string): void;
+  /** Whether answers change with the ledger, so that those who differ may yet agree. */
+  readonly asksAgain?: boolean;
   /** How many more answers to ask for. With none, the verdict is there. */
   readonly wanted: number;
   /** What the answers so far come to, if they are enough. The others may no longer keep it. */
@@ -9,7 +11,7 @@ export interface Tally<T> {
 
 /** Takes the first answer that enough validators give with the same gist. */
 export class Agreement<T> implements Tally<T> {
-  readonly #counts = new Map<string, number>();
+  readonly #sayers = new Map<string, Set<string>>();
   #leading: { result: T; count: number } | undefined;
 
   /** By default one is enough: the answer proves itself, or is known to be one validator's word. */
@@ -18,14 +20,21 @@ export class Agreement<T> implements Tally<T> {
     private readonly gistOf: (answer: T) => string = () => "",
   ) {}
 
-  get wanted(): number {
-    return Math.max(0, this.witnesses() - (this.#leading?.count ?? 0));
+  get asksAgain(): boolean {
+    return this.#sayers.size > 1;
   }
 
-  hear(result: T): void {
+  get wanted(): number {
+    const missing = Math.max(0, this.witnesses() - (this.#leading?.count ?? 0));
+    // An answer that changes with each cut is alike only from those who are asked together.
+    return missing > 0 && this.asksAgain ? missing + this.witnesses() + 1 : missing;
+  }
+
+  hear(result: T, validator: string): void {
     const gist = this.gistOf(result);
-    const count = (this.#counts.get(gist) ?? 0) + 1;
-    this.#counts.set(gist, count);
+    const alike = (this.#sayers.get(gist) ?? new Set<string>()).add(validator);
+    this.#sayers.set(gist, alike);
+    const count = alike.size;
     if (count > (this.#leading?.count ?? 0)) this.#leading = { result, count };
   }
 

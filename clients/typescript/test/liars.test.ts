@@ -162,6 +162,24 @@ test("a pin is not one validator's to choose", async (t) => {
   const { client } = await clientOf(net.network, t, [liar], { hedgeMs: 60_000 });
   const name = { publisher: Purse.of(bob).address, label: "desk" };
   assert.equal((await client.published(name, height)).pin, id);
+  await assert.rejects(client.state({ ...name, label: "." }), /no URL can hold/);
+});
+
+test("nor is a contract's state, or what a dry run foretells", async (t) => {
+  const source =
+    "new box, kept in { publish box | contract box() = { for (@_ <- kept) { Nil } } | kept!(5) }";
+  const box = await net.build("box", net.write("box.rho", source));
+  const { height: minHeight } = await net.deploy(box, { signers: [bob] });
+  const name = { publisher: Purse.of(bob).address, label: "box" };
+  const altering = onlyAt(/state|dry-runs/, async (response, asked) => {
+    if (asked.body.length > 0)
+      return passingOn(response, { ...asked, body: new Uint8Array(payment(payee).toBytes()) });
+    return response.end((await (await fetch(asked.url)).text()).replace('"5"', '"6"'));
+  });
+  const { client } = await clientOf(net.network, t, [altering], { hedgeMs: 60_000 });
+  assert.deepEqual((await client.state(name, { minHeight })).messages[0]?.fields, [5n]);
+  const tried = payment();
+  assert.equal((await client.dryRun(tried)).id, tried.id);
 });
 
 test("what later rules may take is not invalid, and what is open has not expired", async (t) => {

@@ -1,17 +1,20 @@
 package tollgate.client;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.crypto.PublicKey;
 
 /** Takes the first answer that enough validators give alike. */
 final class Agreement<T> implements Tally<T> {
   private final IntSupplier witnesses;
   private final Function<T, ?> gist;
-  private final Map<Object, Integer> counts = new HashMap<>();
+  private final Map<Object, Set<PublicKey>> sayers = new HashMap<>();
   private @Nullable T leading;
   private int leadingCount;
 
@@ -27,8 +30,15 @@ final class Agreement<T> implements Tally<T> {
   }
 
   @Override
-  public void hear(T answer) {
-    int count = counts.merge(gist.apply(answer), 1, Integer::sum);
+  public boolean asksAgain() {
+    return sayers.size() > 1;
+  }
+
+  @Override
+  public void hear(PublicKey validator, T answer) {
+    Set<PublicKey> alike = sayers.computeIfAbsent(gist.apply(answer), _ -> new HashSet<>());
+    alike.add(validator);
+    int count = alike.size();
     if (count > leadingCount) {
       leading = answer;
       leadingCount = count;
@@ -37,7 +47,9 @@ final class Agreement<T> implements Tally<T> {
 
   @Override
   public int wanted() {
-    return Math.max(0, witnesses.getAsInt() - leadingCount);
+    int missing = Math.max(0, witnesses.getAsInt() - leadingCount);
+    // An answer that changes with each cut is alike only from those who are asked together.
+    return missing > 0 && asksAgain() ? missing + witnesses.getAsInt() + 1 : missing;
   }
 
   @Override

@@ -15,6 +15,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
 import tollgate.schema.ContractState;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
@@ -127,9 +128,28 @@ public final class Client implements AutoCloseable {
     return read(validator -> validator.balance(address, minHeight));
   }
 
-  /** See {@link ValidatorApi#state}. Pass a receipt's height to see its effects. */
+  /** A balance, and what two or three validators agree is held. */
+  public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
+    return borneOut(
+        validator -> validator.holdings(address, minHeight), it -> List.of(it.held(), it.places()));
+  }
+
+  /** A page that two or three validators give alike. Pass a receipt's height to see its effects. */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
-    return read(validator -> validator.state(query, minHeight));
+    return borneOut(
+        validator -> validator.state(query, minHeight),
+        it -> List.of(it.deployment(), it.messages(), it.cursor()));
+  }
+
+  /** See {@link ValidatorApi#dryRun}. Two or three validators must foretell the same. */
+  public CompletableFuture<Receipt> dryRun(Deployment deployment) {
+    return borneOut(validator -> validator.dryRun(deployment), Client::apartFromItsCut);
+  }
+
+  /** As {@link #agreed}, but by two or three validators, for a question that is often asked. */
+  public <T> CompletableFuture<T> borneOut(
+      Function<ValidatorApi, CompletableFuture<T>> question, Function<T, ?> gist) {
+    return readUntil(question, new Agreement<>(dispatch::fewWitnesses, gist));
   }
 
   /** See {@link ValidatorApi#news}. It is put together as {@link #history} is. */
@@ -156,12 +176,7 @@ public final class Client implements AutoCloseable {
    */
   public <T> CompletableFuture<T> agreed(
       Function<ValidatorApi, CompletableFuture<T>> question, Function<T, ?> gist) {
-    return dispatch
-        .onceCommitteeIsKnown(true)
-        .thenCompose(
-            _ ->
-                dispatch.read(
-                    List.of(), 0, question, new Agreement<>(dispatch::witnessesAtHand, gist)));
+    return readUntil(question, new Agreement<>(dispatch::witnessesAtHand, gist));
   }
 
   /** Puts any question to one validator after another, until one answers it. */
@@ -192,6 +207,29 @@ public final class Client implements AutoCloseable {
       transport.loop().execute(dispatch::giveUpAll);
       transport.close();
     }
+  }
+
+  private <T> CompletableFuture<T> readUntil(
+      Function<ValidatorApi, CompletableFuture<T>> question, Agreement<T> agreement) {
+    return dispatch
+        .onceCommitteeIsKnown(true)
+        .thenCompose(_ -> dispatch.read(List.of(), 0, question, agreement));
+  }
+
+  private static Receipt apartFromItsCut(Receipt it) {
+    return new Receipt(
+        it.id(),
+        it.status(),
+        1,
+        0,
+        it.program(),
+        it.bound(),
+        it.reductions(),
+        it.surcharge(),
+        it.charge(),
+        it.movements(),
+        it.effects(),
+        it.refusal());
   }
 
   private void onHandover(NetworkFile later) {

@@ -18,6 +18,7 @@ import tollgate.crypto.Domain;
 /** What all of one client's deliveries share. Only the loop touches it. */
 final class Dispatch {
   private static final int PROGRAMS_MAX = 1024;
+  private static final int FEW_WITNESSES = 3;
 
   /**
    * When the network is slow for everyone, copies make it slower. So only prompt receipts pay for
@@ -124,6 +125,11 @@ final class Dispatch {
   /** As many as include an honest one, or all that the options let it use. */
   int witnessesAtHand() {
     return Math.min(roster.witnessesMin(), usableCount());
+  }
+
+  /** For reads that are too many or too heavy to put to a third of a large committee. */
+  int fewWitnesses() {
+    return Math.min(FEW_WITNESSES, witnessesAtHand());
   }
 
   /** Whether its answer to a read bears out another's. */

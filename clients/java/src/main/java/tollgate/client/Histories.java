@@ -9,9 +9,6 @@ import tollgate.schema.Problem;
 
 /** Reads a subject's receipts from several validators, so that no one of them can hide any. */
 final class Histories {
-  /** A follower keeps a request waiting at each, so a third of a large committee is too many. */
-  private static final int WITNESSES_MAX = 3;
-
   private final Dispatch dispatch;
 
   Histories(Dispatch dispatch) {
@@ -93,7 +90,6 @@ final class Histories {
                         validator
                             .currentOrPast(pastHeight)
                             .thenCompose(_ -> question.apply(validator)),
-                    new PageTally(
-                        leg, Math.min(WITNESSES_MAX, dispatch.witnessesAtHand()), limit)));
+                    new PageTally(leg, dispatch.fewWitnesses(), limit)));
   }
 }

@@ -6,7 +6,7 @@ import tollgate.protocol.CertifiedBalance;
 import tollgate.schema.JsonValue;
 
 /**
- * A purse's proved balance and, by one validator's word, its tokens that wait inside programs.
+ * A purse's proved balance and, by validators' word, its tokens that wait inside programs.
  *
  * @param places the first few
  */

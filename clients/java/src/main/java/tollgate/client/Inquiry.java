@@ -2,6 +2,7 @@ package tollgate.client;
 
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private final Set<Request> awaited = new HashSet<>();
 
   private final Set<PublicKey> witnesses = new HashSet<>();
+  private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
   private @Nullable ScheduledFuture<?> deadline;
   private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
@@ -106,10 +108,13 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private void onAllAsked() {
-    boolean isVain = toAskAgain.isEmpty() || denials + prunings >= enough() || haveOthersPruned();
+    boolean isVain =
+        (toAskAgain.isEmpty() && !tally.asksAgain())
+            || denials + prunings >= enough()
+            || haveOthersPruned();
     if ((open == 0 && isVain) || (awaited.isEmpty() && tally.verdict(false).isPresent())) {
       giveUp();
-    } else if (!isPausing && !toAskAgain.isEmpty() && !isVain) {
+    } else if (!isPausing && !isVain) {
       isPausing = true;
       dispatch.after(pauseMs, this::askAgain);
       pauseMs = Math.min(2 * pauseMs, PAUSE_MS_MAX);
@@ -118,7 +123,11 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private void askAgain() {
     isPausing = false;
-    itinerary.release(toAskAgain.remove());
+    Optional.ofNullable(toAskAgain.poll()).ifPresent(itinerary::release);
+    if (tally.asksAgain()) {
+      answered.forEach(itinerary::release);
+      answered.clear();
+    }
     advance(waitMs + silenceMs());
   }
 
@@ -162,8 +171,9 @@ final class Inquiry<T> implements Dispatch.Job {
     }
     // One that has left may still be the only archive, but it bears out no one else.
     boolean counts = dispatch.isWitness(peer) || prunings > 0 || needsOneOnly;
-    if (counts && witnesses.add(peer.identity())) {
-      tally.hear(answer);
+    if (counts && (witnesses.add(peer.identity()) || tally.asksAgain())) {
+      tally.hear(peer.identity(), answer);
+      answered.add(peer);
     }
     if (tally.wanted() > 0) {
       List.copyOf(awaited).forEach(other -> awaitFor(other, silenceMs()));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import tollgate.crypto.PublicKey;
 import tollgate.schema.History;
 
 /**
@@ -31,7 +32,7 @@ final class PageTally implements Tally<History> {
   }
 
   @Override
-  public void hear(History page) {
+  public void hear(PublicKey validator, History page) {
     pages.add(page);
     pages.sort(Comparator.comparing(this::reachOf, leg.order().reversed()));
     page.items().forEach(item -> items.putIfAbsent(Place.parse(item.cursor()), item));

@@ -1,10 +1,16 @@
 package tollgate.client;
 
 import java.util.Optional;
+import tollgate.crypto.PublicKey;
 
 /** Weighs the answers that different validators give to one question. */
 interface Tally<T> {
-  void hear(T answer);
+  void hear(PublicKey validator, T answer);
+
+  /** Whether answers change with the ledger, so that those who differ may yet agree. */
+  default boolean asksAgain() {
+    return false;
+  }
 
   /** How many more answers to ask for. With none, the {@link #verdict} is there. */
   int wanted();

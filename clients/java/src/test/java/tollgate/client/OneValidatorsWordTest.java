@@ -7,13 +7,13 @@ import static tollgate.client.MockNetwork.says;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -117,15 +117,26 @@ class OneValidatorsWordTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/reads-without-proof.md")
   void aContractsStateIsNotOneValidatorsToChoose() {
     for (int i = 0; i < 4; i++) {
-      Hash deployment = i == 0 ? Hash.ofText("false") : TRUE_PIN;
-      network.get(i).onRead =
-          Json.toBytes(Json.object("height", 1, "deployment", deployment, "messages", List.of()));
+      network.get(i).onRead = stateOf(i == 0 ? Hash.ofText("false") : TRUE_PIN);
     }
     assertThat(IntStream.range(0, 100).mapToObj(_ -> client.state(StateQuery.of(NAME), 0).join()))
         .allMatch(state -> state.deployment().equals(TRUE_PIN));
+  }
+
+  @Test
+  void stateThatKeepsChangingIsAskedForUntilTwoAgree() {
+    for (int i = 0; i < 4; i++) {
+      Hash own = Hash.ofText("as of validator " + i);
+      AtomicInteger asked = new AtomicInteger();
+      network.get(i).routes =
+          uri ->
+              Optional.of(uri)
+                  .filter(_ -> uri.getPath().endsWith("/state"))
+                  .map(_ -> stateOf(asked.incrementAndGet() < 3 ? own : TRUE_PIN));
+    }
+    assertThat(client.state(StateQuery.of(NAME), 0).join().deployment()).isEqualTo(TRUE_PIN);
   }
 
   @Test
@@ -136,6 +147,10 @@ class OneValidatorsWordTest {
         .isInstanceOf(MalformedException.class);
     assertThatThrownBy(() -> Draft.address(new Purse(DevelopmentPurses.purse(0, 0).policy(), cut)))
         .isInstanceOf(MalformedException.class);
+  }
+
+  private static byte[] stateOf(Hash deployment) {
+    return Json.toBytes(Json.object("height", 1, "deployment", deployment, "messages", List.of()));
   }
 
   private void publish(int validator, Hash pin) {

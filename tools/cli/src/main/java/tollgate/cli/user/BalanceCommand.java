@@ -34,7 +34,7 @@ final class BalanceCommand implements Action {
   public int run(Console console) throws IOException {
     Hash address = References.address(purse);
     try (var _ = target) {
-      Holdings holdings = target.session().read(each -> each.holdings(address, minHeight));
+      Holdings holdings = Session.await(target.session().client().holdings(address, minHeight));
       CertifiedBalance balance = holdings.balance();
       Map<String, @Nullable Object> json = Shapes.of(balance);
       json.put("held", holdings.held());
@@ -46,7 +46,7 @@ final class BalanceCommand implements Action {
       boolean isUnchecked = TextForm.isHex(purse) && balance.proof().balance() == 0;
       lines.add(row("address", isUnchecked ? purse : TextForm.ADDRESS.format(address)));
       lines.add(row("height", balance.certified().checkpoint().height() + ", verified here"));
-      lines.add(row("held", count(holdings.held()) + " more, by the validator's word"));
+      lines.add(row("held", count(holdings.held()) + " more, by the validators' word"));
       for (Holdings.Place place : holdings.places()) {
         lines.add(
             row(

@@ -34,7 +34,7 @@ final class DepositQuote {
     }
     long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);
     return target
-        .askIfInReach(validator -> validator.dryRun(deployment))
+        .askIfInReach(client -> client.dryRun(deployment))
         .filter(foretold -> !(foretold.refusal() instanceof Refusal.ImportMissing))
         .map(foretold -> foretold.surcharge().deposit() + forPayees);
   }
@@ -46,7 +46,10 @@ final class DepositQuote {
   /** Whether the network is known to take deposits, and so long windows. Rules 3 do not. */
   static boolean areTaken(Target target) throws IOException {
     return target.network().tariff().isPresent()
-        || target.askIfInReach(ValidatorApi::status).flatMap(Status::storage).isPresent();
+        || target
+            .askIfInReach(client -> client.read(ValidatorApi::status))
+            .flatMap(Status::storage)
+            .isPresent();
   }
 
   static String describe(Optional<Long> deposit, Call call) {

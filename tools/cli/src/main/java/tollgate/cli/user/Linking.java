@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,9 @@ import tollgate.cli.language.ProofOptions;
 import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.client.Published;
+import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
@@ -33,6 +36,10 @@ final class Linking {
 
   /** In a program without these words, 32 bytes are a digest or a key, and are never paid. */
   private static final Pattern MAY_PAY = Pattern.compile("\\b(deposit|rehome|draw|import)\\b");
+
+  /** Such a program can make an address of a String, and pay it after any dry run has ended. */
+  private static final Pattern CONVERTS_A_VARIABLE =
+      Pattern.compile("[^\"\\s]\\s*\\.\\s*hexToBytes\\b");
 
   @Mixin ArgumentOptions arguments;
 
@@ -59,8 +66,8 @@ final class Linking {
         Imports.NONE
             .orLookup(spec -> published.apply(spec).map(Published::type))
             .withPublishers(spec -> published.apply(spec).flatMap(Published::program))
-            .withOpenNames(once(name -> target.session().read(each -> each.openName(name))))
-            .withRegistry(once(uri -> target.session().read(each -> each.registered(uri))));
+            .withOpenNames(once(name -> typeBy(target, each -> each.openName(name))))
+            .withRegistry(once(uri -> typeBy(target, each -> each.registered(uri))));
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
   }
 
@@ -76,7 +83,8 @@ final class Linking {
     if (source.isEmpty() || MAY_PAY.matcher(source).find()) {
       recipients.findIn(source);
       arguments.literals(built.header()).forEach(recipients::findIn);
-      arguments.all().forEach(recipients::findInArgument);
+      boolean mayConvert = CONVERTS_A_VARIABLE.matcher(source).find();
+      arguments.all().forEach(text -> recipients.findInArgument(text, mayConvert));
     }
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
@@ -123,6 +131,12 @@ final class Linking {
   private Published published(Name name, Target target) throws IOException {
     Client client = target.session().client();
     return names.computeIfAbsent(name, _ -> Session.await(client.published(name)));
+  }
+
+  private static Optional<ChannelType> typeBy(
+      Target target, Function<ValidatorApi, CompletableFuture<Optional<ChannelType>>> question)
+      throws IOException {
+    return Session.await(target.session().client().borneOut(question, Function.identity()));
   }
 
   private interface Lookup<K, V> {

@@ -40,6 +40,13 @@ final class ReceiptCommand implements Action {
     try (var _ = target) {
       Session session = target.session();
       CertifiedReceipt proof = latest(wanted, session);
+      if (proof.receipt().status() == Receipt.Status.FOLLOW_UP) {
+        throw Failure.of(
+                "pruned",
+                "only a follow-up of it was found, at height %d. That does not tell whether it ran or was refused"
+                    .formatted(proof.receipt().height()))
+            .explained("It will not run now. Only an archive can tell how it ended.");
+      }
       int exitCode = Sending.report(proof, session, console);
       return !waits && proof.receipt().status() == Receipt.Status.RUNNING ? OK : exitCode;
     }

@@ -55,12 +55,12 @@ final class Recipients {
   }
 
   /** Notes hexadecimal in an argument of any sort, such as a String that the program converts. */
-  void findInArgument(String text) {
+  void findInArgument(String text, boolean mayBeConverted) {
     HEX.matcher(text)
         .results()
         .map(digits -> Hash.fromHex(digits.group()))
         .filter(value -> !TextForm.isMadeUp(value))
-        .forEach(doubtful::add);
+        .forEach((mayBeConverted ? unchecked : doubtful)::add);
   }
 
   void check(Deployment deployment, Target target) throws IOException {
@@ -86,7 +86,7 @@ final class Recipients {
     List<Hash> payees =
         new ArrayList<>(DepositQuote.needOf(DeploymentFile.callOf(deployment)).payees());
     target
-        .askIfInReach(validator -> validator.dryRun(deployment))
+        .askIfInReach(client -> client.dryRun(deployment))
         .ifPresent(it -> it.movements().credits().forEach(credit -> payees.add(credit.purse())));
     return payees;
   }

@@ -32,7 +32,7 @@ final class Sending {
 
   @Option(
       names = "--dry-run",
-      description = "Show what would happen now, by one validator's word, and change nothing.")
+      description = "Show what would happen now, by the validators' word, and change nothing.")
   boolean isDryRun;
 
   @Option(
@@ -47,7 +47,7 @@ final class Sending {
   }
 
   int dryRun(Deployment deployment, Console console) throws IOException {
-    Receipt receipt = target.session().read(validator -> validator.dryRun(deployment));
+    Receipt receipt = Session.await(target.session().client().dryRun(deployment));
     String verdict =
         receipt.status() == Receipt.Status.RUNNING ? CANNOT_TELL : "dry run: would be ";
     console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.of(receipt));
@@ -114,8 +114,8 @@ final class Sending {
 
   private static int exitCode(Receipt receipt) {
     return switch (receipt.status()) {
-      case EXECUTED, FOLLOW_UP -> Action.OK;
-      case RUNNING, REFUSED, FAULTED -> Action.BAD_RESULT;
+      case EXECUTED -> Action.OK;
+      case RUNNING, FOLLOW_UP, REFUSED, FAULTED -> Action.BAD_RESULT;
     };
   }
 }

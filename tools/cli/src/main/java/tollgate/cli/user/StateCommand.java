@@ -57,14 +57,14 @@ final class StateCommand implements Action {
             Optional.ofNullable(cursor),
             limit);
     try (var _ = target) {
-      ContractState state = target.session().read(validator -> validator.state(query, minHeight));
+      ContractState state = Session.await(target.session().client().state(query, minHeight));
       StringJoiner lines = new StringJoiner("\n");
       lines.add(
           "deployment "
               + state.deployment()
               + " at height "
               + state.height()
-              + ", by one validator's word");
+              + ", by the validators' word");
       for (ContractState.Message message : state.messages()) {
         List<String> fields = message.fields().stream().map(StateCommand::describe).toList();
         lines.add(ReceiptText.row(message.channel(), String.join(", ", fields)));

@@ -10,8 +10,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
+import tollgate.client.Client;
 import tollgate.client.Options;
-import tollgate.client.ValidatorApi;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.NetworkFile;
 
@@ -69,11 +69,10 @@ final class Target implements AutoCloseable {
     return session;
   }
 
-  /** For a command that also works offline: a validator's word, if one answers soon. */
-  <T> Optional<T> askIfInReach(Function<ValidatorApi, CompletableFuture<T>> question)
-      throws IOException {
+  /** For a command that also works offline: an answer, if it comes soon. */
+  <T> Optional<T> askIfInReach(Function<Client, CompletableFuture<T>> question) throws IOException {
     try {
-      return Optional.of(Session.await(session().client().read(question), REACH_MS));
+      return Optional.of(Session.await(question.apply(session().client()), REACH_MS));
     } catch (Failure unanswered) {
       return Optional.empty();
     }

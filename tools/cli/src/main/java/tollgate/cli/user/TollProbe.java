@@ -52,7 +52,7 @@ final class TollProbe {
     try {
       List<Optional<VerifiedProgram>> programs =
           deployment.intent().imports().stream()
-              .map(each -> session.read(validator -> validator.published(each.name())).program())
+              .map(each -> Session.await(session.client().published(each.name())).program())
               .toList();
       return programs.contains(Optional.empty())
           ? List.of()
@@ -65,7 +65,7 @@ final class TollProbe {
   /** A validator that is too busy to try it does not stop it from being sent. */
   private static List<Effects.Fault> faults(Deployment deployment, Session session) {
     try {
-      return session.read(validator -> validator.dryRun(deployment)).effects().faults();
+      return Session.await(session.client().dryRun(deployment)).effects().faults();
     } catch (Failure _) {
       return List.of();
     }

@@ -22,7 +22,7 @@ import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 
 class EventsFromZeroTest {
-  private static final String STATUS =
+  static final String STATUS =
       """
       {"networkId": "%s", "validator": 0, "region": "", "phase": "ready", "ready": true,
        "height": 9, "ageMs": 0, "executedHeight": 9, "retainedFromHeight": 5, "pending": 0}"""

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -148,6 +149,16 @@ class SignedAsShownTest {
     long failed = calls.stream().filter(call -> call.join().exitCode() != 0).count();
     assertThat(DeploymentFile.read(folder.resolve("out.json")).awaitedSigners())
         .hasSize((int) failed);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/bare-hexadecimal.md")
+  void aPlaceholderInAListIsNotPaid() {
+    String rows = "[(\"" + "00".repeat(31) + "01\".hexToBytes(),5)]";
+    assertThat(
+            desk.run("deploy examples/payout.rho --out out.json --timeout 1 --arg rows=" + rows)
+                .exitCode())
+        .isOne();
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +24,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.cli.Call;
+import tollgate.client.Client;
+import tollgate.client.Subject;
 import tollgate.codec.Hash;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.Receipt;
+import tollgate.schema.History;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -201,6 +206,15 @@ class UserCommandsTest {
     Files.writeString(desk.folder().resolve("digest.rho"), paying.formatted("String", "emit(to)"));
     assertThat(desk.run("deploy text.rho --key dev:72 --json --arg to=" + hex).errorCode())
         .isEqualTo("new-address");
+    Files.writeString(
+        desk.folder().resolve("later.rho"),
+        paying.formatted(
+            "String",
+            "new c in { c!() at now() + 60000 | for (<- c) { deposit(s, to.hexToBytes()) } }"));
+    assertThat(
+            desk.run("deploy later.rho --allow-faults --key dev:72 --json --arg to=" + hex)
+                .errorCode())
+        .isEqualTo("new-address");
     assertThat(desk.run("deploy digest.rho --key dev:72 --arg to=" + hex).exitCode()).isZero();
     assertThat(desk.run("balance " + hex).out()).doesNotContain("tg1");
   }
@@ -314,38 +328,56 @@ class UserCommandsTest {
 
     byte[] first =
         run.get("wholeRun").get("earlier").list(it -> it.get("proof")).getFirst().base64();
-    HttpServer laggard =
+    Call waited = askOneThatHasOnly(first, run.get("id").text());
+    assertThat(waited.out()).startsWith("running");
+    assertThat(waited.exitCode()).isOne();
+  }
+
+  @Test
+  void aFollowUpIsNotTakenForTheOutcome() throws IOException {
+    String id =
+        deploy("new c in { c!() at now() + 1000 | for (<- c) { Nil } }", "--key dev:65")
+            .get("id")
+            .text();
+    JsonValue later;
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      History page = new History(List.of(), "0", true, 0);
+      while (page.items().stream()
+          .noneMatch(it -> it.receipt().receipt().status() == Receipt.Status.FOLLOW_UP)) {
+        page = client.news(Subject.deployment(Hash.fromHex(id)), page.cursor(), 10_000).join();
+      }
+      later = JsonValue.parse(Json.toText(page.items().getLast().toJson()));
+    }
+    Call waited = askOneThatHasOnly(later.get("proof").base64(), id);
+    assertThat(waited.err()).contains("only a follow-up");
+    assertThat(waited.exitCode()).isOne();
+  }
+
+  /** Waits for a receipt at a validator that says it is current, and gives just this one. */
+  private static Call askOneThatHasOnly(byte[] proof, String id) throws IOException {
+    URI api = NetworkFile.read(desk.net()).validators().getFirst().api();
+    HttpServer standIn =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    laggard.createContext(
+    standIn.createContext(
         "/",
         exchange -> {
-          exchange.sendResponseHeaders(200, first.length);
-          exchange.getResponseBody().write(first);
+          boolean isStatus = exchange.getRequestURI().getPath().equals("/v1/status");
+          exchange.sendResponseHeaders(200, 0);
+          exchange
+              .getResponseBody()
+              .write(isStatus ? EventsFromZeroTest.STATUS.getBytes(StandardCharsets.UTF_8) : proof);
           exchange.close();
         });
-    laggard.start();
+    standIn.start();
     try {
-      String api = NetworkFile.read(desk.net()).validators().getFirst().api().toString();
-      Path lagging =
+      Path file =
           Files.writeString(
               folder.resolve("lagging.json"),
               Files.readString(desk.net().resolve(NetworkFile.NAME))
-                  .replace(api + '"', "http://127.0.0.1:" + laggard.getAddress().getPort() + '"'));
-      Call waited =
-          Call.of(
-              "receipt",
-              run.get("id").text(),
-              "--wait",
-              "--timeout",
-              1,
-              "--validator",
-              0,
-              "--network",
-              lagging);
-      assertThat(waited.out()).startsWith("running");
-      assertThat(waited.exitCode()).isOne();
+                  .replace(api + "\"", "http://127.0.0.1:" + standIn.getAddress().getPort() + '"'));
+      return Call.of("receipt", id, "--wait", "--timeout", 3, "--validator", 0, "--network", file);
     } finally {
-      laggard.stop(0);
+      standIn.stop(0);
     }
   }
 
