@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.machine.edition.Edition;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 
@@ -132,7 +134,8 @@ class RewritesTest {
   void whoeverCalledIsTheCallerAtTheEndOfAnyChain() {
     for (int seed = 0; seed < SEEDS; seed++) {
       String source = chain(new Random(seed));
-      World world = new World();
+      Edition rules = Edition.values()[seed % Edition.values().length];
+      World world = new World(rules, Budget.DEFAULT, Tariff.DEVELOPMENT);
       world.deploy("ada", Prover.prove(source).orThrow().program());
       world.settle();
       for (String caller : CALLERS) {
