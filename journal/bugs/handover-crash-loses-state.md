@@ -1,6 +1,6 @@
 # A crash as an epoch ends leaves the next committee with no state, for good
 
-- Ids: `record/handover-crash-loses-state`
+- Ids: `record/handover-crash-loses-state`, `operator/damage-at-handover-strands-validator`
 - Status: fixed
 - Found by: a model tester
 - Test: [`HandoverCrashTest.thoseWhoStayHaveTheLastStateThoughAllCrashAndTheLeaverNeverReturns`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java)
@@ -18,7 +18,7 @@ The new epoch then deleted the old one's votes and cuts.
 - An epoch's votes and cuts are deleted only when a state of a later epoch is on the disk.
 - A restart between saving the last state and moving on used to delete that snapshot as uncertified, since its checkpoint shows a seal and not its cut. It is now kept.
 
-A suspected hang went with it. A ledger that was dropped between running the last cut and getting its certificate waited for ever. The handover's certificate is now offered again, and the 3 s apply in any case. That path has no test of its own.
+A hang went with it. A ledger that was dropped between running the last cut and getting its certificate waited for ever. The handover's certificate is now offered again, and the 3 s apply in any case. `oneThatFindsDamageAfterRunningTheLastCutStillMovesOn` shows that.
 
 **Cost.** Two syncs more at each handover.
 

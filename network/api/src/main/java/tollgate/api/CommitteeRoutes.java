@@ -72,6 +72,7 @@ final class CommitteeRoutes {
         Decoder.whole(Replies.bytesIn(request, exchange, "change"), CommitteeChange::decode);
     change.check(committee);
     NetworkFile.seatsOf(change.next());
+    network.checkRoomFor(change.next());
     validator.<Optional<Problem>>ask(
         exchange,
         (it, reply) -> reply.accept(offer(change, it)),

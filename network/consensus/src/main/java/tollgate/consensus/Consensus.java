@@ -104,9 +104,12 @@ public final class Consensus {
     }
   }
 
-  /** Stops for good. Nothing more is sent, decided or delivered. */
+  /** Stops for good, at a fork. Nothing more is sent, decided or delivered. */
   public void stop() {
     context.peers().mute();
+    if (run != null) {
+      run.onFork();
+    }
   }
 
   /** Says that two processes take turns to link to us with a peer's key. */

@@ -59,6 +59,7 @@ final class Recovery {
   private boolean isTrustingDisk;
   private boolean isUnbroken;
   private boolean isCopy;
+  private boolean hasBeenReady;
   private long twinMicros = Peers.LONG_AGO;
   private final BitSet unheardSurvivors = new BitSet();
   private boolean reliesOnSurvivors;
@@ -146,6 +147,16 @@ final class Recovery {
     passingView = null;
     nonce--;
     Stream.of(answered, answeredReady, answeredUnlost, asked).forEach(BitSet::clear);
+  }
+
+  /**
+   * A disk that was ready is whole on its own branch, though the other holds votes that it lacks.
+   */
+  void onFork() {
+    voteLog.markForked();
+    if (hasBeenReady && !reliesOnSurvivors) {
+      voteLog.markIntact();
+    }
   }
 
   private boolean hasTwin() {
@@ -327,6 +338,7 @@ final class Recovery {
       voteLog.markIntact();
     }
     standing = Standing.READY;
+    hasBeenReady = true;
     LOG.log(Level.INFO, "ready in view {0,number,#}", certificates.currentView());
   }
 

@@ -24,6 +24,7 @@ final class Run implements Recovery.Progress {
 
   private final Context context;
   private final Application application;
+  private final boolean resumesAfterFork;
   private final Archive archive;
   private final Certificates certificates;
   private final Chain chain;
@@ -54,7 +55,8 @@ final class Run implements Recovery.Progress {
     delivery =
         new Delivery(context, application, chain, order.blocks(), new Stores(voteLog, archive));
     delivery.replayArchive();
-    List<Ballot> votes = restore(entries);
+    List<Ballot> votes = restore(OwnBranch.of(entries, chain.tip().cut(), context.terms()));
+    resumesAfterFork = OwnBranch.hasNotVotedSinceFork(entries);
     // If the archive no longer joins the snapshot, cuts that the vote log let go of are lost.
     boolean isIntact = voteLog.wasIntact() && chain.tip().cut().view() >= archive.newestView();
     long nonce = host.random().nextLong(Long.MIN_VALUE, Message.Ask.POLL.nonce());
@@ -75,7 +77,7 @@ final class Run implements Recovery.Progress {
   void begin(long votedView, BitSet survivors, boolean isUnbroken, boolean isCopy) {
     recovery.relyOn(survivors);
     isAfterDisaster = !survivors.isEmpty();
-    safetyWatch.expectVoteIn(votedView);
+    safetyWatch.expectVoteIn(resumesAfterFork ? 0 : votedView);
     // In a recovery the operators say which disks count, and some members may never answer.
     if (isCopy && !isAfterDisaster) {
       recovery.doubtDisk();
@@ -167,6 +169,10 @@ final class Run implements Recovery.Progress {
     delivery.sync(done);
   }
 
+  void onFork() {
+    recovery.onFork();
+  }
+
   void onProvenFinal(Hash cut) {
     chain.decideUpTo(cut);
   }
@@ -219,7 +225,7 @@ final class Run implements Recovery.Progress {
     // Newest first, so that few certificates are news and need verifying.
     for (Entry entry : entries.reversed()) {
       switch (entry) {
-        case Entry.Formatted _ -> {}
+        case Entry.Formatted _, Entry.Forked _ -> {}
         case Entry.Cast(Ballot ballot) -> votes.add(ballot);
         case Entry.Certified(var certified) -> {
           if (certificates.isNews(certified.ballot())) {

@@ -29,6 +29,9 @@ final class VoteLog {
     record Certified(Votes votes) implements Entry {}
 
     record Held(Cut cut, List<Block> blocks) implements Entry {}
+
+    /** We stopped at a fork, so what comes before may be partly the other branch's. */
+    record Forked() implements Entry {}
   }
 
   private static final String NAME = "votes";
@@ -107,6 +110,12 @@ final class VoteLog {
     mark(entry, log.append(encode(entry)));
   }
 
+  /** It waits for the disk, since the loop has nothing else left to do. */
+  void markForked() {
+    append(new Entry.Forked());
+    log.sync();
+  }
+
   /** Runs a task once all that has been appended is durable. One sync serves all who wait. */
   void whenSynced(Runnable task) {
     waiting.add(task);
@@ -159,7 +168,7 @@ final class VoteLog {
   private void mark(Entry entry, long position) {
     long view =
         switch (entry) {
-          case Entry.Formatted _ -> 0;
+          case Entry.Formatted _, Entry.Forked _ -> 0;
           case Entry.Cast cast -> cast.ballot.number();
           case Entry.Certified certified -> certified.votes.ballot().number();
           case Entry.Held held -> held.cut.view();
@@ -185,6 +194,7 @@ final class VoteLog {
           case Entry.Cast cast -> cast.ballot.encode(out.u8(1));
           case Entry.Certified certified -> certified.votes.encode(out.u8(2));
           case Entry.Held held -> held.cut.encode(out.u8(3)).list(held.blocks, Block::encode);
+          case Entry.Forked _ -> out.u8(4);
         };
     return whole.toArray();
   }
@@ -196,6 +206,7 @@ final class VoteLog {
       case 1 -> new Entry.Cast(Ballot.decode(in));
       case 2 -> new Entry.Certified(Votes.decode(in));
       case 3 -> new Entry.Held(Cut.decode(in), in.list(Cut.BLOCKS_MAX, Block::decode));
+      case 4 -> new Entry.Forked();
       default -> throw new MalformedException("the vote log holds an unknown entry");
     };
   }

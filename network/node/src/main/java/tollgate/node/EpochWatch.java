@@ -30,14 +30,14 @@ final class EpochWatch {
   private static final int ASKING_MAX = 4;
 
   /** The network in its later epoch, and whether to {@link Succession#carryOn} there. */
-  record Move(NetworkFile network, boolean isUnbroken, boolean isStateChecked) {}
+  record Move(Lineage later, boolean isUnbroken, boolean isStateChecked) {}
 
   private final Loop loop;
   private final Validator validator;
   private final Succession succession;
   private final NodeFiles files;
   private final Consumer<Move> moveOn;
-  private NetworkFile newest;
+  private Lineage newest;
   private long height = -1;
   private long askMicros;
   private int asking;
@@ -51,7 +51,7 @@ final class EpochWatch {
     this.succession = validator.succession();
     this.files = files;
     this.moveOn = moveOn;
-    this.newest = files.network();
+    this.newest = new Lineage(files.network(), validator.committee());
   }
 
   void tick() {
@@ -59,8 +59,8 @@ final class EpochWatch {
       newest = newest.following(List.of(succession.handover().get()));
     }
     if (succession.mayMoveOn()) {
-      if (newest.indexOf(files.key().identity()).isPresent()) {
-        boolean isUnbroken = succession.prepareFor(newest.newCommittee());
+      if (newest.network().indexOf(files.key().identity()).isPresent()) {
+        boolean isUnbroken = succession.prepareFor(newest.committee());
         moveOn.accept(new Move(newest, isUnbroken, validator.status().isStateChecked()));
         return;
       }
@@ -75,7 +75,7 @@ final class EpochWatch {
   }
 
   private int epochsAhead() {
-    return newest.handovers().size() - files.network().handovers().size();
+    return newest.epochsSince(files.network());
   }
 
   private void sayFarewell() {
@@ -96,27 +96,27 @@ final class EpochWatch {
     } else if (now >= askMicros && asking < ASKING_MAX) {
       askMicros = now + ASK_MICROS;
       asking++;
-      NetworkFile known = newest;
+      Lineage known = newest;
       byte[] told = tidings;
       tidings = null;
       Thread.ofVirtual()
           .start(
               () -> {
-                NetworkFile heard = askAnyone(believe(known, told));
+                Lineage heard = askAnyone(believe(known, told));
                 loop.after(0, () -> onHeard(heard));
               });
     }
   }
 
-  private void onHeard(NetworkFile heard) {
+  private void onHeard(Lineage heard) {
     asking--;
-    if (heard.handovers().size() > newest.handovers().size()) {
+    if (heard.epochsSince(newest.network()) > 0) {
       newest = heard;
-      succession.onHandover(heard.handovers().get(files.network().handovers().size()));
+      succession.onHandover(heard.network().handovers().get(files.network().handovers().size()));
     }
   }
 
-  private static NetworkFile believe(NetworkFile known, byte @Nullable [] told) {
+  private static Lineage believe(Lineage known, byte @Nullable [] told) {
     try {
       return told == null ? known : known.following(Handover.listFrom(told));
     } catch (MalformedException _) {
@@ -125,13 +125,13 @@ final class EpochWatch {
   }
 
   /** The network with whatever true handovers our network file, or else one validator, adds. */
-  private NetworkFile askAnyone(NetworkFile known) {
+  private Lineage askAnyone(Lineage known) {
     try {
-      NetworkFile told = known.following(NetworkFile.read(files.config().network()).handovers());
-      List<NetworkFile.Seat> seats = told.validators();
+      Lineage told = known.following(NetworkFile.read(files.config().network()).handovers());
+      List<NetworkFile.Seat> seats = told.network().validators();
       URI api = seats.get(ThreadLocalRandom.current().nextInt(seats.size())).api();
-      return told.equals(known)
-          ? known.following(HandoverQuery.ask(api, known.currentEpoch(), ANSWER_TIME_MAX))
+      return told.epochsSince(known.network()) == 0
+          ? known.following(HandoverQuery.ask(api, known.network().currentEpoch(), ANSWER_TIME_MAX))
           : told;
     } catch (IOException | MalformedException noNews) {
       LOG.log(Level.DEBUG, () -> "no word of a later epoch: " + noNews);

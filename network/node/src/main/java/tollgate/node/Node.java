@@ -62,7 +62,8 @@ final class Node {
   private static final long MARK_MICROS = 1_000_000;
 
   /** What the epoch before, in this process, leaves to this one. */
-  private record Legacy(boolean isUnbroken, boolean isStateChecked, KeptLinks links) {}
+  private record Legacy(
+      Committee committee, boolean isUnbroken, boolean isStateChecked, KeptLinks links) {}
 
   private final DataFolder data;
   private final ThreadLoop loop;
@@ -89,7 +90,7 @@ final class Node {
             .orElseGet(
                 () -> Founding.usualTariff(genesis.reader().get(), Tariff.CAPACITY_BYTES_DEFAULT));
     Rulebook rulebook = files.rulebook(tariff);
-    Committee committee = network.newCommittee();
+    Committee committee = before.committee();
     loop = new ThreadLoop(halt);
 
     List<InetSocketAddress> peers =
@@ -169,7 +170,8 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      return new Node(files, new Legacy(false, false, KeptLinks.none()), interposer, halt);
+      var nothing = new Legacy(files.network().newCommittee(), false, false, KeptLinks.none());
+      return new Node(files, nothing, interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -190,12 +192,16 @@ final class Node {
     EpochWatch.Move move = nextEpoch.join();
     silence();
     Set<PublicKey> staying =
-        move.network().members().stream().map(Member::identity).collect(Collectors.toSet());
+        move.later().network().members().stream().map(Member::identity).collect(Collectors.toSet());
     Legacy legacy =
-        new Legacy(move.isUnbroken(), move.isStateChecked(), mesh.leave(staying::contains));
+        new Legacy(
+            move.later().committee(),
+            move.isUnbroken(),
+            move.isStateChecked(),
+            mesh.leave(staying::contains));
     loop.close();
     loop.awaitClosed();
-    EnteredEpoch.write(config.data(), move.network());
+    EnteredEpoch.write(config.data(), move.later().network());
     data.close();
     return new Node(NodeFiles.read(config), legacy, interposer, halt);
   }

@@ -69,7 +69,12 @@ public final class JsonValue {
 
   /** Reads a JSON file into a value, and names the file in any complaint. */
   public static <T> T read(Path file, Function<JsonValue, T> convert) throws IOException {
-    String text = TextFile.read(file);
+    return read(file, TextFile.BYTES_MAX, convert);
+  }
+
+  public static <T> T read(Path file, int bytesMax, Function<JsonValue, T> convert)
+      throws IOException {
+    String text = TextFile.read(file, bytesMax);
     try {
       return convert.apply(parse(text));
     } catch (MalformedException e) {

@@ -48,6 +48,17 @@ public record NetworkFile(
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
 
+  /** For it, and for any other file that holds the handovers. */
+  public static final int BYTES_MAX = 64 << 20;
+
+  /** The rest is left to recoveries, and to the other fields. */
+  private static final int CHANGES_BYTES_MAX = 56 << 20;
+
+  private static final int RECOVERIES_BYTES_MAX = 62 << 20;
+
+  /** A handover's checkpoint, certificate and JSON take less than this, beside its lineup. */
+  private static final int HANDOVER_BYTES = 1 << 10;
+
   private static final String FORMAT = "tollgate-network";
   private static final int VERSION = 1;
 
@@ -120,7 +131,7 @@ public record NetworkFile(
   /** Reads a network file, or the one in a folder. */
   public static NetworkFile read(Path fileOrFolder) throws IOException {
     Path file = Files.isDirectory(fileOrFolder) ? fileOrFolder.resolve(NAME) : fileOrFolder;
-    return JsonValue.read(file, NetworkFile::fromJson);
+    return JsonValue.read(file, BYTES_MAX, NetworkFile::fromJson);
   }
 
   public static NetworkFile fromJson(JsonValue json) {
@@ -213,6 +224,20 @@ public record NetworkFile(
     NetworkFile later = withHandovers(Stream.concat(handovers.stream(), news.stream()).toList());
     later.newCommittee();
     return later;
+  }
+
+  /** Throws {@link MalformedException} if the handover to a lineup would not fit in the files. */
+  public void checkRoomFor(Lineup next) {
+    long bytes =
+        Stream.concat(handovers.stream().map(Handover::next), Stream.of(next))
+            .mapToLong(lineup -> HANDOVER_BYTES + lineup.encode(new Encoder()).size() * 4L / 3)
+            .sum();
+    int bytesMax = next.isRecovery() ? RECOVERIES_BYTES_MAX : CHANGES_BYTES_MAX;
+    if (bytes > bytesMax) {
+      throw new MalformedException(
+          "with this change, the handovers would pass their limit of %d MiB"
+              .formatted(bytesMax >> 20));
+    }
   }
 
   public long currentEpoch() {

@@ -31,15 +31,19 @@ public final class TextFile {
    * program has the same hash whichever editor saved it.
    */
   public static String read(Path file) throws IOException {
+    return read(file, BYTES_MAX);
+  }
+
+  static String read(Path file, int bytesMax) throws IOException {
     if (Files.isDirectory(file)) {
       throw new FileSystemException(file.toString(), null, "is a folder, not a file");
     }
     byte[] bytes;
     try (InputStream in = Files.newInputStream(file)) {
-      bytes = in.readNBytes(BYTES_MAX + 1);
+      bytes = in.readNBytes(bytesMax + 1);
     }
-    if (bytes.length > BYTES_MAX) {
-      throw new MalformedException(file + " is over the limit of " + BYTES_MAX + " bytes");
+    if (bytes.length > bytesMax) {
+      throw new MalformedException(file + " is over the limit of " + bytesMax + " bytes");
     }
     try {
       String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

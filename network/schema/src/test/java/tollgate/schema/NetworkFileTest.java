@@ -1,13 +1,26 @@
 package tollgate.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Member;
+import tollgate.crypto.Votes;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
+import tollgate.protocol.Supply;
 
 /** A data folder is stamped with its network's fingerprint, and opens for no other. */
 class NetworkFileTest {
@@ -49,5 +62,30 @@ class NetworkFileTest {
     assertThat(changing.fingerprint()).hasToString(fingerprint);
     assertThat(changing.toText()).contains("\"" + field + "\" : 1800000000000");
     assertThat(with(release, field, 0).fingerprint()).isNotEqualTo(changing.fingerprint());
+  }
+
+  @Test
+  void aFileWithAllTheHandoversThatThereIsRoomForCanBeRead() throws IOException {
+    NetworkFile network = NetworkFile.read(fileOf("0.3.0"));
+    Member member = network.members().getFirst();
+    var seats = Collections.nCopies(120, new Lineup.Seat(member, "p".repeat(900), "a".repeat(900)));
+    Lineup change = new Lineup(1, seats, List.of());
+    Lineup recovery = new Lineup(1, seats, List.of(member.identity()));
+    Checkpoint last =
+        new Checkpoint(
+            1, Hash.ZERO, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, 0, Hash.ZERO, new Supply(0, 0, 0, 0));
+    Votes votes = Votes.single(last.ballot(), 0, Bytes.wrap(new byte[48]));
+
+    List<Handover> all = new ArrayList<>();
+    for (Lineup next : List.of(change, recovery)) {
+      int before = all.size();
+      while (catchThrowable(() -> network.withHandovers(all).checkRoomFor(next)) == null) {
+        all.add(new Handover(next, Hash.ZERO, last, votes));
+      }
+      assertThat(all.size()).isGreaterThan(before);
+    }
+    Path file = Files.writeString(folder.resolve("full.json"), network.withHandovers(all).toText());
+    assertThat(Files.size(file)).isGreaterThan(3L * TextFile.BYTES_MAX);
+    assertThat(NetworkFile.read(file).handovers()).hasSameSizeAs(all);
   }
 }

@@ -127,7 +127,11 @@ final class ForkWatch {
     roundsLeft = ROUNDS;
   }
 
-  void tick() {
+  /** A stall may come of a certificate from a longer branch, which shows no conflict by itself. */
+  void tick(boolean isStalled) {
+    if (isStalled && roundsLeft == 0) {
+      crossCheck();
+    }
     served.saveOverdue();
     // After a drift or a restart, the heights that we served may come back by way of history.
     for (long height : served.heights()) {

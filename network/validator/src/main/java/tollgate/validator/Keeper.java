@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Certificate;
@@ -98,15 +99,26 @@ final class Keeper {
     history.add(records, () -> {});
   }
 
-  void onFrame(int peer, byte[] frame, Recovery recovery, ForkWatch forkWatch) {
-    Message message;
+  /** Those on a shorter branch can see the fork only by our certificate of a height of theirs. */
+  void onFrameAfterFork(int peer, byte[] frame) {
+    boolean isOurs = frame.length > 0 && Byte.toUnsignedInt(frame[0]) >= Message.FIRST_KIND;
+    if (isOurs && decode(peer, frame) instanceof Message.CertificateRequest request) {
+      server.onRequest(peer, request);
+    }
+  }
+
+  private static @Nullable Message decode(int peer, byte[] frame) {
     try {
-      message = Decoder.whole(frame, Message::decode);
+      return Decoder.whole(frame, Message::decode);
     } catch (MalformedException e) {
       LOG.log(DEBUG, () -> "validator " + peer + " sent a malformed frame: " + e.getMessage());
-      return;
+      return null;
     }
-    switch (message) {
+  }
+
+  void onFrame(int peer, byte[] frame, Recovery recovery, ForkWatch forkWatch) {
+    switch (decode(peer, frame)) {
+      case null -> {}
       case Message.Offers offers -> snapshots.onOffers(peer, offers);
       case Message.PieceRequest request -> snapshots.onRequest(peer, request);
       case Message.Piece piece -> recovery.onPiece(peer, piece);

@@ -167,6 +167,7 @@ public final class Validator implements Network.Receiver {
   public void start() {
     if (evidence.open()) {
       halt();
+      keeper.history.open();
       return;
     }
     if (!committee.isFounding()) {
@@ -191,6 +192,7 @@ public final class Validator implements Network.Receiver {
   @Override
   public void onFrame(int peer, byte[] frame) {
     if (readiness.isHalted()) {
+      keeper.onFrameAfterFork(peer, frame);
       return;
     }
     if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
@@ -286,13 +288,16 @@ public final class Validator implements Network.Receiver {
       return;
     }
     host.loop().after(TICK_MICROS, this::tick);
-    forkWatch.tick();
+    forkWatch.tick(/* isStalled= */ freshness.phase() == Phase.STALE);
     if (freshness.phase() == Phase.READY) {
       recovery.onPresentReached();
     }
     recovery.tick();
     reads.tick();
     succession.tick();
+    if (succession.isRecovering()) {
+      switcher.hurryTo(Succession.RULES_MIN);
+    }
     if (executor.ledger().isPresent()
         && switcher.tick(executor.executedRules(), executor.executedTimeMs())) {
       consensus.offer();
@@ -375,8 +380,11 @@ public final class Validator implements Network.Receiver {
     evidence.keep(new Fork(fork.summary(), all.distinct().toList()));
   }
 
-  /** From here on no frame is read, no timer runs and nothing more is certified. */
+  /** From here on only certificates are served, no timer runs and nothing more is certified. */
   private void halt() {
+    if (readiness.isHalted()) {
+      return;
+    }
     readiness.halt();
     consensus.stop();
     certifier.stop();

@@ -24,7 +24,8 @@ public final class EnteredEpoch {
     Path file = data.resolve(NAME);
     if (Files.exists(file)) {
       return network.withHandovers(
-          JsonValue.read(file, json -> NetworkFile.handoversIn(json.get(FIELD))));
+          JsonValue.read(
+              file, NetworkFile.BYTES_MAX, json -> NetworkFile.handoversIn(json.get(FIELD))));
     }
     return DataFolder.isUnused(data) ? network : network.atFounding();
   }

@@ -116,6 +116,10 @@ public final class Succession {
     incumbent.relyOn(survivors);
   }
 
+  public boolean isRecovering() {
+    return recovery != null;
+  }
+
   /** Whether a payload is a change that would end a recovery in the place of its own. */
   public boolean isRival(byte[] payload) {
     if (recovery == null || !CommitteeChange.isPayload(payload)) {

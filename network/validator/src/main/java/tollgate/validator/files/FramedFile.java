@@ -17,7 +17,7 @@ public final class FramedFile implements AutoCloseable {
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   /** A large backlog of dirty pages would delay the syncs that votes wait for. */
-  private static final int UNSYNCED_BYTES_MAX = 1 << 20;
+  public static final int UNSYNCED_BYTES_MAX = 1 << 20;
 
   private final Disk disk;
   private final String name;
@@ -53,6 +53,15 @@ public final class FramedFile implements AutoCloseable {
     byte[] content = file.read(offset + HEADER_BYTES, length);
     requireWhole(header.getInt() == checksum(offset, content));
     return content;
+  }
+
+  /** Where the frame at an offset ends by its own header, which may be wrong; or else the size. */
+  public long endOf(long offset) {
+    int length =
+        offset > size - HEADER_BYTES
+            ? 0
+            : ByteBuffer.wrap(file.read(offset, Integer.BYTES)).getInt();
+    return length <= 0 ? size : Math.min(size, offset + HEADER_BYTES + length);
   }
 
   /** The frame that the file was sealed with. */

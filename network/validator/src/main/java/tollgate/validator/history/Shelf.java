@@ -15,6 +15,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
+import tollgate.validator.files.FramedFile;
 
 /** The volumes on a disk, which never overlap. Only the bulk worker may use it. */
 final class Shelf {
@@ -46,23 +47,32 @@ final class Shelf {
 
   void open() {
     settled.open();
+    List<Wreck> damaged = new ArrayList<>();
+    List<Wreck> spare = new ArrayList<>();
     for (long serial : Volume.NAMES.sealed(disk)) {
       nextSerial = serial + 1;
       try {
         Volume volume = Volume.openSealed(disk, serial);
         // Only indexes with one salt can be merged.
         salt = volume.salt();
-        takeUp(volume);
+        takeUp(volume, spare);
       } catch (MalformedException damage) {
-        LOG.log(WARNING, "{0}; peers will replace it", damage.getMessage());
-        disk.delete(Volume.NAMES.of(serial));
+        warnOf(damage);
+        damaged.add(new Wreck(disk, Volume.NAMES.of(serial)));
       }
     }
     for (long serial : Volume.NAMES.unsealed(disk)) {
       nextSerial = Math.max(nextSerial, serial + 1);
-      takeUp(Volume.openUnsealed(disk, serial, salt));
+      try {
+        takeUp(Volume.openUnsealed(disk, serial, salt), spare);
+      } catch (MalformedException damage) {
+        warnOf(damage);
+        damaged.add(new Wreck(disk, Volume.NAMES.of(serial) + FramedFile.UNSEALED));
+      }
     }
     catalogs.open(byLowHeight.values().stream().filter(Volume::isSealed).toList());
+    damaged.forEach(wreck -> salvage(wreck, retention.isArchive()));
+    spare.forEach(wreck -> salvage(wreck, /* isKept= */ false));
   }
 
   Coverage coverage() {
@@ -97,7 +107,9 @@ final class Shelf {
     return read(volume, _ -> volume.read(height, withReceipts));
   }
 
-  /** Reads from a volume. If it is damaged it is dropped, and the exception goes on. */
+  /**
+   * Reads from a volume. If it is damaged, what is whole in it is moved, and the exception goes on.
+   */
   <T> T read(Volume volume, Function<Volume, T> query) {
     try {
       return query.apply(volume);
@@ -113,9 +125,7 @@ final class Shelf {
       return;
     }
     Volume volume = growableAt(record.height());
-    byLowHeight.remove(volume.span().low());
-    coverage = coverage.with(volume.add(record));
-    byLowHeight.put(volume.span().low(), volume);
+    grow(volume, record);
     if (retention.isVolumeFull(volume.span())) {
       seal(volume);
     }
@@ -129,6 +139,12 @@ final class Shelf {
   void sync() {
     unsealed.forEach(Volume::sync);
     disk.syncNames();
+  }
+
+  private void grow(Volume volume, CutRecord record) {
+    byLowHeight.remove(volume.span().low());
+    coverage = coverage.with(volume.add(record));
+    byLowHeight.put(volume.span().low(), volume);
   }
 
   private Volume growableAt(long height) {
@@ -158,16 +174,17 @@ final class Shelf {
       }
       prunedHeight = Math.max(prunedHeight, oldest.span().high());
       settled.raiseTo(prunedHeight);
-      drop(oldest);
+      takeOff(oldest);
+      oldest.delete();
     }
   }
 
   /** A power cut may bring back a deleted volume, beside the one that replaced it. */
-  private void takeUp(Volume volume) {
+  private void takeUp(Volume volume, List<Wreck> spare) {
     Span span = volume.span();
     Map.Entry<Long, Volume> floor = byLowHeight.floorEntry(span.high());
     if (span.isEmpty() || (floor != null && floor.getValue().span().high() >= span.low())) {
-      volume.delete();
+      spare.add(volume.abandon());
       return;
     }
     byLowHeight.put(span.low(), volume);
@@ -178,17 +195,44 @@ final class Shelf {
   }
 
   private void dropDamaged(Volume volume, MalformedException damage) {
-    LOG.log(WARNING, "{0}; peers will replace it", damage.getMessage());
+    warnOf(damage);
     losses++;
-    drop(volume);
+    takeOff(volume);
+    salvage(volume.abandon(), retention.isArchive());
   }
 
-  private void drop(Volume volume) {
+  private static void warnOf(MalformedException damage) {
+    LOG.log(
+        WARNING,
+        "{0}; its whole heights stay, and peers will replace the rest",
+        damage.getMessage());
+  }
+
+  /** Each run of heights that we lack gets a volume, which is durable before the wreck goes. */
+  private void salvage(Wreck wreck, boolean isKept) {
+    List<Volume> runs = new ArrayList<>();
+    wreck.forEachRecord(
+        record -> {
+          if (!holds(record.height())) {
+            if (runs.isEmpty() || !runs.getLast().span().touches(record.height())) {
+              runs.add(Volume.openUnsealed(disk, nextSerial++, salt));
+            }
+            grow(runs.getLast(), record);
+          }
+        });
+    runs.forEach(this::seal);
+    if (isKept) {
+      wreck.setAside();
+    } else {
+      wreck.delete();
+    }
+  }
+
+  private void takeOff(Volume volume) {
     Invariant.check(byLowHeight.remove(volume.span().low(), volume), "a volume is on its shelf");
     unsealed.remove(volume);
     catalogs.onDropped(volume);
     coverage = Coverage.NONE;
     byLowHeight.values().forEach(left -> coverage = coverage.with(left.span()));
-    volume.delete();
   }
 }

@@ -3,7 +3,9 @@ package tollgate.validator.history;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,12 @@ final class Volume {
     this.salt = salt;
   }
 
-  /** Starts a volume, or takes up an unsealed one, less its torn tail. */
+  /**
+   * Starts a volume, or takes up an unsealed one, less its torn tail.
+   *
+   * @throws MalformedException if more than one height may lie beyond the tear. The file is then
+   *     unchanged
+   */
   static Volume openUnsealed(Disk disk, long serial, long salt) {
     Volume volume = new Volume(disk, serial, salt);
     FramedFile file = new FramedFile(disk, volume.name + FramedFile.UNSEALED);
@@ -55,16 +62,25 @@ final class Volume {
     long end = 0;
     try {
       while (end < file.size()) {
-        byte[] head = file.read(end);
-        byte[] receipts = file.read(after(end, head));
-        long next = after(after(end, head), receipts);
-        volume.note(decode(head, receipts), end, next);
+        long next = file.endOf(file.endOf(end));
+        volume.note(recordAt(file, end), end, next);
         end = next;
       }
     } catch (MalformedException torn) {
+      if (file.endOf(file.endOf(end)) < file.size()
+          || file.size() - end > FramedFile.UNSYNCED_BYTES_MAX) {
+        file.close();
+        throw torn;
+      }
       file.truncate(end);
     }
     return volume;
+  }
+
+  static CutRecord recordAt(FramedFile file, long offset) {
+    byte[] head = file.read(offset);
+    CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
+    return Decoder.whole(file.read(after(offset, head)), record::withReceiptsFrom);
   }
 
   static Volume openSealed(Disk disk, long serial) {
@@ -126,7 +142,7 @@ final class Volume {
             byte[] head = file.read(offset);
             CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
             if (record.height() == height) {
-              return withReceipts ? decode(head, file.read(after(offset, head))) : record;
+              return withReceipts ? recordAt(file, offset) : record;
             }
           }
           throw new MalformedException(name + " has lost height " + height);
@@ -157,6 +173,24 @@ final class Volume {
     } else {
       unsealed.file().delete();
     }
+  }
+
+  /** Lets go of the file, and leaves it on the disk. */
+  Wreck abandon() {
+    NavigableSet<Long> offsets = new TreeSet<>();
+    for (long height = span.low(); height <= span.high(); height++) {
+      long fingerprint = Index.fingerprint(height);
+      try {
+        withFile(file -> find(file, fingerprint)).forEach(offset -> offsets.add((long) offset));
+      } catch (MalformedException damagedBucket) {
+        // The frame before it leads there too.
+      }
+    }
+    if (unsealed == null) {
+      return new Wreck(disk, name, offsets);
+    }
+    unsealed.file().close();
+    return new Wreck(disk, name + FramedFile.UNSEALED, offsets);
   }
 
   private Span note(CutRecord record, long offset, long end) {
@@ -195,9 +229,5 @@ final class Volume {
 
   private static long after(long offset, byte[] frame) {
     return offset + FramedFile.HEADER_BYTES + frame.length;
-  }
-
-  private static CutRecord decode(byte[] head, byte[] receipts) {
-    return Decoder.whole(receipts, Decoder.whole(head, CutRecord::decodeHead)::withReceiptsFrom);
   }
 }

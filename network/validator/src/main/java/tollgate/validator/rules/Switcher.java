@@ -47,6 +47,7 @@ public final class Switcher {
   private final Policy policy;
   private final Tally tally;
   private int inForce;
+  private int neededRules;
   private long nowMs;
   private List<PublicKey> awaited = List.of();
   private long firstAnnouncedMs = NEVER;
@@ -69,6 +70,11 @@ public final class Switcher {
   /** Whether release 0.3.0 stops under these rules, so that no peer which matters runs it. */
   public static boolean excludesRelease030(int rules) {
     return rules > RULES_OF_0_3_0;
+  }
+
+  /** Waits for no absent validator before these rules, which the operators' recovery needs. */
+  public void hurryTo(int rules) {
+    neededRules = rules;
   }
 
   public RulesStatus status() {
@@ -139,7 +145,7 @@ public final class Switcher {
 
   private void announce() {
     announceMicros = loop.nowMicros() + ANNOUNCE_MICROS;
-    boolean hasWaited = nowMs - firstAnnouncedMs >= policy.waitMs();
+    boolean hasWaited = inForce < neededRules || nowMs - firstAnnouncedMs >= policy.waitMs();
     var terms = new Announcement.Terms(inForce + 1, nowMs + ANNOUNCEMENT_LIFE_MS, hasWaited);
     Announcement ours = Announcement.sign(terms, committee.domain(), signer);
     tally.add(ours);

@@ -2,13 +2,16 @@ package tollgate.validator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.fake.MemoryDisk;
@@ -202,6 +205,45 @@ class ShelfTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlippedBitCostsAtMostItsOwnHeight(boolean isSealed) {
+    filled(disk, ROOMY).sync();
+    String name =
+        isSealed
+            ? Volume.NAMES.of(1)
+            : Volume.NAMES.of(Volume.NAMES.unsealed(disk).getFirst()) + ".open";
+    int size = (int) disk.open(name).size();
+    int losses = 0;
+    // The first is in a frame's length, and the last of a sealed file in its directory.
+    for (int offset :
+        IntStream.concat(
+                IntStream.of(2, size - 20), IntStream.iterate(99, it -> it < size, it -> it + 397))
+            .toArray()) {
+      MemoryDisk damaged = disk.copy();
+      Shelf shelf = open(damaged, ROOMY);
+      damaged.corrupt(name, offset);
+      for (CutRecord record : all) {
+        Throwable _ = catchThrowable(() -> shelf.read(record.height(), true));
+      }
+      Shelf reopened = open(damaged, ROOMY);
+      List<CutRecord> kept = all.stream().filter(it -> reopened.holds(it.height())).toList();
+      assertThat(kept).as("offset " + offset).hasSizeGreaterThanOrEqualTo(TOP);
+      assertThat(kept).allMatch(it -> reopened.read(it.height(), true).equals(it));
+      losses += all.size() - kept.size();
+    }
+    assertThat(losses).isPositive();
+  }
+
+  @Test
+  void anArchiveKeepsWhatLiesBeyondDamageThatItFindsAsItOpens() {
+    filled(disk, Retention.ARCHIVE).sync();
+    disk.corrupt(Volume.NAMES.of(0) + ".open", 50_000);
+    assertThat(open(disk, Retention.ARCHIVE).coverage().gaps())
+        .singleElement()
+        .matches(gap -> gap.fromHeight() == gap.toHeight());
+  }
+
   @Test
   void filesOfALaterReleaseAreRefusedAndLeftAlone() {
     disk.open("history-v2-0000000000000000");
@@ -214,8 +256,7 @@ class ShelfTest {
     try {
       found = lookups.receiptsOf(receipt.id());
     } catch (MalformedException damage) {
-      assertThat(lookups.span().low()).isPositive();
-      return;
+      found = lookups.receiptsOf(receipt.id());
     }
     assertThat(found.isEmpty()).isEqualTo(lookups.checkpoint(receipt.height()).isEmpty());
     if (found.isEmpty()) {

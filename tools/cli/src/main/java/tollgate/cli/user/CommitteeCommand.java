@@ -234,6 +234,7 @@ final class CommitteeCommand {
   private static Committee checked(CommitteeChange change, NetworkFile network) {
     Committee committee = network.newCommittee();
     change.checkLineup(committee);
+    network.checkRoomFor(change.next());
     change.next().seats().forEach(seat -> Addresses.parse(seat.peer()));
     return committee;
   }

@@ -54,6 +54,38 @@ class ForkTest {
     assertAllHaveStopped();
   }
 
+  /** Each restart of a leader takes the first branch a term further. */
+  @ParameterizedTest
+  @CsvSource({"0, 8, 1", "0, 1, 4", "3, 2, 1"})
+  void theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther(
+      int restarts, int firstSeconds, int secondSeconds) {
+    rollBackAfter(
+        () -> {
+          rig.payFor(firstSeconds);
+          for (int i = 0; i < restarts; i++) {
+            int leader = rig.leader();
+            rig.start(leader);
+            rig.awaitReady(leader);
+          }
+        });
+    SECOND_BRANCH.forEach(rig::start);
+    SECOND_BRANCH.forEach(rig::awaitReady);
+    rig.payFor(secondSeconds);
+    rig.start(0);
+    rig.world.runFor(30 * SECOND);
+    assertThat(SECOND_BRANCH).allMatch(member -> rig.at(member).phase() == Phase.FORKED);
+
+    ALL.forEach(rig::kill);
+    SECOND_BRANCH.forEach(member -> rig.member(member).disk().delete("fork-evidence.txt"));
+    // Their votes on the abandoned branch bind no one.
+    CURRENT.forEach(member -> rig.member(member).rollBack(new MemoryDisk()));
+    for (int round = 0; round < 2; round++) {
+      ALL.forEach(rig::start);
+      ALL.forEach(rig::awaitReady);
+      rig.deploy(0, rig.payment());
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/restored-images-fork.md",
@@ -117,11 +149,15 @@ class ForkTest {
 
   /** Runs a first branch without two, stops all, and returns how far each had voted. */
   private Map<Integer, Long> rollBackAfter(int seconds) {
+    return rollBackAfter(() -> rig.payFor(seconds));
+  }
+
+  private Map<Integer, Long> rollBackAfter(Runnable firstBranch) {
     rig.payFor(2);
     ABSENT.forEach(rig::kill);
     List<MemoryDisk> backups =
         ALL.stream().map(member -> rig.member(member).disk().copy()).toList();
-    rig.payFor(seconds);
+    firstBranch.run();
     ALL.forEach(rig::kill);
     Map<Integer, Long> marks = new HashMap<>();
     ALL.forEach(member -> marks.put(member, rig.at(member).status().consensus().votedView()));

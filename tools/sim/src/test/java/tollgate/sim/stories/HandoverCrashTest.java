@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.state.store.DamagedStateException;
+import tollgate.validator.metrics.Count;
 
 /** Faults at the worst moments of a handover, and of a recovery. */
 final class HandoverCrashTest {
@@ -77,6 +79,31 @@ final class HandoverCrashTest {
     rig.cutOff.clear();
     rig.audit();
     assertThat(absent.disk().names()).noneMatch(name -> name.matches("(cuts|votes).*"));
+  }
+
+  @Test
+  void oneThatFindsDamageAfterRunningTheLastCutStillMovesOn() {
+    EpochRig rig = new EpochRig(4, 4);
+    Machine damaged = rig.at(0);
+    CommitteeChange change = rig.change(FOUNDERS.reversed());
+    rig.propose(1, change);
+    rig.await("the last cut", () -> holds(damaged, "cuts", change));
+    rig.cutOff.set(0);
+    rig.await("the others have left", () -> rig.at(1).epoch() == 1);
+    assertThat(damaged.hasSeenTheEnd()).isFalse();
+    damaged
+        .validator()
+        .read(
+            0,
+            _ -> {
+              throw new DamagedStateException(0);
+            },
+            _ -> {});
+    rig.world.runFor(SECOND);
+    assertThat(damaged.validator().metrics().of(Count.DAMAGED_STATES)).isOne();
+
+    rig.cutOff.clear();
+    rig.audit();
   }
 
   @ParameterizedTest

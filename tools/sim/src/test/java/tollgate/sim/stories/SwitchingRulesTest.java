@@ -19,7 +19,10 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.machine.edition.Edition;
+import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 import tollgate.protocol.Receipt;
 import tollgate.rules3.Rules3;
 import tollgate.sim.world.Cluster;
@@ -55,6 +58,27 @@ class SwitchingRulesTest {
     assertRules(4, 0, size);
     assertThat(rig.at(0).status().rules().awaited()).isEmpty();
     assertAllAreSound();
+  }
+
+  @Test
+  void aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds() {
+    rig = new Rig(1, 4, OLD);
+    upgrade(0, 3);
+    rig.kill(3);
+    rig.member(2).wipe();
+    var members = rig.committee.members().subList(0, 3);
+    var seats = members.stream().map(member -> new Lineup.Seat(member, "", "")).toList();
+    var survivors = members.stream().limit(2).map(member -> member.identity()).toList();
+    var order = new CommitteeChange(new Lineup(1, seats, survivors), List.of());
+    for (int member = 0; member < 3; member++) {
+      order = order.approvedBy(FakeSignatures.signer(member), rig.committee);
+    }
+    for (int member = 0; member < 3; member++) {
+      rig.start(member);
+      rig.at(member).succession().recover(order);
+    }
+    idle(WAIT_SECONDS / 3);
+    assertThat(rig.at(0).succession().handover().map(Handover::next)).contains(order.next());
   }
 
   @ParameterizedTest
