@@ -7,17 +7,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenBugsTest {
   @Test
-  @ExpectedToFail("journal/bugs/slow-growth-unchecked.md")
-  void aSetOfIntsThatCallsFillIsRefusedWhereStateIsAtStake() {
-    String source =
-        """
-        new pay, seen, rate in { publish pay | seen!(Set()) | rate!(1) |
-          contract pay(@id: Nat, @money: Stack) = {
-            for (@ids <- seen; _ <<- rate) { seen!(ids.add(id)) | deposit(money, deployer()) } } }""";
-    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
-  }
-
-  @Test
   @ExpectedToFail("journal/bugs/valid-rholang-refused.md")
   void aRecursionThatItsAnswersSteerHasABound() {
     String source =

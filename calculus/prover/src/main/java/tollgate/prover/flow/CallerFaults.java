@@ -75,7 +75,7 @@ public final class CallerFaults {
     stake.ifPresent(
         what -> {
           object(hazards.of(proc), what);
-          object(hazards.ofSize(proc, tokens.isPresent(), triggers), what);
+          object(hazards.ofSize(proc, tokens.isPresent(), doubts::addsWithCalls), what);
           object(doubts.of(proc), what);
         });
   }

@@ -9,10 +9,13 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
@@ -60,11 +63,80 @@ public final class Declines {
           && !allowances.contains(route)
           && custody.at(draw).stillHeld().contains(route)
           && !isTakenAround(draw, route)
-          && Terms.parts(send).stream()
-              .allMatch(it -> it instanceof Expr.Var || it instanceof Expr.Const)) {
+          && standsUnpaid(send, draw)) {
         found.add(send.at());
       }
     }
+  }
+
+  /**
+   * Whether a message is made of a private contract's fields, and every call hands those over as
+   * they were taken, or with tokens that have just come in. Any other change may mean "paid".
+   */
+  private boolean standsUnpaid(Proc.Send send, Proc.Split draw) {
+    Proc.Receive contract =
+        flow.nesting().takers(draw).stream()
+            .filter(Proc.Receive::persistent)
+            .findFirst()
+            .orElse(null);
+    if (contract == null || contract.binds().size() > 1) {
+      return false;
+    }
+    List<Integer> fields =
+        send.arguments().stream().map(it -> fieldOf(it, contract.binds().getFirst())).toList();
+    for (Proc.Send call :
+        fields.contains(-1) ? List.<Proc.Send>of() : routes.of(contract.binds().getFirst()).sends) {
+      List<Expr> handed =
+          fields.stream().map(it -> flow.nesting().resolve(call.arguments().get(it))).toList();
+      boolean isUnchanged =
+          routes.of(send).binds().stream()
+              .anyMatch(
+                  taken ->
+                      IntStream.range(0, handed.size())
+                          .allMatch(i -> fieldOf(handed.get(i), taken) == i));
+      if (!isUnchanged && handed.stream().noneMatch(this::holdsPayment)) {
+        return false;
+      }
+    }
+    return !fields.contains(-1);
+  }
+
+  private static int fieldOf(Expr expr, Proc.Bind bind) {
+    return IntStream.range(0, bind.patterns().size())
+        .filter(
+            i ->
+                expr instanceof Expr.Var(int variable)
+                    && Terms.wholeBinders(bind.patterns().get(i)).contains(variable))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Whether it is a stack that another deployment has sent, or is joined from one. */
+  private boolean holdsPayment(Expr expr) {
+    if (flow.nesting().resolve(expr) instanceof Expr.Apply join) {
+      return join.op() == Op.STACK_JOIN && join.operands().stream().anyMatch(this::holdsPayment);
+    }
+    return expr instanceof Expr.Var(int variable)
+        && flow.draft.variables().declared(variable) == Sort.Basic.STACK
+        && flow.listeners.stream()
+            .anyMatch(
+                it -> !routes.isClosed(routes.of(it.bind())) && fieldOf(expr, it.bind()) >= 0);
+  }
+
+  /** A stack that the block would have moved, and that goes home without it. */
+  private Optional<Integer> dropped(Proc.Split draw) {
+    Set<Integer> stacks = new LinkedHashSet<>();
+    Terms.forEachUse(draw.enough(), stacks::add);
+    Terms.forEachUse(draw.tooFew(), stacks::remove);
+    Terms.forEachProc(draw, inner -> stacks.removeAll(Terms.bound(inner)));
+    stacks.removeIf(
+        it ->
+            !routes.isStack(it)
+                || holdsPayment(new Expr.Var(it))
+                || allowances.stream()
+                    .flatMap(pot -> pot.binds().stream())
+                    .anyMatch(pot -> fieldOf(new Expr.Var(it), pot) == 0));
+    return stacks.stream().findFirst();
   }
 
   private static List<Proc.Split> drawsIn(Flow flow) {
@@ -104,6 +176,15 @@ public final class Declines {
                 .formatted(route.name()),
             ADVICE);
       }
+    }
+    Optional<Integer> stack = allowsFaults ? Optional.empty() : dropped(draw);
+    if (stack.isPresent()) {
+      throw new Objection(
+          "caller-can-fault",
+          draw.at(),
+          "a caller can use this allowance up, and `%s` would then go home"
+              .formatted(flow.draft.variables().name(stack.get())),
+          ADVICE);
     }
   }
 

@@ -1,7 +1,9 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,8 @@ import tollgate.prover.flow.Origins.Site;
  * what is in the state. Each such operation is in doubt until it is shown to succeed.
  */
 final class Doubts {
+  private static final Set<Op> ARITHMETIC =
+      Set.of(Op.ADD, Op.SUBTRACT, Op.MULTIPLY, Op.DIVIDE, Op.NEGATE);
   private static final Expr NIL = new Expr.Const(Data.NIL);
 
   private final Flow flow;
@@ -51,7 +55,8 @@ final class Doubts {
       if (mayBeMissing(operand)) {
         return doubt(need.at(), operand, "may be Nil, for a key that is not in its map");
       }
-      if (mayBeOtherThan(need.kinds(), operand)) {
+      if (mayBeOtherThan(need.kinds(), operand, false)
+          || mayBeOtherThan(need.kinds(), operand, true)) {
         return doubt(need.at(), operand, "may be of the wrong type");
       }
       if (need.kinds().equals(List.of(Kind.NAT)) && !numbers.isNatural(operand)) {
@@ -80,10 +85,14 @@ final class Doubts {
     Site last = site.operand(apply.operands().size() - 1);
     return switch (flow.op(apply)) {
       case DIVIDE, REMAINDER -> unless(numbers.isNotZero(last), at, last, "may be 0");
+      case ADD ->
+          unless(
+              !comesFrom(first, site) || !comesFrom(last, site), at, first, "may make it overflow");
       case MULTIPLY ->
           unless(
-              (origins.isFixed(first) && !comesFrom(last, site))
-                  || (origins.isFixed(last) && !comesFrom(first, site)),
+              (origins.isOneOfFixed(first) || origins.isOneOfFixed(last))
+                  && !comesFrom(first, site)
+                  && !comesFrom(last, site),
               at,
               first,
               "may make it overflow");
@@ -96,7 +105,8 @@ final class Doubts {
       case NTH -> unless(isInRange(first, last), at, last, "may put the index out of range");
       case SLICE ->
           unless(
-              !flow.mayBe(first.expr(), Kind.TEXT) || origins.isFixed(first),
+              !flow.mayBe(first.expr(), Kind.TEXT)
+                  || IntStream.range(0, 3).allMatch(i -> origins.isFixed(site.operand(i))),
               at,
               first,
               "may be cut in the middle of a character");
@@ -109,9 +119,8 @@ final class Doubts {
               at,
               first,
               "may not be a URI");
-      // These fault only on a type or a size, or on a sum of callers' own numbers: see Hazards.
-      case ADD,
-          LESS,
+      // These fault only on a type or a size: see Hazards.
+      case LESS,
           LESS_OR_EQUAL,
           GREATER,
           GREATER_OR_EQUAL,
@@ -177,36 +186,42 @@ final class Doubts {
             it ->
                 it.expr() instanceof Expr.Apply get
                     && get.op() == Op.GET
-                    && !origins.isFixed(it.operand(1))
+                    && Lookups.of(flow, origins, it).mayBeMissing()
                     && !isThere(it.operand(0), get.operands().get(1), site.proc()));
   }
 
-  /**
-   * An entry under a fixed key, and an argument with no sort, are taken to be what they are used
-   * as.
-   */
-  private boolean mayBeOtherThan(List<Kind> kinds, Site site) {
+  /** Looks for Nil, which a test can rule out, or else for any other value of the wrong kind. */
+  private boolean mayBeOtherThan(List<Kind> kinds, Site site, boolean seeksNil) {
     Predicate<Value> fits =
         value ->
             value.kind() == Kind.ANY
+                || seeksNil != (value.kind() == Kind.NIL)
                 || kinds.stream()
                     .anyMatch(it -> value.kind().isWithin(it == Kind.NAT ? Kind.INT : it));
     Predicate<Site> isSettled =
         it ->
-            flow.values(it.expr()).stream().allMatch(fits)
-                || numbers.isTestedAgainst(it, Op.NOT_EQUAL, NIL);
-    for (Site origin : origins.of(site, isSettled)) {
-      boolean isLookUp =
-          origin.expr() instanceof Expr.Apply it
-              && (it.op() == Op.GET || it.op() == Op.GET_OR_ELSE);
-      boolean isShown =
-          isLookUp
-              ? origins.isFixed(origin.operand(1))
-                  || Flow.present(flow.values(origin.expr())).stream().allMatch(fits)
-              : origin.expr() instanceof Expr.Const
-                  ? isForNoTokens(origin, site.proc())
-                  : flow.trust.isFixed(origin.expr());
-      if (!isShown) {
+            flow.valuesOrLiteral(it.expr()).stream().allMatch(fits)
+                || (seeksNil && numbers.isTestedAgainst(it, Op.NOT_EQUAL, NIL));
+    Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Deque<Site> due = new ArrayDeque<>(origins.of(site, isSettled)); !due.isEmpty(); ) {
+      Site origin = due.remove();
+      if (origin.expr() instanceof Expr.Apply it
+          && (it.op() == Op.GET || it.op() == Op.GET_OR_ELSE)) {
+        Lookups.Found found = Lookups.of(flow, origins, origin);
+        if (!found.isComplete() && !Flow.present(flow.values(it)).stream().allMatch(fits)) {
+          return true;
+        }
+        List<Site> values = new ArrayList<>(found.values());
+        values.addAll(
+            found.mayBeMissing() && it.op() == Op.GET_OR_ELSE
+                ? List.of(origin.operand(2))
+                : List.of());
+        if (seen.add(it)) {
+          values.forEach(value -> due.addAll(origins.of(value, isSettled)));
+        }
+      } else if (origin.expr() instanceof Expr.Const
+          ? !isForNoTokens(origin, site.proc())
+          : !flow.trust.isFixed(origin.expr())) {
         return true;
       }
     }
@@ -233,9 +248,13 @@ final class Doubts {
         && Stream.concat(Stream.of(site), parts(site).stream())
             .anyMatch(
                 it ->
-                    !hazards.addsInt((Expr.Apply) it.expr())
-                        && triggers.isForOthers(it.proc())
-                        && parts(it).stream().anyMatch(part -> isSameTerm(part, it)));
+                    addsWithCalls(it) && parts(it).stream().anyMatch(part -> isSameTerm(part, it)));
+  }
+
+  /** Whether others can set a term off, unless it adds one of a few numbers to a set. */
+  boolean addsWithCalls(Site site) {
+    return triggers.isForOthers(site.proc())
+        && !(flow.op((Expr.Apply) site.expr()) == Op.INSERT && numbers.isOneOfFew(site.operand(1)));
   }
 
   private boolean builds(Site site) {
@@ -244,21 +263,7 @@ final class Doubts {
 
   /** The terms that built a value's operands, and their operands in turn. */
   private List<Site> parts(Site whole) {
-    return built.computeIfAbsent(
-        whole.expr(),
-        _ -> {
-          List<Site> found = new ArrayList<>();
-          Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-          for (int next = -1; next < found.size(); next++) {
-            Site each = next < 0 ? whole : found.get(next);
-            for (int i = 0; i < ((Expr.Apply) each.expr()).operands().size(); i++) {
-              origins.of(each.operand(i)).stream()
-                  .filter(it -> builds(it) && seen.add(it.expr()))
-                  .forEach(found::add);
-            }
-          }
-          return found;
-        });
+    return built.computeIfAbsent(whole.expr(), _ -> origins.beneath(whole, this::builds));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
@@ -274,28 +279,18 @@ final class Doubts {
   }
 
   private boolean isThere(Site map, Expr key, Proc use) {
-    boolean isBool = flow.isWithin(key, Kind.BOOL) && hasBothBools(nesting.resolve(map.expr()));
-    return isBool
-        || Stream.of(map.proc(), use)
-            .anyMatch(it -> numbers.isTestedAgainst(new Site(map.expr(), it), Op.CONTAINS, key));
+    return Stream.of(map.proc(), use)
+        .anyMatch(it -> numbers.isTestedAgainst(new Site(map.expr(), it), Op.CONTAINS, key));
   }
 
-  private static boolean hasBothBools(Expr map) {
-    List<Expr> keys =
-        switch (map) {
-          case Expr.Const(Data.MapOf literal) ->
-              literal.entries().stream().<Expr>map(it -> new Expr.Const(it.key())).toList();
-          case Expr.Apply it when it.op() == Op.MAP ->
-              IntStream.range(0, it.operands().size() / 2)
-                  .mapToObj(i -> it.operands().get(2 * i))
-                  .toList();
-          default -> List.of();
-        };
-    return Stream.of(true, false).allMatch(it -> keys.contains(new Expr.Const(new Data.Bool(it))));
-  }
-
+  /** Whether a number may be worked out from what a term gave the last time. */
   private boolean comesFrom(Site site, Site term) {
-    return origins.of(site).stream().anyMatch(it -> isSameTerm(it, term));
+    Predicate<Site> isArithmetic =
+        it -> it.expr() instanceof Expr.Apply apply && ARITHMETIC.contains(apply.op());
+    return origins.of(site).stream()
+        .filter(isArithmetic)
+        .flatMap(it -> Stream.concat(Stream.of(it), origins.beneath(it, isArithmetic).stream()))
+        .anyMatch(it -> isSameTerm(it, term));
   }
 
   private boolean isInRange(Site sequence, Site index) {

@@ -311,6 +311,13 @@ public final class Flow {
             : results.computeIfAbsent(expr, _ -> new LinkedHashSet<>()));
   }
 
+  /** The same, for an expression that may be a literal which the draft does not have. */
+  Set<Value> valuesOrLiteral(Expr expr) {
+    return expr instanceof Expr.Const(Data literal)
+        ? Set.of(new Value.Constant(literal))
+        : values(expr);
+  }
+
   List<Set<Value>> operandValues(Expr.Apply apply) {
     List<Set<Value>> operands = new ArrayList<>();
     apply.operands().forEach(operand -> operands.add(values(operand)));

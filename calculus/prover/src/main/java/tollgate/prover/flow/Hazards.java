@@ -127,9 +127,10 @@ final class Hazards {
   /**
    * Where a process makes a value that callers can take past the limit on size.
    *
-   * @param countsAll whether sets of Ints count too, which a test of their range may keep small
+   * @param countsAll whether any collection that feeds itself counts
+   * @param addsWithCalls whether calls can make a term add without end
    */
-  Optional<Hazard> ofSize(Proc proc, boolean countsAll, Triggers triggers) {
+  Optional<Hazard> ofSize(Proc proc, boolean countsAll, Predicate<Origins.Site> addsWithCalls) {
     found.clear();
     if (grown == null) {
       grown = new HashSet<>();
@@ -137,8 +138,7 @@ final class Hazards {
         for (Expr part : Terms.parts(each)) {
           if (part instanceof Expr.Apply it
               && feedsItself(it)
-              && !addsInt(it)
-              && triggers.isForOthers(each)) {
+              && addsWithCalls.test(new Origins.Site(it, each))) {
             grown.addAll(flow.values(it));
           }
         }
@@ -173,10 +173,6 @@ final class Hazards {
         && apply.operands().stream()
             .flatMap(it -> flow.values(it).stream())
             .anyMatch(it -> it instanceof Value.Collection && made.contains(it));
-  }
-
-  boolean addsInt(Expr.Apply apply) {
-    return flow.op(apply) == Op.INSERT && flow.isWithin(apply.operands().getLast(), Kind.INT);
   }
 
   private void send(Proc.Send send) {
@@ -298,6 +294,15 @@ final class Hazards {
     }
     seen.retainAll(List.of(kinds));
     if (seen.size() > 1) {
+      for (int i = 0; i < 2; i++) {
+        Expr other = operands.get(1 - i);
+        Kind kind =
+            seen.stream()
+                .filter(it -> flow.isWithin(other, it))
+                .findFirst()
+                .orElse(seen.iterator().next());
+        needs.add(new Need(at, operands.get(i), List.of(kind)));
+      }
       operands.forEach(operand -> never(at, operand, "may not be of the other operand's type"));
     }
   }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Nesting;
@@ -68,6 +69,8 @@ public final class LostCallers {
           .forEach(send -> requireOwn(send, paths.anchor(send)));
     }
     flow.listeners.stream().filter(it -> it.receive().persistent()).forEach(this::checkShared);
+    flow.procs.forEach(this::checkTest);
+    paths.needed.forEach(this::checkWorker);
     Triggers unchecked = new Triggers(flow, paths.routes, flow.trust::checksItsCaller);
     for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
       if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
@@ -119,14 +122,7 @@ public final class LostCallers {
                         paths.anchor(it) == outer
                             && flow.nesting().takers(it).stream()
                                 .anyMatch(taker -> taker == contract));
-    Set<Value> own = new HashSet<>();
-    Terms.forEachProc(
-        outer,
-        proc -> {
-          if (proc instanceof Proc.New fresh) {
-            own.add(new Value.Name(fresh.slot()));
-          }
-        });
+    Set<Value> own = madeIn(outer);
     boolean isCall =
         Stream.concat(
                 paths.triggers.privateCalls(contract).stream(),
@@ -155,6 +151,76 @@ public final class LostCallers {
           .forEach(it -> names.add(new Expr.Var(it.variable())));
     }
     return flow.sends.stream().filter(it -> names.contains(flow.nesting().resolve(it.channel())));
+  }
+
+  /**
+   * A test for the owner that stands after another's job has come would seem to be of its sender.
+   */
+  private void checkTest(Proc proc) {
+    for (int branch = 0; branch < Terms.children(proc).size(); branch++) {
+      if (flow.trust.checksItsCaller(new Nesting.Step(proc, branch, null))) {
+        requireNoJob(proc);
+      }
+    }
+  }
+
+  /** A private contract that calls itself serves job after job for whoever started it. */
+  private void checkWorker(Proc.Receive contract) {
+    if (paths.source(contract) instanceof CallerPaths.Carried(Proc.Bind bind)
+        && paths.routes.of(bind).sends.stream().anyMatch(it -> paths.anchor(it) == contract)) {
+      paths.usesOf(contract).forEach(this::requireNoJob);
+      paths.carrying.stream()
+          .filter(it -> it != paths.routes.of(bind))
+          .flatMap(it -> it.sends.stream())
+          .filter(it -> paths.anchor(it) == contract)
+          .forEach(this::requireNoJob);
+    }
+  }
+
+  /** A job is another's message that a `for` takes whatever its key, and does not put back. */
+  private void requireNoJob(Proc proc) {
+    Proc.Receive anchor = paths.anchor(proc);
+    for (Proc.Receive wait : flow.nesting().takers(proc)) {
+      if (wait == anchor) {
+        return;
+      }
+      for (Proc.Bind bind :
+          wait.persistent()
+              ? List.<Proc.Bind>of()
+              : Stream.concat(
+                      paths.triggers.privateCalls(wait).stream(),
+                      paths.triggers.outsideCalls(wait).stream())
+                  .toList()) {
+        Route route = paths.routes.of(bind);
+        boolean isPutBack =
+            route.sends.stream()
+                .anyMatch(
+                    it -> flow.nesting().takers(it).stream().anyMatch(taker -> taker == wait));
+        boolean isOwnName = anchor != null && madeIn(anchor).containsAll(route.channels);
+        if (!isPutBack
+            && !isOwnName
+            && bind.patterns().stream().noneMatch(Pattern.Same.class::isInstance)) {
+          throw new Objection(
+              CODE,
+              wait.at(),
+              "`caller()` in this `for` is that of the contract around it, and not whoever sent the message on `%s`"
+                  .formatted(route.name()),
+              "Take the messages with a contract in place of the `for`, or send `caller()` as a field. If you mean the outer caller, test it before the `for`, or pass it to the loop as a field.");
+        }
+      }
+    }
+  }
+
+  private static Set<Value> madeIn(Proc.Receive receive) {
+    Set<Value> names = new HashSet<>();
+    Terms.forEachProc(
+        receive,
+        proc -> {
+          if (proc instanceof Proc.New fresh) {
+            names.add(new Value.Name(fresh.slot()));
+          }
+        });
+    return names;
   }
 
   private Objection unclear(Proc.Receive join, List<Proc.Bind> binds) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.flow.Origins.Site;
@@ -43,6 +44,30 @@ final class Numbers {
   boolean isNotZero(Site site) {
     return isTestedAgainst(site, Op.NOT_EQUAL, new Expr.Const(new Data.Int(0)))
         || isAtLeast(site, 1);
+  }
+
+  /** Whether tests keep a number, or the count of a fixed step in it, from 0 to a small literal. */
+  boolean isOneOfFew(Site site) {
+    for (Nesting.Fact fact : nesting.facts(site.proc())) {
+      if (ORDERS.contains(fact.op())
+          && nesting.resolve(fact.right()) instanceof Expr.Const(Data.Int(long most))
+          && most <= Limits.ITEMS_MAX / 2
+          && (nesting.isSame(fact.left(), site.expr()) || countsSteps(fact.left(), site))) {
+        return isNatural(site);
+      }
+    }
+    return false;
+  }
+
+  private boolean countsSteps(Expr steps, Site site) {
+    return nesting.resolve(steps) instanceof Expr.Apply(int at, Op op, List<Expr> operands)
+        && op == Op.DIVIDE
+        && nesting.isSame(operands.getFirst(), site.expr())
+        && flow.trust.isFixed(operands.getLast())
+        && isTestedAgainst(
+            new Site(new Expr.Apply(at, Op.REMAINDER, operands), site.proc()),
+            Op.EQUAL,
+            new Expr.Const(new Data.Int(0)));
   }
 
   /** Whether a test has shown that one value is less than another, or at most that. */
@@ -124,13 +149,12 @@ final class Numbers {
       case DIVIDE, REMAINDER ->
           floor == 0 && isNatural(site.operand(0)) && isNatural(site.operand(1));
       case SUBTRACT -> leavesAtLeast(site.operand(0), site.operand(1), floor);
-      case GET, GET_OR_ELSE ->
-          (apply.op() == Op.GET || isAtLeast(site.operand(2), floor))
-              && (origins.isFixed(site.operand(0))
-                  || origins
-                      .entries(site.operand(0))
-                      .map(all -> all.stream().allMatch(it -> isAtLeast(it, floor)))
-                      .orElse(false));
+      case GET, GET_OR_ELSE -> {
+        Lookups.Found found = Lookups.of(flow, origins, site);
+        yield (apply.op() == Op.GET || isAtLeast(site.operand(2), floor))
+            && found.isComplete()
+            && found.values().stream().allMatch(it -> isAtLeast(it, floor));
+      }
       default -> false;
     };
   }

@@ -9,12 +9,9 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
-import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Terms;
@@ -89,29 +86,28 @@ final class Origins {
     return naturals.contains(expr) || flow.isWithin(expr, Kind.NAT);
   }
 
-  /** Whether no call has any bearing on a value: the deployment alone gives it. */
-  boolean isFixed(Site site) {
+  /** Whether the deployment alone gives each value that it may be. */
+  boolean isOneOfFixed(Site site) {
     return of(site).stream().allMatch(it -> flow.trust.isFixed(it.expr()));
   }
 
-  /** The terms that may have made a map's values, or nothing if some are not in sight. */
-  Optional<List<Site>> entries(Site map) {
+  /** Whether no call has any bearing on a value, not even by a choice among fixed ones. */
+  boolean isFixed(Site site) {
+    return isOneOfFixed(site) && of(site).stream().map(Site::expr).distinct().count() <= 1;
+  }
+
+  /** The terms of some kind that a term's operands were made by, and their operands in turn. */
+  List<Site> beneath(Site whole, Predicate<Site> isOfKind) {
     List<Site> found = new ArrayList<>();
     Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (Deque<Site> due = new ArrayDeque<>(of(map)); !due.isEmpty(); ) {
-      Site next = due.remove();
-      if (next.expr() instanceof Expr.Const(Data.MapOf literal)) {
-        literal
-            .entries()
-            .forEach(it -> found.add(new Site(new Expr.Const(it.value()), next.proc())));
-      } else if (next.expr() instanceof Expr.Apply it
-          && (it.op() == Op.PUT || it.op() == Op.DELETE)) {
-        found.addAll(it.op() == Op.PUT ? List.of(next.operand(2)) : List.of());
-        due.addAll(seen.add(it) ? of(next.operand(0)) : List.of());
-      } else {
-        return Optional.empty();
+    for (int next = -1; next < found.size(); next++) {
+      Site each = next < 0 ? whole : found.get(next);
+      for (int i = 0; i < ((Expr.Apply) each.expr()).operands().size(); i++) {
+        of(each.operand(i)).stream()
+            .filter(it -> isOfKind.test(it) && seen.add(it.expr()))
+            .forEach(found::add);
       }
     }
-    return Optional.of(found);
+    return found;
   }
 }

@@ -1,6 +1,7 @@
 package tollgate.prover.lower;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ import tollgate.prover.draft.Terms;
  * before it takes the tokens out.
  */
 final class Counts {
+  /** What leaves an item as it is. */
+  private static final Set<Op> LOOKS = Set.of(Op.STACK_COUNT, Op.EQUAL, Op.NOT_EQUAL);
+
   private final Lowering lowering;
 
   Counts(Lowering lowering) {
@@ -75,8 +79,51 @@ final class Counts {
         sure.addAll(Terms.parts(part));
       }
     }
-    counted.removeIf(it -> !sure.contains(it.operands().getFirst()));
+    counted.removeIf(it -> !sure.contains(it.operands().getFirst()) && !followsTaking(it, par));
     return counted;
+  }
+
+  /**
+   * Whether a part before the count's may take the item, so that the count must come before both.
+   */
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private boolean followsTaking(Expr.Apply count, Proc.Par par) {
+    Expr item = count.operands().getFirst();
+    boolean mayBeTaken = false;
+    for (Proc part : par.parts()) {
+      List<Expr> parts = new ArrayList<>();
+      Terms.forEachInActivation(part, it -> parts.addAll(Terms.parts(it)));
+      if (parts.stream().anyMatch(it -> it == count)) {
+        Terms.forEachInActivation(
+            mayBeTaken ? part : Proc.NIL,
+            it -> {
+              if (it instanceof Proc.If
+                  || (it instanceof Proc.Match match && match.cases().size() > 1)) {
+                requireUntested(count, withoutCounts(Terms.operands(it).getFirst()), Map.of());
+              }
+            });
+        return mayBeTaken;
+      }
+      long looks =
+          parts.stream()
+              .filter(
+                  it ->
+                      it instanceof Expr.Apply apply
+                          && LOOKS.contains(apply.op())
+                          && apply.operands().contains(item))
+              .count();
+      mayBeTaken |= Collections.frequency(parts, item) > looks;
+    }
+    return false;
+  }
+
+  private Expr withoutCounts(Expr expr) {
+    return expr instanceof Expr.Apply it
+        ? new Expr.Apply(
+            it.at(),
+            it.op(),
+            isCount(it) ? List.of() : it.operands().stream().map(this::withoutCounts).toList())
+        : expr;
   }
 
   private List<Expr.Apply> countsIn(Proc proc) {
@@ -111,7 +158,7 @@ final class Counts {
     };
   }
 
-  /** The count comes before the whole condition, so a test in that cannot guard it. */
+  /** A test cannot guard a count that must be made before it. */
   private void requireUntested(Expr part, Expr test, Map<Expr, Integer> earlier) {
     if (part instanceof Expr.Apply count
         && isCount(count)
@@ -124,8 +171,8 @@ final class Counts {
               throw new Objection(
                   "stack-misuse",
                   count.at(),
-                  "a stack in a collection cannot be counted in the condition that tests whether it is there",
-                  "Test that in an `if` of its own, and count it inside.");
+                  "this stack in a collection would have to be counted before the test of whether it is there",
+                  "Test that in an `if` of its own, and count it and use it inside.");
             }
           });
     }
