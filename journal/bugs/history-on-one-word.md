@@ -16,3 +16,4 @@ A TypeScript stream ignored its abort signal after a collection, and could not g
 **Cost.** Two or three times the requests, and a status before each. A stalled network gives `not-ready` for a first page.
 
 **What failed.** The plan was to read the index off the path. But an odd receipt moves up the tree unpaired, so the path "right" is index 1, 2, 4 or 8, and a checkpoint counts all receipts so far, not its cut's.
+The first version also reported one liar's `pruned` if the others were stale, which would have made a follower skip ahead. That now takes over a third.

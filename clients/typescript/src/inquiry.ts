@@ -47,6 +47,7 @@ class Inquiry<T> {
   readonly #toAskAgain: Peer[] = [];
   readonly #timers = new Set<NodeJS.Timeout>();
   #bestProblem = new ApiError("unreachable", "no validator answered in time");
+  #pruned: ApiError | undefined;
   #pauseMs = PAUSE_MS_MIN;
   #isPausing = false;
   #isOver = false;
@@ -167,13 +168,23 @@ class Inquiry<T> {
     const isDenial = !isOwnFault && !problem.needsArchive && peer.standing !== "left";
     if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
     if (isDenial) this.#denials++;
-    if (problem.needsArchive) this.#prunings++;
     const best = this.#bestProblem;
-    // One that has a gap says more than one that has only the present.
-    const saysMore = problem.needsArchive && this.#denials === 0 && best.reason !== "gap";
-    if (best.reason !== "pending" && (isDenial || saysMore || best.code === "unreachable")) {
+    if (problem.needsArchive) {
+      if (peer.standing !== "left") this.#prunings++;
+      // One that has a gap says more than one that has only the present.
+      if (this.#pruned?.reason !== "gap") this.#pruned = problem;
+    } else if (best.reason !== "pending" && (isDenial || best.code === "unreachable")) {
       this.#bestProblem = problem;
     }
+  }
+
+  /** A reader who is told `pruned` skips ahead, so that takes as many as a page does. */
+  get #problem(): ApiError {
+    if (this.#denials > 0) return this.#bestProblem;
+    if (this.#pruned && this.#prunings >= this.roster.witnessesMin) return this.#pruned;
+    return this.#witnesses.size === 0
+      ? this.#bestProblem
+      : new ApiError("not-ready", "too few validators bear out the answer", "unconfirmed");
   }
 
   #after(delayMs: number, step: () => void): void {
@@ -186,12 +197,7 @@ class Inquiry<T> {
     for (const timer of this.#timers) clearTimeout(timer);
     for (const request of this.#open.keys()) request.abort();
     const verdict = this.#tally.verdict(this.#haveOthersPruned);
-    if (verdict !== undefined) {
-      this.resolve(verdict.result);
-      return;
-    }
-    const isSplit = this.#witnesses.size > 0 && this.#denials === 0;
-    const message = "too few validators bear out the answer";
-    this.reject(isSplit ? new ApiError("not-ready", message, "unconfirmed") : this.#bestProblem);
+    if (verdict === undefined) this.reject(this.#problem);
+    else this.resolve(verdict.result);
   };
 }

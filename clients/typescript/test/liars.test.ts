@@ -106,6 +106,10 @@ test("two stale validators do not bear each other out, and four are reported", a
   const options = { patienceMs: 3_000, streamSilenceMs: 0, onBehind };
   const behind = await clientOf(net.network, t, Array<StandIn>(4).fill(stale), options);
   await assert.rejects(behind.client.events(payee.address, 0).next());
+
+  const forgetful = onlyAt(/history/, saying(410, "pruned"));
+  const lied = await clientOf(net.network, t, [forgetful, stale, stale, stale], options);
+  await assert.rejects(lied.client.events(payee.address, 0).next(), { needsArchive: false });
 });
 
 test("a cursor is checked at the oldest height that is kept too", async (t) => {

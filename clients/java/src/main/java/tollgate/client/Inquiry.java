@@ -27,6 +27,8 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private static final long PAUSE_MS_MIN = 25;
   private static final long PAUSE_MS_MAX = 500;
+  private static final Problem UNCONFIRMED =
+      new Problem(ErrorCode.NOT_READY, "unconfirmed", "too few validators bear out the answer");
 
   /** One question to one validator. */
   private static final class Request {
@@ -53,6 +55,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
   private @Nullable ScheduledFuture<?> deadline;
   private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
+  private @Nullable Problem pruned;
   private long pauseMs = PAUSE_MS_MIN;
   private boolean isPausing;
   private int open;
@@ -191,13 +194,14 @@ final class Inquiry<T> implements Dispatch.Job {
     }
     denials += isDenial ? 1 : 0;
     if (needsArchive) {
-      prunings++;
       itinerary.preferArchives();
+      prunings += dispatch.isWitness(peer) ? 1 : 0;
+      // One that has a gap says more than one that has only the present.
+      pruned = pruned != null && pruned.reason().equals(Problem.GAP) ? pruned : problem;
+      return;
     }
-    // One that has a gap says more than one that has only the present.
-    boolean saysMore = needsArchive && denials == 0 && !bestProblem.reason().equals(Problem.GAP);
     boolean isPending = bestProblem.reason().equals(Problem.PENDING.reason());
-    if (!isPending && (isDenial || saysMore || bestProblem.code() == ErrorCode.UNREACHABLE)) {
+    if (!isPending && (isDenial || bestProblem.code() == ErrorCode.UNREACHABLE)) {
       bestProblem = problem;
     }
   }
@@ -220,13 +224,18 @@ final class Inquiry<T> implements Dispatch.Job {
     if (deadline != null) {
       deadline.cancel(false);
     }
-    boolean isSplit = !witnesses.isEmpty() && denials == 0;
-    Problem problem =
-        isSplit
-            ? new Problem(
-                ErrorCode.NOT_READY, "unconfirmed", "too few validators bear out the answer")
-            : bestProblem;
     verdict.ifPresentOrElse(
-        result::complete, () -> result.completeExceptionally(new ApiException(problem)));
+        result::complete, () -> result.completeExceptionally(new ApiException(problem())));
+  }
+
+  /** A reader who is told {@code pruned} skips ahead, so that takes as many as a page does. */
+  private Problem problem() {
+    if (denials > 0) {
+      return bestProblem;
+    }
+    if (pruned != null && prunings >= enough()) {
+      return pruned;
+    }
+    return witnesses.isEmpty() ? bestProblem : UNCONFIRMED;
   }
 }

@@ -6,6 +6,7 @@ import static tollgate.client.MockLedger.SUBJECT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -138,6 +139,18 @@ class HistoryTest {
       assertThat(isBelieved(hasty.news(SUBJECT, "3", 0))).isFalse();
     }
     assertThat(cursorsOf(client.history(SUBJECT, "3.0", 20).join())).containsExactly("1.0");
+  }
+
+  /** A follower that believed it would skip ahead. */
+  @Test
+  void oneLiarInAStallCannotCallTheNewsPruned() {
+    IntStream.range(1, 4).forEach(i -> ledger.serve(network.get(i), "stale", 3, identity()));
+    network.get(0).routes = _ -> Optional.empty();
+    network.get(0).refuseReads(new Problem(ErrorCode.PRUNED, "so I say"));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
+      Throwable thrown = hasty.news(SUBJECT, "3", 0).handle((_, failure) -> failure).join();
+      assertThat(ApiException.problemOf(thrown).needsArchive()).isFalse();
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import tollgate.cli.Console;
 import tollgate.client.ApiException;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
 
@@ -68,7 +69,7 @@ final class EventsCommand implements Action {
         return session.client().news(subject, cursor, waitMs).join();
       } catch (CompletionException e) {
         Problem problem = ApiException.problemOf(e);
-        if (waitMs == 0 || problem.needsArchive()) {
+        if (waitMs == 0 || problem.code() == ErrorCode.PRUNED) {
           throw Session.failureOf(problem);
         }
         console.progress(
