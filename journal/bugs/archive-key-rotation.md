@@ -1,6 +1,6 @@
 # Rotating the only archive's key loses all old history
 
-- Ids: `upkeep/archive-key-rotation-strands-history`
+- Ids: `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history`
 - Status: fixed
 - Found by: a model tester
 - Test: [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java)
@@ -11,7 +11,7 @@
 
 **Fix.** What no member has is asked of those who left at the last eight handovers, through `GET /v1/cuts`, which 0.4.0 serves too. It is checked like any batch.
 A leaver that has served is waited for until it denies. An archive waits for every leaver during the epoch's first ten minutes, and warns of any gap that it gives up.
-A leaver that restarts with its whole history now turns `stale` again, and so still serves it.
+A leaver serves the heights that it has in any phase. At first it had to have reached the last cut, and a model tester showed that one which was down at its handover never could.
 
 **Cost.** An archive that lacks history which no one has is `filling` for ten minutes after a dead member is removed. A leaver that does not answer costs up to 2 s for each gap.
 

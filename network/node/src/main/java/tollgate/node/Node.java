@@ -18,7 +18,6 @@ import java.util.stream.Collectors;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
 import tollgate.codec.Hash;
-import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
@@ -37,7 +36,6 @@ import tollgate.node.config.ReferenceRegions;
 import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
-import tollgate.node.host.CopyWatch;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.host.UnpackedLibraries;
@@ -73,6 +71,7 @@ final class Node {
   private final NodeConfig config;
   private final Interposer interposer;
   private final CompletableFuture<EpochWatch.Move> nextEpoch = new CompletableFuture<>();
+  private boolean hasVoted;
 
   private Node(NodeFiles files, Legacy before, Interposer interposer, Consumer<Throwable> halt)
       throws IOException {
@@ -129,8 +128,7 @@ final class Node {
                 network.currentEpoch(),
                 config.data()));
     VoteMark mark = files.voteMark();
-    CopyWatch copyWatch = data.copyWatch();
-    boolean isCopy = copyWatch.isCopy();
+    boolean isCopy = data.copyWatch().isCopy();
     loop.after(
         0,
         () -> {
@@ -145,7 +143,6 @@ final class Node {
           }
           if (isCopy) {
             validator.doubtDisk();
-            clearOnceReady(copyWatch);
           }
           validator.start();
           keepMarking(mark);
@@ -215,28 +212,34 @@ final class Node {
   private void silence() throws InterruptedException {
     api.close();
     CountDownLatch stopped = new CountDownLatch(1);
-    loop.after(0, () -> validator.stop(stopped::countDown));
+    loop.after(
+        0,
+        () -> {
+          noteVotes();
+          validator.stop(stopped::countDown);
+        });
     if (!stopped.await(STOP_SECONDS_MAX, TimeUnit.SECONDS)) {
       Logs.lastWords("WARNING", "the validator is still busy. Its next start will take longer");
     }
   }
 
-  private void clearOnceReady(CopyWatch copyWatch) {
-    Status consensus = validator.status().consensus();
-    if (consensus != null && consensus.standing() == Standing.READY) {
-      loop.work(Loop.Worker.BULK, copyWatch::clear, () -> {});
-    } else {
-      loop.after(MARK_MICROS / 10, () -> clearOnceReady(copyWatch));
-    }
-  }
-
   private void keepMarking(VoteMark mark) {
-    long view =
-        Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
+    long view = noteVotes();
     loop.work(
         Loop.Worker.BULK,
         () -> mark.write(view),
         () -> loop.after(view == 0 ? MARK_MICROS / 20 : MARK_MICROS, () -> keepMarking(mark)));
+  }
+
+  /** Returns how far this run has voted. Its first vote ends any doubt of the disk. */
+  private long noteVotes() {
+    long view =
+        Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
+    if (view > 0 && !hasVoted) {
+      hasVoted = true;
+      loop.work(Loop.Worker.BULK, data.copyWatch()::onTrusted, () -> {});
+    }
+    return view;
   }
 
   private ApiServer listenForClients(NodeFiles files) throws IOException {

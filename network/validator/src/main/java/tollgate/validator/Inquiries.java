@@ -53,11 +53,17 @@ final class Inquiries {
   private final History history;
   private final Supplier<Phase> phase;
   private final BooleanSupplier isOldByClock;
+  private final BooleanSupplier hasLeft;
 
-  Inquiries(History history, Supplier<Phase> phase, BooleanSupplier isOldByClock) {
+  Inquiries(
+      History history,
+      Supplier<Phase> phase,
+      BooleanSupplier isOldByClock,
+      BooleanSupplier hasLeft) {
     this.history = history;
     this.phase = phase;
     this.isOldByClock = isOldByClock;
+    this.hasLeft = hasLeft;
   }
 
   boolean isReady() {
@@ -65,11 +71,12 @@ final class Inquiries {
   }
 
   void find(Hash id, boolean isPending, Consumer<Answer<Trail>> answer) {
-    ask(lookups -> trailOf(id, isPending, lookups), Inquiries::judge, answer);
+    ask(phase.get(), lookups -> trailOf(id, isPending, lookups), Inquiries::judge, answer);
   }
 
   void checkpoint(long height, Consumer<Answer<Optional<CertifiedCheckpoint>>> answer) {
     ask(
+        phaseForHeights(),
         lookups -> lookups.checkpoint(height),
         (found, doubts) -> given(found, found.isPresent() ? Optional.empty() : doubts.ifFilling()),
         answer);
@@ -77,6 +84,7 @@ final class Inquiries {
 
   void cuts(long fromHeight, int limit, Consumer<Answer<List<CutRecord>>> answer) {
     ask(
+        phaseForHeights(),
         lookups -> lookups.cuts(fromHeight, limit),
         (cuts, doubts) -> {
           boolean isFound = !cuts.isEmpty() && cuts.getFirst().height() == fromHeight;
@@ -88,6 +96,7 @@ final class Inquiries {
   void about(
       Subject subject, Cursor cursor, Order order, int limit, Consumer<Answer<Page>> answer) {
     ask(
+        phase.get(),
         lookups -> lookups.about(subject, cursor, order, limit),
         (page, doubts) ->
             order == Order.OLDEST_FIRST
@@ -171,11 +180,17 @@ final class Inquiries {
     return unless.isPresent() ? new Answer.Withheld<>(unless.get()) : new Answer.Given<>(value);
   }
 
+  /** One that has left will never catch up, and its successors may need the heights that it has. */
+  private Phase phaseForHeights() {
+    Phase now = phase.get();
+    return now != Phase.FORKED && hasLeft.getAsBoolean() ? Phase.STALE : now;
+  }
+
   private <T> void ask(
+      Phase now,
       Function<Lookups, T> question,
       BiFunction<T, Doubts, Answer<T>> judge,
       Consumer<Answer<T>> answer) {
-    Phase now = phase.get();
     Optional<Unavailable> closed = now == Phase.STALE ? Optional.empty() : now.whyClosed();
     if (closed.isPresent()) {
       answer.accept(new Answer.Withheld<>(closed.get()));

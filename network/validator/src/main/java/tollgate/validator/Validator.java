@@ -17,6 +17,7 @@ import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
 import tollgate.host.Disk;
@@ -124,7 +125,8 @@ public final class Validator implements Network.Receiver {
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
     readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
-    var inquiries = new Inquiries(keeper.history, this::phase, freshness::isOldByClock);
+    var inquiries =
+        new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::hasLeft);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
     shortReceipts =
         new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
@@ -310,6 +312,14 @@ public final class Validator implements Network.Receiver {
       consensus.pruneBelow(prunedHeight);
     }
     readiness.tick();
+  }
+
+  private boolean hasLeft() {
+    PublicKey identity = committee.members().get(self).identity();
+    return succession.handover().stream()
+        .anyMatch(
+            ended ->
+                ended.next().members().stream().noneMatch(it -> it.identity().equals(identity)));
   }
 
   private long executedTimeMs() {

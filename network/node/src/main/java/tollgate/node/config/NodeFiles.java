@@ -65,6 +65,7 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
     try (DataFolder data = openData()) {
       checkNeverRun();
       Validator.format(EpochDisk.of(data.disk(), network.newCommittee()));
+      data.copyWatch().onTrusted();
     }
   }
 

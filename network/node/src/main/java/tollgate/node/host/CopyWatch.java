@@ -1,54 +1,51 @@
 package tollgate.node.host;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import tollgate.schema.TextFile;
 
 /**
- * Notices a data folder that was copied file by file, as a backup is restored. No tool can set the
- * time of a file's last <i>change</i>. So a copy has a stamp of another such time than was noted,
- * or, if it was laid over the original, votes that changed later than they were written.
+ * Notices a store that was copied file by file, as a backup is restored. No tool sets the time at
+ * which a file was <i>born</i>, and no change of owner or mode alters it. So each run leaves an
+ * empty file that is named after its own birth, in place of the last run's. A copy of one has the
+ * wrong name, even if it is laid over the original store.
  */
 public final class CopyWatch {
   private static final System.Logger LOG = System.getLogger(CopyWatch.class.getName());
+  private static final String BORN = "born-";
+  private static final String DRAFT = "being-born";
 
-  /** A write sets both of a file's times, which some file systems round differently. */
-  private static final Duration SLACK = Duration.ofMillis(20);
+  /** Copying a segment of a log takes less, and writing one takes more. */
+  private static final Duration COPYING_TIME_MAX = Duration.ofMillis(250);
+
+  /** A vote log of no more than this has only been formatted. */
+  private static final int FORMATTED_BYTES_MAX = 64;
 
   private final Path store;
-  private final Path stamp;
-  private final Path note;
+  private final FileDisk disk;
   private final Path verdict;
 
-  CopyWatch(Path folder, Path stamp) {
+  CopyWatch(Path folder) {
     this.store = folder.resolve("store");
-    this.stamp = stamp;
-    this.note = folder.resolve("stamped-at");
+    this.disk = new FileDisk(store);
     this.verdict = folder.resolve("copied");
   }
 
-  /** Call it before the store is written. The answer stands until {@link #clear}. */
+  /** Call it before the store is written. The answer stands until {@link #onTrusted}. */
   public boolean isCopy() throws IOException {
-    String stamped = changedAt(stamp) + "\n";
-    boolean isNoted = Files.exists(note);
-    boolean isFound =
-        (isNoted && !new String(Files.readAllBytes(note), UTF_8).equals(stamped))
-            || hasRestoredVotes(isNoted ? changedAt(note) : Instant.MIN);
-    if (isFound) {
-      TextFile.replace(
-          verdict, "This folder was copied, and may lack votes that its key has cast.\n");
-    }
-    if (isFound || !isNoted) {
-      TextFile.replace(note, stamped);
+    List<String> births = births();
+    if (births.isEmpty()
+        ? hasCopiedLogs()
+        : births.stream().anyMatch(name -> !name.equals(nameFor(name)))) {
+      TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
+      noteBirth();
     }
     if (!Files.exists(verdict)) {
       return false;
@@ -61,8 +58,9 @@ public final class CopyWatch {
     return true;
   }
 
-  /** For a validator that has caught up past all that it may have forgotten. */
-  public void clear() {
+  /** For a store that has just been formatted, or from which this run has come to vote. */
+  public void onTrusted() {
+    noteBirth();
     try {
       Files.deleteIfExists(verdict);
     } catch (IOException e) {
@@ -70,19 +68,49 @@ public final class CopyWatch {
     }
   }
 
-  private boolean hasRestoredVotes(Instant since) throws IOException {
-    List<String> names = new FileDisk(store).names();
-    for (String name : names.stream().filter(it -> it.contains("votes-v")).toList()) {
-      Instant changed = changedAt(store.resolve(name));
-      Instant written = Files.getLastModifiedTime(store.resolve(name)).toInstant();
-      if (changed.isAfter(since) && changed.isAfter(written.plus(SLACK))) {
-        return true;
-      }
-    }
-    return false;
+  private void noteBirth() {
+    List<String> earlier = births();
+    disk.delete(DRAFT);
+    disk.open(DRAFT).close();
+    String name = nameFor(DRAFT);
+    disk.rename(DRAFT, name);
+    earlier.stream().filter(it -> !it.equals(name)).forEach(disk::delete);
+    disk.syncNames();
   }
 
-  private static Instant changedAt(Path file) throws IOException {
-    return ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
+  private List<String> births() {
+    return disk.names().stream().filter(name -> name.startsWith(BORN)).toList();
+  }
+
+  /**
+   * Releases before 0.5.0 noted no birth. But a copy's logs were all last written as they were
+   * born.
+   */
+  private boolean hasCopiedLogs() {
+    List<BasicFileAttributes> logs =
+        disk.names().stream()
+            .filter(name -> name.matches("(.*-)?(votes|cuts)-v1-[0-9]+"))
+            .map(this::attributesOf)
+            .filter(log -> log.size() > FORMATTED_BYTES_MAX)
+            .toList();
+    return !logs.isEmpty()
+        && logs.stream()
+            .allMatch(
+                log ->
+                    log.lastModifiedTime()
+                        .toInstant()
+                        .isBefore(log.creationTime().toInstant().plus(COPYING_TIME_MAX)));
+  }
+
+  private String nameFor(String file) {
+    return BORN + attributesOf(file).creationTime().to(TimeUnit.MICROSECONDS);
+  }
+
+  private BasicFileAttributes attributesOf(String file) {
+    try {
+      return Files.readAttributes(store.resolve(file), BasicFileAttributes.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

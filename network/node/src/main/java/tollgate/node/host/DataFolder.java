@@ -67,7 +67,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Tells whether the folder has been copied or restored since its validator last ran. */
   public CopyWatch copyWatch() {
-    return new CopyWatch(path, path.resolve(stampsOn(new FileDisk(path)).getFirst()));
+    return new CopyWatch(path);
   }
 
   /** Closes the store's files too, so no thread may still use them. */
@@ -94,7 +94,7 @@ public final class DataFolder implements AutoCloseable {
   private void claim(Hash network, PublicKey identity) {
     Disk top = new FileDisk(path);
     String ours = STAMP_PREFIX + String.join("-", LAYOUT_VERSION, "" + network, "" + identity);
-    List<String> stamps = stampsOn(top);
+    List<String> stamps = top.names().stream().filter(n -> n.startsWith(STAMP_PREFIX)).toList();
     for (String stamp : stamps) {
       if (!stamp.equals(ours)) {
         throw new SetupException(
@@ -107,10 +107,6 @@ public final class DataFolder implements AutoCloseable {
       top.open(ours).close();
       top.syncNames();
     }
-  }
-
-  private static List<String> stampsOn(Disk top) {
-    return top.names().stream().filter(name -> name.startsWith(STAMP_PREFIX)).toList();
   }
 
   private static String difference(String stamp, Hash network) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -49,27 +50,40 @@ class DataFolderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"rm -r data; cp -a backup data", "cp -r backup/. data", "cp -a backup/store data"})
-  void aRestoredFolderIsACopyUntilThatIsCleared(String restore) throws Exception {
-    Path data = folder.resolve("data");
-    assertThat(isCopyAtAStartThatVotes(data)).isFalse();
-    shell("cp -a data backup");
-    assertThat(isCopyAtAStartThatVotes(data)).isFalse();
+  @CsvSource({
+    "true, rm -r data; cp -a backup data",
+    "true, rm -r data/store; cp -r backup/store data",
+    "true, cp -r backup/. data",
+    "true, cp -a backup/store data",
+    "false, chmod -R go-rwx data; cp -al data links"
+  })
+  void onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted(boolean isCopy, String deed)
+      throws Exception {
+    assertThat(isCopyAtAStart(/* votes= */ true)).isFalse();
+    shell("cp -a data backup; sleep 0.1");
+    assertThat(isCopyAtAStart(/* votes= */ true)).isFalse();
 
-    shell("sleep 0.1; " + restore + "; sleep 0.1");
-    assertThat(isCopyAtAStartThatVotes(data)).isTrue();
-    assertThat(isCopyAtAStartThatVotes(data)).isTrue();
-    try (DataFolder opened = DataFolder.open(data, Hash.ZERO, KEY)) {
-      opened.copyWatch().clear();
-    }
-    assertThat(isCopyAtAStartThatVotes(data)).isFalse();
+    shell("sleep 0.1; " + deed);
+    assertThat(isCopyAtAStart(/* votes= */ false)).isEqualTo(isCopy);
+    assertThat(isCopyAtAStart(/* votes= */ true)).isEqualTo(isCopy);
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
   }
 
-  private static boolean isCopyAtAStartThatVotes(Path data) throws IOException {
-    try (DataFolder opened = DataFolder.open(data, Hash.ZERO, KEY)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"-a", "-r"})
+  void aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs(String option) throws Exception {
+    shell("mkdir -p data/store; for _ in 1 2; do seq 99 >> data/store/votes-v1-0; sleep 0.4; done");
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+    shell("mv data backup; cp " + option + " backup data");
+    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+  }
+
+  private boolean isCopyAtAStart(boolean votes) throws IOException {
+    try (DataFolder opened = DataFolder.open(folder.resolve("data"), Hash.ZERO, KEY)) {
       boolean isCopy = opened.copyWatch().isCopy();
-      opened.disk().open("votes-v1-0").append(new byte[1]);
+      if (votes) {
+        opened.copyWatch().onTrusted();
+      }
       return isCopy;
     }
   }

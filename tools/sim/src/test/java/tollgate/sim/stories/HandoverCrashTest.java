@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -15,6 +16,8 @@ import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.state.store.DamagedStateException;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.history.CutRecord;
 import tollgate.validator.metrics.Count;
 
 /** Faults at the worst moments of a handover, and of a recovery. */
@@ -79,6 +82,25 @@ final class HandoverCrashTest {
     rig.cutOff.clear();
     rig.audit();
     assertThat(absent.disk().names()).noneMatch(name -> name.matches("(cuts|votes).*"));
+  }
+
+  @Test
+  void aLeaverThatMissedItsHandoverStillServesTheHeightsThatItHas() {
+    EpochRig rig = new EpochRig(5, 4);
+    Machine leaver = rig.at(0);
+    rig.world.runFor(5 * SECOND);
+    leaver.losePower();
+    rig.propose(1, rig.change(List.of(1, 2, 3)));
+    rig.awaitEpoch(1);
+    leaver.start();
+    rig.await("it hears that it has left", leaver::hasSeenTheEnd);
+
+    List<Answer<List<CutRecord>>> answers = new ArrayList<>();
+    leaver.validator().receipts().cuts(1, 10, answers::add);
+    rig.world.runFor(SECOND);
+    assertThat(answers)
+        .singleElement()
+        .matches(it -> it instanceof Answer.Given<List<CutRecord>>(var cuts) && cuts.size() == 10);
   }
 
   @Test
