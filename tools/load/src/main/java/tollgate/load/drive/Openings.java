@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import tollgate.client.Client;
+import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Planned;
@@ -41,10 +42,14 @@ record Openings(Client client, Plan plan, Share share) {
             .mapToLong(Status::height)
             .sorted()
             .toArray();
-    if (heights.length == 0) {
-      throw new IOException("no validator answers: is the network running?");
+    if (heights.length > 0) {
+      return heights[heights.length / 2];
     }
-    return heights[heights.length / 2];
+    // At a handover none answers for a moment. A read waits for as long as the client's patience.
+    return within(client.options().patienceMs(), client.read(ValidatorApi::status))
+        .join()
+        .orElseThrow(() -> new IOException("no validator answers: is the network running?"))
+        .height();
   }
 
   /** The balances of the purses that this share will use. A stalled network gives none. */
