@@ -3,8 +3,10 @@ package tollgate.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.protocol.DevelopmentPurses.key;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +54,7 @@ final class Exchange {
   static final long MONEY = 1000;
   static final long CUT_MS = 50;
   static final long LIFETIME_MS = 60_000;
+  static final Purse FIRM = new DevelopmentPurses(2 * USERS).joint(0);
 
   private static final Domain NETWORK = new Domain(Hash.ofText("test"), 0);
   private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
@@ -60,6 +63,9 @@ final class Exchange {
   final List<Receipt> receipts = new ArrayList<>();
   long nowMs = 1_000_000;
   long lifetimeMs = LIFETIME_MS;
+
+  /** What the last cut allocated on the heap. */
+  long allocatedBytes;
 
   private final Rulebook rulebook;
   private final Map<Hash, Receipt> answers = new HashMap<>();
@@ -76,12 +82,16 @@ final class Exchange {
   }
 
   Exchange(Budget budget, long fuel, Tariff tariff) {
+    this(Edition.NEWEST, budget, fuel, tariff);
+  }
+
+  Exchange(Edition edition, Budget budget, long fuel, Tariff tariff) {
     List<Amount> balances = new ArrayList<>();
     for (int user = 0; user < USERS; user++) {
       balances.add(new Amount(main(user).address(), fuel));
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
-    this.rulebook = Rulebook.of(new GatedRules(Edition.NEWEST, budget, tariff));
+    this.rulebook = Rulebook.of(new GatedRules(edition, budget, tariff));
     this.ledger = Ledger.create(Genesis.of(balances), rulebook);
   }
 
@@ -136,6 +146,16 @@ final class Exchange {
     builder.signer(key(user).publicKey()).purse(main(user));
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     return attach(Deployment.unsigned(more.apply(builder).build()).signedBy(key(user)), program);
+  }
+
+  /** Signed by users 0 and 1, who speak for {@link #FIRM}. That pays, once it has been funded. */
+  CheckedCut.Entry deployAsFirm(VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
+    Intent.Builder builder =
+        Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, lifetimeMs), nonce++);
+    builder.signer(key(0).publicKey()).signer(key(1).publicKey()).purse(FIRM);
+    program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(0)));
+    Deployment unsigned = Deployment.unsigned(more.apply(builder).build());
+    return attach(unsigned.signedBy(key(0)).signedBy(key(1)), program);
   }
 
   /** A transfer whose payee pays the fuel. */
@@ -246,7 +266,10 @@ final class Exchange {
       return ledger.apply(cut);
     }
     Applied again = restored().apply(cut, Schedules.any(cut.height()));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
     Applied applied = ledger.apply(cut);
+    allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
     assertThat(again.receipts()).isEqualTo(applied.receipts());
     assertThat(again.dropped()).isEqualTo(applied.dropped());
     assertThat(again.checkpoint()).isEqualTo(applied.checkpoint());

@@ -50,15 +50,21 @@ final class RandomProgram {
   }
 
   private final Random random;
+  private final boolean strains;
   private int variables;
 
-  private RandomProgram(Random random) {
+  private RandomProgram(Random random, boolean strains) {
     this.random = random;
+    this.strains = strains;
   }
 
-  /** It publishes and imports one name of each of some kinds, as {@code kind.label() ++ suffix}. */
-  static String write(Random random, List<Kind> published, List<Kind> imported) {
-    return new RandomProgram(random).program(published, imported);
+  /**
+   * It publishes and imports one name of each of some kinds, as {@code kind.label() ++ suffix}.
+   *
+   * @param strains whether it also checks its callers, and hoards heavy and nested values
+   */
+  static String write(Random random, List<Kind> published, List<Kind> imported, boolean strains) {
+    return new RandomProgram(random, strains).program(published, imported);
   }
 
   private String program(List<Kind> published, List<Kind> imported) {
@@ -74,6 +80,9 @@ final class RandomProgram {
     }
     Stream.of(Kind.values()).forEach(it -> root.channels.add(new Channel(it.label(), it, true)));
     parts.add("box!(0, ()) | pot!(0, ()) | shelf!({}) | contract bin(_) = { Nil }");
+    if (strains) {
+      parts.add("contract log() = { out!(caller()) }");
+    }
     for (Kind kind : published) {
       parts.add("publish my%1$s as \"%1$s\" ++ own".formatted(kind.label()));
       parts.add(contract(new Channel("my" + kind.label(), kind, true), root));
@@ -91,11 +100,15 @@ final class RandomProgram {
             "never!() at end | for (<- never) { retire() }"));
     text.append(
         "new bell, cell, box, pipe, job, pot, shelf, bin, drain, never, out(`rho:io:stdout`)");
+    text.append(strains ? ", log" : "");
     published.forEach(kind -> text.append(", my").append(kind.label()));
     return text.append(" in {\n").append(String.join(" |\n", parts)).append("\n}").toString();
   }
 
   private String process(Scope scope) {
+    if (strains && scope.mayDraw && below(6) == 0) {
+      return hoard();
+    }
     if (scope.depth <= 0) {
       return below(2) == 0 ? send(pick(scope.channels), scope) : effect(scope);
     }
@@ -118,6 +131,40 @@ final class RandomProgram {
         () -> split(scope.inner()),
         () -> loop(scope),
         () -> funded(scope));
+  }
+
+  /** Asks who is calling, publishes much, and then calls a contract that asks again. */
+  private String vet() {
+    return "if (caller() == deployer()) { Nil } else { %slog!() }"
+        .formatted("emit(x) | ".repeat(1 + below(6)));
+  }
+
+  /** Parks copies of a value that is wide, and wrapped many times, and later passes over them. */
+  private String hoard() {
+    boolean isQuote = below(2) == 0;
+    return """
+      new %1$swiden, %1$swrap, %1$skeep, %1$sheap in {
+        contract %1$swiden(@i, p) = { if (i > 0) { %1$swiden!(i - 1, %2$s) } else { %1$swrap!(%4$d, *p) } } |
+        contract %1$swrap(@i, p) = { if (i > 0) { %1$swrap!(i - 1, %3$s) } else { %1$skeep!(%5$d, *p) } } |
+        contract %1$skeep(@i, p) = {
+          if (i > 0) { %1$sheap!(*p, *p) | %1$skeep!(i - 1, *p) }
+          else {
+            for (<- never) { Nil } until now() + 100 else {
+              for (@%6$s, @seen <- %1$sheap) { out!(seen == *p) } until end else { Nil }
+            }
+          }
+        } |
+        %1$swiden!(%7$d, %8$s)
+      }"""
+        .formatted(
+            variable(),
+            isQuote ? "{ *p | *p }" : "[*p, *p]",
+            isQuote ? oneOf("{ *p | 1 }", "{ *p | 1 }", "{ @1!(*p) }") : "[*p]",
+            10 + below(40),
+            8 + below(24),
+            oneOf("_", "0", "{ 0 | _ }", "[0]"),
+            7 + below(3),
+            isQuote ? "{ 1 | 2 | 3 | 4 | 5 | 6 | @0!(*bell) }" : "[[[*bell]]]");
   }
 
   private String effect(Scope scope) {
@@ -168,6 +215,9 @@ final class RandomProgram {
     String binds = bind(channel, "<=", inner, body);
     if (below(5) == 0) {
       binds += " & " + bind(listened(scope), "<=", inner, body);
+    }
+    if (strains && channel.name.startsWith("my")) {
+      body.addFirst(vet());
     }
     body.add(channel.kind == Kind.BOX && below(2) == 0 ? pool(inner) : process(inner));
     return "for (%s) { %s }".formatted(binds, String.join(" | ", body));
