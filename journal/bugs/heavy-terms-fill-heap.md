@@ -33,7 +33,11 @@ The merge's loads for open names and for delayed imports have [limits](../../doc
 | Chained quotes | 2,898 MiB | 20 MiB |
 | A quote of 8,000 `Nil`s | 10,020 MiB | 5 MiB |
 
-Five of the seven histories run 0.4.0 out of a heap of 192 MiB. All seven now give in that heap the ticks, reports and records that 0.4.0 gives in 12 GiB.
+Five of seven histories run 0.4.0 out of a heap of 192 MiB. All seven now give in that heap the ticks, reports and records that 0.4.0 gives in 12 GiB.
+So did 191 worlds of the tester's random programs, given more quotes, and 128 of them again with a working set of 6 KB.
+
+Devnets of 0.4.0 were killed with wrapped quotes, with chained quotes and with open names. Started with this release and the default heap, each paid a transfer within 11 s, and went on to rules 5 with no drift.
+[Two ways remain](rules-4-cut-outgrows-heap.md) until a network has switched.
 
 **Cost.** A cut that holds over 48 MiB decodes some values twice. Under rules 5 a program is refused as `no-room` if 32 MiB wait on the open names that it declares.
 

@@ -15,6 +15,7 @@ Once an event had counted past the slice, that charge raised a fault where nothi
 Anywhere else a charge only counts. `ArchitectureTest` holds that nothing else in the machine sets a limit.
 
 The repair is in rules 4 with no gate, so a halted network goes on once a quorum runs it. The charge stays where it was, and takes the same ticks, so a cut that did not throw is unchanged.
+A devnet of 0.4.0 that was halted so paid a transfer 10 s after it was started with this release.
 
 **Cost.** None.
 

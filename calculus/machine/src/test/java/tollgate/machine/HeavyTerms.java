@@ -3,12 +3,14 @@ package tollgate.machine;
 import static tollgate.kernel.Terms.apply;
 import static tollgate.kernel.Terms.bind;
 import static tollgate.kernel.Terms.binder;
+import static tollgate.kernel.Terms.contract;
 import static tollgate.kernel.Terms.let;
 import static tollgate.kernel.Terms.number;
 import static tollgate.kernel.Terms.par;
 import static tollgate.kernel.Terms.quote;
 import static tollgate.kernel.Terms.receive;
 import static tollgate.kernel.Terms.send;
+import static tollgate.kernel.Terms.shape;
 import static tollgate.kernel.Terms.slot;
 import static tollgate.kernel.Terms.text;
 
@@ -39,6 +41,10 @@ enum HeavyTerms {
   OPEN_NAMES,
   /** Each of a cut's many small deployments loads a receive of 4 MiB. */
   CROWD,
+  /**
+   * Each of a cut's many small deployments fires a contract of 4 MiB, and has no time to run it.
+   */
+  FIRINGS,
   /** Joins take 16 messages each of deeply nested lists. */
   JOINS,
   /** More names, texts and quotes than stay decoded are passed over, and then all are used. */
@@ -54,6 +60,7 @@ enum HeavyTerms {
       case EMPTY_CODE -> emptyCode(stage);
       case OPEN_NAMES -> openNames(stage);
       case CROWD -> crowd(stage);
+      case FIRINGS -> firings(stage);
       case JOINS -> joins(stage);
       case READ_TWICE -> readTwice(stage);
     }
@@ -126,6 +133,19 @@ enum HeavyTerms {
     stage.settle();
     IntStream.range(0, 60)
         .forEach(i -> stage.deploy(program(1, send(text("n" + i), Shape.plain(0)))));
+    stage.settle();
+  }
+
+  private static void firings(Stage stage) {
+    Shape paying = shape(Linear.of(1));
+    for (int i = 0; i < 16; i++) {
+      Proc parked = contract(bind(text("n" + i), paying), Collections.nCopies(60, 1), Proc.NIL);
+      stage.deploy(program(4, let(listOf(64, text("x".repeat(1_000))), binder(1), parked)));
+    }
+    stage.settle();
+    for (int i = 0; i < 32; i++) {
+      stage.deploy(program(2, send(text("n" + i / 2), paying)));
+    }
     stage.settle();
   }
 

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Edition;
 
 /** Reading terms back takes a bounded heap under any rules, and bounded work under the newest. */
 class HeavyTermsTest {
   private static final long MIB = 1 << 20;
+  private static final long CUT_TICKS_MAX = 12_000_000;
 
   /** The traces are those of release 0.4.0, which was given 12 GiB. */
   @ParameterizedTest
@@ -49,15 +52,28 @@ class HeavyTermsTest {
     "CHAINED_QUOTES, 64",
     "EMPTY_CODE, 16",
     "CROWD, 96",
+    "FIRINGS, 128",
     "READ_TWICE, 128"
   })
   void theNewestRulesCountWhatACutAllocates(HeavyTerms terms, long cutMibMax) {
     Stage stage = play(terms, Edition.NEWEST);
 
-    assertThat(stage.mostTicks).isLessThan(12_000_000);
+    assertThat(stage.mostTicks).isLessThan(CUT_TICKS_MAX);
     assertThat(stage.mostBytesByACut).isLessThan(cutMibMax * MIB);
     assertThat(stage.mostBytesByARead).isLessThan(32 * MIB);
     assertThat(stage.notices).hasSize(terms == HeavyTerms.WRAPPED_QUOTES ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/work-that-cannot-stop.md")
+  void aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit() {
+    assertThat(play(HeavyTerms.JOINS, Edition.NEWEST).mostTicks).isLessThan(CUT_TICKS_MAX);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/rules-4-cut-outgrows-heap.md")
+  void whatACutWritesUnderRules4IsBounded() {
+    assertThat(play(HeavyTerms.FIRINGS, Edition.RULES_4).mostBytesByACut).isLessThan(128 * MIB);
   }
 
   public static void main(String[] args) {

@@ -58,8 +58,10 @@ public final class Run implements Term {
 
   // The state keeps these up.
   long tasks;
-  Stack deposit = Stack.EMPTY;
   boolean isStored;
+
+  /** Null while only its record has it. See {@link Storage#depositOf}. */
+  @Nullable Stack deposit = Stack.EMPTY;
 
   private Run(long serial, Hash deployment, long height, long timeMs, Hash payer, long rank) {
     this.serial = serial;

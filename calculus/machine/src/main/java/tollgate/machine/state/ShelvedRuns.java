@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.machine.state.TableKey.Part;
+import tollgate.machine.value.Stack;
 
 /**
  * The runs that wait for room and have no place in memory. Waiting is free, so there can be any
@@ -46,8 +47,8 @@ final class ShelvedRuns {
     return new Turn(key.a(), key.b());
   }
 
-  void add(Run run) {
-    pager.table(Pager.SHELVED_RUNS).put(Part.KEPT.at(run.serial()), new Stored(run, run.deposit));
+  void add(Run run, Stack deposit) {
+    pager.table(Pager.SHELVED_RUNS).put(Part.KEPT.at(run.serial()), new Stored(run, deposit));
     index(run, true);
   }
 

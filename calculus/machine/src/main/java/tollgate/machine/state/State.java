@@ -62,15 +62,14 @@ public final class State {
     references = new References(pager, terms, tally);
     made = new Made(pager, terms);
     held = new Held(pager, records, tally);
-    storage = new Storage(terms, tally);
+    storage = new Storage(edition, terms, tally);
     countersRecord = records.get(COUNTERS_KEY);
     readCounters();
     held.restore();
     for (var runs = pager.table(Pager.RUNS).from(Part.KEPT.first(), 0); runs.hasNext(); ) {
       Stored stored = (Stored) runs.next().value();
       Run run = (Run) stored.term();
-      run.deposit = stored.depositOrNone();
-      run.isStored = true;
+      storage.noteStored(run, stored.depositOrNone());
       agenda.add(run);
     }
   }
@@ -274,8 +273,9 @@ public final class State {
   public void shelveRunsPast(int countMax) {
     while (agenda.runsShortOfRoom() > countMax) {
       Run run = agenda.lastShortOfRoom();
+      Stack deposit = storage.depositOf(run);
       remove(run);
-      agenda.shelved().add(run);
+      agenda.shelved().add(run, deposit);
     }
   }
 
@@ -302,8 +302,9 @@ public final class State {
     indexNames();
     added.forEach(stored -> stored.isNew = false);
     for (Run run : touchedRuns.values()) {
-      run.isStored = true;
-      terms.put(new Stored(run, run.deposit));
+      Stack deposit = storage.depositOf(run);
+      terms.put(new Stored(run, deposit));
+      storage.noteStored(run, deposit);
     }
     pager.commit();
     startAfresh();

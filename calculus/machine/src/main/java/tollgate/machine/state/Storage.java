@@ -2,6 +2,8 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Stack;
 
 /**
@@ -12,12 +14,19 @@ public final class Storage {
   /** A term that has left the state, with the deposit that it had. */
   public record Departure(Term term, Stack deposit) {}
 
+  /** Open runs stay in memory, and one can come to hold the deposits of any number of others. */
+  private static final Gate LEAVES_LONG_DEPOSITS_STORED = Gate.since(5);
+
+  private static final int RUNS_OF_TOKENS_IN_MEMORY_MAX = 2;
+
+  private final boolean leavesLongDeposits;
   private final Terms terms;
   private final Tally tally;
   private List<Term> arrivals = new ArrayList<>();
   private List<Departure> departures = new ArrayList<>();
 
-  Storage(Terms terms, Tally tally) {
+  Storage(Edition edition, Terms terms, Tally tally) {
+    this.leavesLongDeposits = edition.has(LEAVES_LONG_DEPOSITS_STORED);
     this.terms = terms;
     this.tally = tally;
   }
@@ -26,7 +35,7 @@ public final class Storage {
   public void put(Term term, Stack deposit) {
     tally.heldTokens += deposit.tokens();
     if (term instanceof Run run) {
-      tally.heldTokens -= run.deposit.tokens();
+      tally.heldTokens -= depositOf(run).tokens();
       run.deposit = deposit;
     } else {
       Stored stored = terms.toChange(term);
@@ -36,9 +45,23 @@ public final class Storage {
   }
 
   public Stack take(Run run) {
-    Stack deposit = run.deposit;
+    Stack deposit = depositOf(run);
     put(run, Stack.EMPTY);
     return deposit;
+  }
+
+  /** It does not keep what it reads, or a dry run could spare the next cut a load. */
+  Stack depositOf(Run run) {
+    return run.deposit != null
+        ? run.deposit
+        : terms.stored(Pager.RUNS, run.serial()).depositOrNone();
+  }
+
+  /** Notes that a run's record has this deposit. */
+  void noteStored(Run run, Stack deposit) {
+    boolean isLeft = leavesLongDeposits && deposit.runCount() > RUNS_OF_TOKENS_IN_MEMORY_MAX;
+    run.deposit = isLeft ? null : deposit;
+    run.isStored = true;
   }
 
   public boolean isSettled() {
