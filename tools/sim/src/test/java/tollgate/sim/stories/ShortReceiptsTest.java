@@ -225,6 +225,27 @@ class ShortReceiptsTest {
   }
 
   @Test
+  void eachReadWaitsItsOwnSecondForTheFullCertificate() {
+    Rig rig = Rig.worldwide(4, 7);
+    hearOnlyVotesOf(rig, List.of(1, 2, 3, 4));
+    Deployment payment = rig.payment();
+    rig.submit(0, payment);
+    CertifiedReceipt proof =
+        rig.result(answer -> rig.at(0).receipts().await(payment.id(), ReceiptForm.SHORT, answer));
+    assertThat(proof.form()).isEqualTo(ReceiptForm.SHORT);
+    rig.members().skip(1).forEach(rig::kill);
+    rig.world.runFor(SECOND / 2);
+    List<Answer<Trail>> answers = new ArrayList<>();
+    for (int read = 0; read < 2; read++) {
+      rig.at(0).receipts().find(payment.id(), answers::add);
+      rig.world.runFor(SECOND * 3 / 4);
+    }
+    assertThat(answers).hasSize(1);
+    rig.world.runFor(SECOND / 2);
+    assertThat(answers).hasSize(2);
+  }
+
+  @Test
   void theFormComesWithRulesFourAndTheSwitchLosesNoAnswer() {
     Settings old = Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD));
     Settings upgraded =
