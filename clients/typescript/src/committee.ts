@@ -107,6 +107,14 @@ export class Committee {
     for (const proof of network.handovers ?? []) {
       Decoder.whole(proof, (from) => this.#readHandover(from));
     }
+    if (network.apis) {
+      const { network: last, afterHeight } = this.#latest;
+      const validators = last.validators.map((it, i) => ({
+        ...it,
+        api: network.apis?.[i] ?? it.api,
+      }));
+      this.#latest = new Epoch({ ...last, validators }, afterHeight);
+    }
   }
 
   /** The latest that are known. */

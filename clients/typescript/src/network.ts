@@ -21,6 +21,8 @@ export interface Network extends Domain {
   readonly validators: readonly Validator[];
   /** The proofs of the changes of committee that the file knows. */
   readonly handovers?: readonly Uint8Array[];
+  /** The base URLs of the last of those committees, in order, if the file lists them. */
+  readonly apis?: readonly string[];
 }
 
 /** Reads the text of a `network.json`. */
@@ -39,11 +41,16 @@ export function parseNetwork(text: string): Network {
     .find("handovers")
     ?.list()
     .map((each) => each.get("proof").base64());
+  const apis = json
+    .find("addresses")
+    ?.list()
+    .map((each) => each.get("api").text());
   return {
     networkId: json.get("networkId").hash(),
     epoch: json.get("epoch").nat(),
     validators,
     ...(handovers && { handovers }),
+    ...(handovers && apis && { apis }),
   };
 }
 

@@ -35,4 +35,8 @@ test("receipts verify on both sides of a handover, and a changed handover does n
     index === 10 ? byte ^ 1 : byte,
   );
   assert.throws(() => new Committee({ ...network, handovers: [changed] }), /does not hand over/);
+
+  const moved = new Committee({ ...network, apis: ["http://moved"] });
+  assert.equal(at(moved.validators, 0).api, "http://moved");
+  assert.equal(verifyReceipt(later.proof, moved).id, later.id);
 });

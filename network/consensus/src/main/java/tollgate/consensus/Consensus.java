@@ -50,6 +50,14 @@ public final class Consensus {
     VoteLog.format(disk);
   }
 
+  /**
+   * Whether a stopped validator's disk has never been lost, or has caught up since, and reaches a
+   * view in which its key is known to have voted.
+   */
+  public static boolean remembersVotes(Disk disk, long votedView) {
+    return VoteLog.reaches(disk, votedView);
+  }
+
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor);

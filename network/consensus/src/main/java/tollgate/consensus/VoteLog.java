@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -81,12 +82,32 @@ final class VoteLog {
     writeMark(disk, INTACT_MARK);
   }
 
+  /** See {@link Consensus#remembersVotes}. */
+  static boolean reaches(Disk disk, long view) {
+    if (!disk.names().contains(INTACT_MARK)) {
+      return false;
+    }
+    LongSummaryStatistics views = new LongSummaryStatistics();
+    Log.open(
+            disk,
+            NAME,
+            SEGMENT_BYTES,
+            (_, record) -> views.accept(viewOf(Decoder.whole(record, VoteLog::decode))),
+            () -> markLost(disk))
+        .close();
+    return disk.names().contains(INTACT_MARK) && views.getMax() >= view;
+  }
+
   /** Whether it was found intact, and has not been marked as lost since. */
   boolean wasIntact() {
     return !wasEmpty && disk.names().contains(INTACT_MARK);
   }
 
   void markLost() {
+    markLost(disk);
+  }
+
+  private static void markLost(Disk disk) {
     if (disk.names().contains(INTACT_MARK)) {
       disk.delete(INTACT_MARK);
       disk.syncNames();
@@ -165,14 +186,17 @@ final class VoteLog {
     }
   }
 
+  private static long viewOf(Entry entry) {
+    return switch (entry) {
+      case Entry.Formatted _, Entry.Forked _ -> 0;
+      case Entry.Cast cast -> cast.ballot.number();
+      case Entry.Certified certified -> certified.votes.ballot().number();
+      case Entry.Held held -> held.cut.view();
+    };
+  }
+
   private void mark(Entry entry, long position) {
-    long view =
-        switch (entry) {
-          case Entry.Formatted _, Entry.Forked _ -> 0;
-          case Entry.Cast cast -> cast.ballot.number();
-          case Entry.Certified certified -> certified.votes.ballot().number();
-          case Entry.Held held -> held.cut.view();
-        };
+    long view = viewOf(entry);
     if (view > highestView) {
       marks.add(new Mark(highestView, position));
       highestView = view;

@@ -59,9 +59,13 @@ public final class JsonValue {
     }
   }
 
-  /** Jackson goes on to name its own settings, which no reader of ours can change. */
+  /**
+   * Jackson goes on to name its own settings, which no reader of ours can change. It also quotes
+   * the text, which in a key's file is the secret.
+   */
   private static String withoutParserAdvice(JsonProcessingException e) {
     return e.getOriginalMessage()
+        .replaceAll("\\p{XDigit}{6,}", "...")
         .replaceFirst(
             "(?s)( \\(start marker at| \\(for \\w+ starting at|: enable `|: maybe a).*", "")
         .replaceFirst(", from `[^`]*`", "");

@@ -44,7 +44,8 @@ public record NetworkFile(
     FirstRules firstRules,
     List<Seat> founders,
     Set<String> remoteRegions,
-    List<Handover> handovers) {
+    List<Handover> handovers,
+    Moves moves) {
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
 
@@ -125,7 +126,8 @@ public record NetworkFile(
         FirstRules.CURRENT,
         validators,
         Set.of(),
-        List.of());
+        List.of(),
+        Moves.NONE);
   }
 
   /** Reads a network file, or the one in a folder. */
@@ -134,18 +136,31 @@ public record NetworkFile(
     return JsonValue.read(file, BYTES_MAX, NetworkFile::fromJson);
   }
 
+  /** Whether a file has handovers, and was written by a release that gave no addresses to edit. */
+  public static boolean lacksAddresses(Path file) throws IOException {
+    return JsonValue.read(
+        file, json -> json.find("handovers").isPresent() && json.find(Moves.FIELD).isEmpty());
+  }
+
   public static NetworkFile fromJson(JsonValue json) {
     json.checkFormat(FORMAT, VERSION);
+    List<Seat> founders = json.get("validators").list(Seat::fromJson);
+    List<Handover> handovers =
+        json.find("handovers").map(NetworkFile::handoversIn).orElse(List.of());
     return new NetworkFile(
         json.get("networkId").hash(),
         json.get("epoch").nat(),
         readFunding(json.get("funding")),
         json.find("storage").map(NetworkFile::readTariff),
         FirstRules.fromJson(json),
-        json.get("validators").list(Seat::fromJson),
+        founders,
         Set.copyOf(
             json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())),
-        json.find("handovers").map(NetworkFile::handoversIn).orElse(List.of()));
+        handovers,
+        json.find(Moves.FIELD)
+            .filter(_ -> !handovers.isEmpty())
+            .map(list -> Moves.fromJson(list, seatsOf(handovers.getLast().next()), founders))
+            .orElse(Moves.NONE));
   }
 
   public Object toJson() {
@@ -170,6 +185,8 @@ public record NetworkFile(
             remoteRegions.isEmpty() ? null : List.copyOf(remoteRegions),
             "validators",
             founders.stream().map(Seat::toJson).toList(),
+            Moves.FIELD,
+            handovers.isEmpty() ? null : Moves.toJson(validators(), founders),
             "handovers",
             handovers.isEmpty() ? null : toJson(handovers)));
     return json;
@@ -182,12 +199,12 @@ public record NetworkFile(
 
   public NetworkFile withValidators(List<Seat> seats) {
     return new NetworkFile(
-        networkId, epoch, funding, tariff, firstRules, seats, remoteRegions, handovers);
+        networkId, epoch, funding, tariff, firstRules, seats, remoteRegions, handovers, moves);
   }
 
   public NetworkFile withRemoteRegions(Set<String> regions) {
     return new NetworkFile(
-        networkId, epoch, funding, tariff, firstRules, founders, regions, handovers);
+        networkId, epoch, funding, tariff, firstRules, founders, regions, handovers, moves);
   }
 
   public NetworkFile withTariff(Tariff other) {
@@ -199,13 +216,14 @@ public record NetworkFile(
         firstRules,
         founders,
         remoteRegions,
-        handovers);
+        handovers,
+        moves);
   }
 
   /** Takes the handovers on trust. */
   public NetworkFile withHandovers(List<Handover> all) {
     return new NetworkFile(
-        networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, all);
+        networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, all, moves);
   }
 
   public NetworkFile atFounding() {
@@ -246,7 +264,7 @@ public record NetworkFile(
 
   /** The last committee that this file knows, in order. */
   public List<Seat> validators() {
-    return handovers.isEmpty() ? founders : seatsOf(handovers.getLast().next());
+    return handovers.isEmpty() ? founders : moves.applyTo(seatsOf(handovers.getLast().next()));
   }
 
   public OptionalInt indexOf(PublicKey identity) {

@@ -79,4 +79,13 @@ class JsonTest {
             {"a":1,"b":[2,{"c":9007199254740992}],"d":-9223372036854775808,\
             "exact":{"b":[2,{"c":"9007199254740992"}],"d":"-9223372036854775808"}}""");
   }
+
+  @Test
+  void aComplaintDoesNotQuoteASecret() {
+    for (String seed : List.of("abcdef01".repeat(8), "12345678".repeat(8))) {
+      assertThatThrownBy(() -> JsonValue.parse("{\"seed\": " + seed + "}"))
+          .hasMessageContaining("line 1")
+          .hasMessageNotContaining(seed.substring(0, 8));
+    }
+  }
 }

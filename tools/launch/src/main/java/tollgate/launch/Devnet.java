@@ -133,6 +133,7 @@ public final class Devnet {
       }
       for (ValidatorProcess validator : fleet.members()) {
         shareNetworkFile(validator);
+        formatIfNew(validator);
         fleet.start(validator, main, List.of());
       }
     }
@@ -294,6 +295,16 @@ public final class Devnet {
     Path own = NodeConfig.read(validator.configFile()).network();
     if (!Files.exists(own)) {
       Files.createSymbolicLink(own, Path.of("..", NetworkFile.NAME));
+    }
+  }
+
+  /** One that has joined would otherwise count as a lost disk, and wait for a quorum of others. */
+  private void formatIfNew(ValidatorProcess validator) throws IOException {
+    if (!network.handovers().isEmpty() && !Files.exists(validator.logFile())) {
+      NodeFiles files = NodeFiles.read(NodeConfig.read(validator.configFile()), network);
+      if (files.seemsNew()) {
+        files.format();
+      }
     }
   }
 

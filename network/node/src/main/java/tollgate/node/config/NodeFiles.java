@@ -69,6 +69,12 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
     }
   }
 
+  /** Whether neither its data folder nor its key shows that it has run. */
+  public boolean seemsNew() throws IOException {
+    return DataFolder.isUnused(config.data())
+        && VoteMark.anyOf(config.key(), network.fingerprint()).isEmpty();
+  }
+
   /** Throws what {@link #format} would, and changes nothing. */
   public void checkNeverRun() throws IOException {
     if (!DataFolder.isUnused(config.data())) {

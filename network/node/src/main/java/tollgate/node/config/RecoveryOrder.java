@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Committee;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
@@ -23,13 +25,21 @@ public final class RecoveryOrder {
     if (!change.next().isRecovery()) {
       throw new SetupException("not-a-recovery", "this change names no survivors. Submit it");
     }
-    change.check(files.network().newCommittee());
-    try (DataFolder _ = files.openData()) {
+    Committee committee = files.network().newCommittee();
+    if (change.next().epoch() > committee.domain().epoch() + 1) {
+      throw new SetupException(
+          "epoch-behind",
+          "this validator's data is of epoch %d, and the recovery ends epoch %d. Start it beside a survivor of that epoch until it has moved on, or else leave it out of the survivors and empty its folder"
+              .formatted(committee.domain().epoch(), change.next().epoch() - 1));
+    }
+    change.check(committee);
+    try (DataFolder data = files.openData()) {
       if (change.next().survivors().contains(files.key().identity())
-          && DataFolder.isUnused(files.config().data())) {
+          && !Consensus.remembersVotes(
+              EpochDisk.of(data.disk(), committee), files.voteMark().read())) {
         throw new SetupException(
             "not-a-survivor",
-            "this validator is named as a survivor, but its data folder is empty");
+            "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");
       }
       TextFile.replace(
           pathOf(files), Json.toText(Json.object("change", Bytes.wrap(change.toPayload()))));

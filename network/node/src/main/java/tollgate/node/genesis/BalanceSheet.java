@@ -27,10 +27,10 @@ public final class BalanceSheet {
   /** Digits, perhaps in groups under one mark, then perhaps a fraction of zeros under another. */
   private static final Pattern WHOLE =
       Pattern.compile(
-          "\\+?(?<digits>\\d+|[1-9]\\d{0,2}(?<group>[,. '\u2019\u202F])(?:\\d{2,3}\\k<group>)*\\d{3})"
-              + "(?:(?!\\k<group>)[.,]0+)?");
+          "\\+?(?<digits>[1-9]\\d{0,2}(?<group>[,. '\u2019\u202F])(?:\\d{2,3}\\k<group>)*\\d{3}|\\d+)"
+              + "(?:(?!\\k<group>)(?<mark>[.,])0+)?");
 
-  private static final Pattern AMBIGUOUS = Pattern.compile("\\+?[1-9]\\d{0,2}([.,])\\d{3}");
+  private static final Pattern AMBIGUOUS = Pattern.compile("\\+?[1-9]\\d*([.,])\\d{3}");
   private static final Pattern EXPONENT = Pattern.compile("\\d[eE]\\+?\\d");
   private static final int NUMBER_CHARS_MAX = 64;
 
@@ -39,7 +39,8 @@ public final class BalanceSheet {
   /**
    * Reads the rows.
    *
-   * @param decimalMark matters only for numbers such as 1,000 and 1.000
+   * @param decimalMark is needed only for numbers such as 1,000 and 1.000, and every number must
+   *     fit it
    * @param acceptsHex whether to believe addresses and keys that have no checksum
    */
   public static List<Amount> read(Path file, Optional<Character> decimalMark, boolean acceptsHex)
@@ -75,7 +76,7 @@ public final class BalanceSheet {
                 .formatted(text));
       }
       // A fourth decimal changes no value, and keeps the three from reading as a group.
-      number = decimalMark.get() == mark ? text + "0" : text.replace("" + mark, "");
+      number = decimalMark.get() == mark ? text + "0" : text;
     }
     Matcher whole = WHOLE.matcher(number);
     if (number.length() > NUMBER_CHARS_MAX || !whole.matches()) {
@@ -85,11 +86,22 @@ public final class BalanceSheet {
               : "";
       throw new MalformedException("the balance " + text + " is not a whole number" + advice);
     }
+    if (decimalMark.isPresent() && !fits(whole, decimalMark.get())) {
+      throw new MalformedException(
+          "the balance %s does not fit the decimal mark '%c'. Write it in digits alone"
+              .formatted(text, decimalMark.get()));
+    }
     BigInteger tokens = new BigInteger(whole.group("digits").replaceAll("\\D", ""));
     if (tokens.compareTo(BigInteger.valueOf(Genesis.SUPPLY_MAX)) > 0) {
       throw new MalformedException("the balance " + text + " is over " + Genesis.SUPPLY_MAX);
     }
     return tokens.longValue();
+  }
+
+  private static boolean fits(Matcher number, char decimalMark) {
+    String stated = String.valueOf(decimalMark);
+    String mark = number.group("mark");
+    return !stated.equals(number.group("group")) && (mark == null || mark.equals(stated));
   }
 
   private static Hash purse(Sheet.Row row, boolean acceptsHex) {

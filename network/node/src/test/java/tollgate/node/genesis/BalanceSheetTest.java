@@ -114,6 +114,18 @@ class BalanceSheetTest {
   }
 
   @Test
+  void aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused() {
+    for (String cell : List.of("1000,000", "10,00", "1.000.000", "1.000,00")) {
+      assertThatThrownBy(() -> BalanceSheet.tokens(cell, Optional.of('.')))
+          .hasMessageContaining("does not fit the decimal mark");
+    }
+    assertThatThrownBy(() -> BalanceSheet.tokens("1500.000", Optional.empty()))
+        .hasMessageContaining("--decimal-mark");
+    assertThat(BalanceSheet.tokens("1500.000", Optional.of('.'))).isEqualTo(1_500);
+    assertThat(BalanceSheet.tokens("1,500,000.00", Optional.of('.'))).isEqualTo(1_500_000);
+  }
+
+  @Test
   void aBalanceMayReachTheSupplyLimitButNotPassIt() {
     long max = Genesis.SUPPLY_MAX;
     assertThat(BalanceSheet.tokens("" + max, Optional.empty())).isEqualTo(max);

@@ -59,7 +59,7 @@ final class CommitteeCommand {
     NetworkFile follow() throws IOException {
       NetworkFile latest =
           Session.await(target.session().client().followCommittee(), target.session().timeoutMs());
-      if (!latest.equals(target.network())) {
+      if (!latest.equals(target.network()) || NetworkFile.lacksAddresses(target.file())) {
         TextFile.replace(target.file(), latest.toText());
       }
       return latest;

@@ -1,0 +1,98 @@
+package tollgate.cli.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.cli.network.DevnetCommandTest.ok;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.launch.Devnet;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
+import tollgate.node.host.DataFolder;
+import tollgate.schema.NetworkFile;
+
+/** The manual's steps for changing a committee, on real processes. */
+@Timeout(300)
+class RunbooksTest {
+  @TempDir Path dir;
+
+  @AfterEach
+  void stopValidators() throws Exception {
+    Devnet.open(dir).down();
+  }
+
+  @Test
+  void aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves() throws Exception {
+    Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
+    int port = FoundingCommandsTest.freePortPair();
+    Path joiner = dir.resolve("joiner");
+    String peer = "127.0.0.1:" + port;
+    String api = "http://127.0.0.1:" + (port + 1);
+    ok("validator-key", "--dir", joiner, "--region", "local", "--peer", peer, "--api", api);
+    Path change = approved(1, "--add", joiner.resolve("card.json"));
+    ok("committee", "submit", change, "--network", dir);
+    Devnet grown = Devnet.open(dir);
+    grown.up(_ -> {});
+    grown.down();
+
+    Path file = dir.resolve(NetworkFile.NAME);
+    String text = Files.readString(file);
+    String founderApi = grown.validator(0).api().toString();
+    Files.writeString(file, text.replaceFirst(founderApi, "http://elsewhere:1"));
+    assertThat(NetworkFile.read(file).validators().getFirst().api()).hasHost("elsewhere");
+
+    int moved = FoundingCommandsTest.freePortPair();
+    Files.writeString(
+        file,
+        text.replace(api, "http://127.0.0.1:" + (moved + 1))
+            .replace('"' + peer + '"', "\"127.0.0.1:" + moved + '"'));
+    Devnet after = Devnet.open(dir);
+    assertThat(after.validator(1).api().getPort()).isEqualTo(moved + 1);
+    after.up(_ -> {});
+  }
+
+  @Test
+  void recoverTakesNeitherALostDiskNorAnOldOneForASurvivor() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    devnet.saveDisk(2);
+    devnet.up(_ -> {});
+    Path change = approved(3, "--survivors", "0,1,2");
+    NodeFiles restored = NodeFiles.read(NodeConfig.read(devnet.validator(2).configFile()));
+    while (restored.voteMark().read() == 0) {
+      Thread.sleep(50);
+    }
+    devnet.down();
+    devnet.rollBack(2);
+    devnet.wipe(1);
+    devnet.start(0);
+    devnet.start(1);
+    while (DataFolder.isUnused(devnet.validator(1).dataFolder())) {
+      Thread.sleep(50);
+    }
+    devnet.down();
+
+    assertThat(recover(change, devnet, 1).errorCode()).isEqualTo("not-a-survivor");
+    assertThat(recover(change, devnet, 2).errorCode()).isEqualTo("not-a-survivor");
+    ok("committee", "recover", change, "--config", devnet.validator(0).configFile());
+  }
+
+  private static Call recover(Path change, Devnet devnet, int validator) {
+    Path config = devnet.validator(validator).configFile();
+    return Call.of("committee", "recover", change, "--config", config, "--json");
+  }
+
+  private Path approved(int approvals, String option, Object value) {
+    Path change = dir.resolve("change.json");
+    ok("committee", "propose", "--network", dir, option, value, "--out", change);
+    for (int each = 0; each < approvals; each++) {
+      Path key = dir.resolve("validator-" + each + "/validator.key");
+      ok("committee", "approve", change, "--network", dir, "--key", key);
+    }
+    return change;
+  }
+}
