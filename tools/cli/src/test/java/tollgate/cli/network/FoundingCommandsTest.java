@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -261,14 +262,16 @@ class FoundingCommandsTest {
         Stream.of(command, List.of(more), List.of("--json")).flatMap(List::stream).toArray());
   }
 
+  /** Below the range that the kernel gives to outgoing connections, which could take one. */
   static int freePortPair() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     for (int attempt = 0; attempt < 100; attempt++) {
-      try (ServerSocket first = new ServerSocket(0, 1, loopback);
-          ServerSocket _ = new ServerSocket(first.getLocalPort() + 1, 1, loopback)) {
-        return first.getLocalPort();
+      int port = ThreadLocalRandom.current().nextInt(10_000, 32_767);
+      try (ServerSocket _ = new ServerSocket(port, 1, loopback);
+          ServerSocket _ = new ServerSocket(port + 1, 1, loopback)) {
+        return port;
       } catch (IOException _) {
-        // Its neighbour is taken.
+        // One of them is taken.
       }
     }
     throw new IOException("no two free ports in a row");
