@@ -58,7 +58,7 @@ class MergeLoadsTest {
     List<CheckedCut.Entry> waiting = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
       String source =
-          "new c in { publish c as \"c%d\" | contract c() = { Nil } } // %s"
+          "new c in { publish c as \"c%d\" | contract c() = { emit(\"%s\") } }"
               .formatted(i, "x".repeat(60_000));
       exchange.cut(exchange.deploy(1, source));
     }
