@@ -14,8 +14,9 @@ A peek of 3 tokens stopped the network for 10 s.
 - Decoded lists take up to 12 times their weight, and all that a cut or a read had loaded stayed decoded.
 - The merge decoded a whole term to learn an open name's type, with no limit. A state page did so for each term that it passed over.
 
-Looking for the same mistake found three more. Each of a batch of some 300 deployments could overrun its slice by a page of 4 MiB.
-Loading a page checked every program that any of its terms named. And each cut loaded every program that any delayed deployment imports.
+Looking for the same mistake found four more. Each of a batch of some 300 deployments could overrun its slice by a page of 4 MiB.
+Loading a page checked every program that any of its terms named. Each cut loaded every program that any delayed deployment imports.
+And while many were delayed, the door loaded the imports of every submission, only to see that they exist.
 
 **Fix, under any rules.** These change no result. See [the working set](../working-set.md).
 

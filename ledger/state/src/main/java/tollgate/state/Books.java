@@ -16,6 +16,7 @@ import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
@@ -116,6 +117,11 @@ record Books(
     return machine
         .published(name.publisher(), name.label())
         .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+  }
+
+  @Override
+  public boolean isPublished(Name name) {
+    return machine.programBehind(Directory.labelKey(name.publisher(), name.label())).isPresent();
   }
 
   @Override

@@ -50,6 +50,11 @@ public interface Engine {
     return false;
   }
 
+  /** Rules 3 has every program in memory. */
+  default boolean isPublished(Name name) {
+    return publishedName(name).isPresent();
+  }
+
   /** Rules 3 shows none. */
   default Optional<Contents> contents(Name name, Contents.Query query) {
     return Optional.empty();

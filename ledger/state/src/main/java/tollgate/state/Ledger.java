@@ -187,6 +187,11 @@ public final class Ledger {
     return engine().publishedName(name);
   }
 
+  /** Whether {@link #published} would find it. This loads no program. */
+  public boolean isPublished(Name name) {
+    return engine().isPublished(name);
+  }
+
   /** A page of the state of the deployment that publishes a name. */
   public Optional<Contents> contents(Name name, Contents.Query query) {
     return engine().contents(name, query);

@@ -7,6 +7,8 @@ import static tollgate.kernel.Terms.let;
 import static tollgate.kernel.Terms.receive;
 import static tollgate.kernel.Terms.text;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -82,6 +84,23 @@ class MergeLoadsTest {
     exchange.nowMs += CutStanding.IMPORT_WAIT_MS_MAX;
     exchange.settle();
     assertThat(waiting).extracting(exchange::fate).containsOnly("import-missing");
+  }
+
+  @Test
+  void askingWhetherANameIsPublishedLoadsNoProgram() {
+    String text = "x".repeat(60_000);
+    exchange.cut(
+        exchange.deploy(1, "new c in { publish c | contract c() = { emit(\"" + text + "\") } }"));
+    Hash publisher = Exchange.main(1).address();
+    Ledger cold = exchange.restored();
+    assertThat(exchange.ledger.isPublished(new Name(publisher, "c"))).isTrue();
+    assertThat(cold.isPublished(new Name(publisher, "d"))).isFalse();
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    boolean isPublished = cold.isPublished(new Name(publisher, "c"));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(text.length());
+    assertThat(isPublished).isTrue();
   }
 
   /** Each weighs nearly 4 MiB. */

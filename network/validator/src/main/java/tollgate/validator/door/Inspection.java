@@ -128,7 +128,7 @@ sealed interface Inspection {
 
   static boolean awaitsImport(Ledger ledger, Deployment deployment) {
     return deployment.intent().imports().stream()
-        .anyMatch(it -> ledger.published(it.name()).isEmpty() && !ledger.isJudged(it.pin()));
+        .anyMatch(it -> !ledger.isPublished(it.name()) && !ledger.isJudged(it.pin()));
   }
 
   private static Verdict<Pending> price(
