@@ -10,9 +10,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tollgate.crypto.PublicKey;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
@@ -182,7 +186,7 @@ public final class HostFolder {
         files.network(),
         files.key(),
         files.data(),
-        updated(kept.listen(), options.listen()),
+        updated(name, kept.listen(), options.listen()),
         options.archive() ? Retention.ARCHIVE : kept.retention(),
         kept.switchWait(),
         new NodeConfig.Development(
@@ -191,17 +195,31 @@ public final class HostFolder {
   }
 
   /** A file with no host is of a release before 0.5.0, which wrote the listed ports into it. */
-  private static NodeConfig.Listen updated(NodeConfig.Listen kept, Optional<String> wanted) {
-    String host =
-        wanted
-            .or(kept::host)
-            .or(() -> kept.api().map(Addresses::toText).map(it -> it.replaceFirst(":[0-9]+$", "")))
+  private NodeConfig.Listen updated(String name, NodeConfig.Listen kept, Optional<String> wanted) {
+    String before =
+        kept.host()
+            .or(() -> kept.peers().map(InetSocketAddress::getHostString))
             .orElse(EVERY_ADDRESS);
+    Set<String> written =
+        kept.host().isPresent()
+            ? Set.of()
+            : portsEverOf(name).map(port -> before + ":" + port).collect(Collectors.toSet());
+    Predicate<InetSocketAddress> isEdited = it -> !written.contains(Addresses.toText(it));
     return new NodeConfig.Listen(
-        Optional.of(Addresses.checkHost(host)),
-        kept.host().flatMap(_ -> kept.peers()),
-        kept.host().flatMap(_ -> kept.api()),
+        Optional.of(Addresses.checkHost(wanted.orElse(before))),
+        kept.peers().filter(isEdited),
+        kept.api().filter(isEdited),
         kept.apiTls());
+  }
+
+  private Stream<Integer> portsEverOf(String name) {
+    PublicKey identity = tenureOf(name).seat().member().identity();
+    return Stream.concat(
+            network.founders().stream(),
+            network.handovers().stream().flatMap(it -> NetworkFile.seatsOf(it.next()).stream()))
+        .filter(seat -> seat.member().identity().equals(identity))
+        .flatMap(seat -> Stream.of(Addresses.parse(seat.peer()), Addresses.of(seat.api())))
+        .map(InetSocketAddress::getPort);
   }
 
   /** The cores that this process may use, from a list such as {@code 0-3,8}. */

@@ -84,7 +84,9 @@ public final class Backfill {
   private long nextProbeMicros = Long.MIN_VALUE;
   private long nextLeaverProbeMicros = Long.MIN_VALUE;
 
-  /** The leaver that last served us, or -1. It is asked first, and waited for until it denies. */
+  /**
+   * The leaver that last served us, or -1. It is asked first, and waited for while more is sought.
+   */
   private int testator = -1;
 
   private boolean mayAsk;
@@ -182,7 +184,7 @@ public final class Backfill {
     } else if (leaver >= 0) {
       askLeaver(leaver, batch);
     } else if (denials.areComplete(peers.linked())
-        && leaversWhere(this::isAwaited).allMatch(denials::hasLeaverDenied)) {
+        && leaversWhere(it -> isAwaited(it, batch.top())).allMatch(denials::hasLeaverDenied)) {
       giveUp(span);
     } else if (loop.nowMicros() >= nextRoundMicros) {
       nextRoundMicros = loop.nowMicros() + ROUND_GAP_MICROS;
@@ -204,10 +206,9 @@ public final class Backfill {
     return IntStream.range(0, leavers.count()).filter(test);
   }
 
-  private boolean isAwaited(int leaver) {
+  private boolean isAwaited(int leaver, long top) {
     long epochMicros = loop.wallMicros() - 1000 * peers.committee().start().timeMs();
-    return leaver == testator
-        || (history.retention().isArchive() && epochMicros < LEAVER_WAIT_MICROS);
+    return leaver == testator || (needsAll(top) && epochMicros < LEAVER_WAIT_MICROS);
   }
 
   private Denials denialsOf(long top) {
@@ -228,6 +229,7 @@ public final class Backfill {
 
   /** Heights near a gap's bottom are tried most, since a peer that has a part mostly has those. */
   private void probe() {
+    testator = -1;
     List<Span> spans = history.unfinished();
     if (spans.isEmpty() || loop.nowMicros() < nextProbeMicros) {
       return;
@@ -235,10 +237,8 @@ public final class Backfill {
     nextProbeMicros = loop.nowMicros() + PROBE_GAP_MICROS;
     Span above = anyOf(spans);
     Gap gap = history.coverage().gapUnder(above);
-    // Any other would soon prune what lies far under its oldest span.
-    boolean wantsInside = history.retention().isArchive() || gap.fromHeight() > 0;
     Batch batch = new Batch(gap.toHeight(), above.below(), true);
-    if (wantsInside && random.nextBoolean()) {
+    if (random.nextBoolean()) {
       double length = gap.toHeight() - gap.fromHeight() + 1.0;
       long offset = (long) StrictMath.pow(length, random.nextDouble()) - 1;
       batch = new Batch(gap.fromHeight() + offset, null, true);

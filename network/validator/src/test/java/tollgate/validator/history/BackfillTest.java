@@ -163,6 +163,23 @@ class BackfillTest {
     isUp[0] = true;
     runSeconds(15);
     assertThat(histories.getFirst().span().low()).isZero();
+
+    // It has done its part, and is not waited for over a later gap that no one can fill.
+    isUp[0] = false;
+    IntStream.range(0, 5).forEach(_ -> records.add(List.of()));
+    histories.forEach(history -> history.add(records.all.subList(102, 105), () -> {}));
+    world.runFor(600_000_000);
+    runSeconds(5);
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @Test
+  void whatLiesUnderAHeightThatNoOneHasIsStillFetched() {
+    retention = Retention.STANDARD;
+    join(0, records.all.subList(90, 100));
+    List.of(1, 2, 3).forEach(member -> join(member, without(records.all, 60, 61)));
+    runSeconds(600);
+    assertThat(histories.getFirst().coverage().low()).isZero();
   }
 
   @Test
