@@ -1,6 +1,6 @@
 # A declined direct debit still writes the "paid" state
 
-- Ids: `break-programs/declined-debit-erases-debt`
+- Ids: `break-programs/declined-debit-erases-debt`, `break-heap/declined-debit-still-erases-debt`, `break-heap/declined-debit-drops-earlier-payment`
 - Status: fixed
 - Found by: a model tester, who was set on the first fixes
 - Test: [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt)
@@ -9,6 +9,8 @@
 
 **Cause.** That fix let a private contract's send of the state run unpaid if its fields were variables or literals. It never asked whether they were what had been taken.
 
-**Fix.** The send must be made of the contract's own fields, and every call must hand those over unchanged, or with a payment that has just come in. All else is refused. So is a block that would drop a stack other than the caller's own.
+**Fix.** The send must be made of the contract's own fields, and every call must hand those over unchanged, but for a payment that has just come in and its payer. All else is refused. So is a block that would drop a stack other than that call's own, or lose an entry that was taken for it to pay.
+
+**What failed.** The first repair let any field change along with a payment, and took an earlier caller's stack for the present one's. A second tester got round both.
 
 **Cost.** More programs are refused, with advice.

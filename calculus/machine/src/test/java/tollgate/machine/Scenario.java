@@ -28,6 +28,7 @@ import tollgate.kernel.check.VerifiedProgram;
  *       from the source beside it.
  *   <li>{@code run [at TIME]}, then what happens in cuts from then until nothing is carried.
  *   <li>{@code purses}, then how each purse but the fuel payers' has changed.
+ *   <li>{@code switch}, from rules 4 to rules 5.
  *   <li>{@code left}, then what is still parked.
  * </ul>
  *
@@ -100,6 +101,10 @@ final class Scenario {
     return switch (words.get(1)) {
       case "run" -> run(words.size() > 2 ? Long.parseLong(words.get(3)) : world.timeMs + 1);
       case "purses" -> shownPurses.stream().map(this::describePurse).toList();
+      case "switch" -> {
+        world.switchToRules5();
+        yield List.of();
+      }
       case "left" -> List.of(describe(world.machine.census()));
       default -> throw new IllegalArgumentException("unknown section " + words);
     };

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.kernel.Tariff;
@@ -48,7 +49,14 @@ class ScenarioTest {
     }
   }
 
-  /** Some of the programs that 0.3.0 built can start only under rules 4. */
+  @Test
+  void programsThat030BuiltMeanTheSameIfTheRulesNeverSwitch() throws IOException {
+    String story = read("built-before.txt").replace("=== switch\n\n", "");
+    assertThat(new Scenario(world("built-before.txt", Budget.DEFAULT)).play(story))
+        .isEqualTo(story);
+  }
+
+  /** Two of the programs that 0.3.0 built can start only under rules 4, so that story switches. */
   private static World world(String name, Budget budget) {
     Edition edition = name.equals("built-before.txt") ? Edition.RULES_4 : Edition.NEWEST;
     return new World(edition, budget, Tariff.DEVELOPMENT);

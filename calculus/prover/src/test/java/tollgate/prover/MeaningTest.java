@@ -129,7 +129,7 @@ class MeaningTest {
       } else if (strict instanceof Unproved why
           && audited.contains(why.code())
           && !why.message().contains("`caller()`")) {
-        // Where `caller()` is the deployer, the flag has the bytes say `deployer()`.
+        // Where it is unclear whom `caller()` names, the flag has the bytes say whom.
         Proof lax = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
         assertThat(Inspection.objectionToBuilt(lax.program())).as(story).isPresent();
       }

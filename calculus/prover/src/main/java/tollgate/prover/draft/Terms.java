@@ -198,6 +198,17 @@ public final class Terms {
     };
   }
 
+  /** The index of the field of a bind that a variable holds, or -1. */
+  public static int fieldOf(Expr expr, Proc.Bind bind) {
+    return IntStream.range(0, bind.patterns().size())
+        .filter(
+            i ->
+                expr instanceof Expr.Var(int variable)
+                    && wholeBinders(bind.patterns().get(i)).contains(variable))
+        .findFirst()
+        .orElse(-1);
+  }
+
   public static boolean isCaller(Expr expr) {
     return expr instanceof Expr.Apply apply && apply.op() == Op.CALLER;
   }

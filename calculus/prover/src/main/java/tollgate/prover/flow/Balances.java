@@ -88,7 +88,7 @@ public final class Balances {
         new Proc.Match(at, found, List.of(new Proc.Case(Pattern.WILDCARD, rest))));
   }
 
-  /** The variable that holds a receive's caller, if it asks for that. */
+  /** The variable that holds a receive's caller, if it asks for that and has no other payer. */
   @Nullable Expr callerOf(Proc.Receive receive) {
     List<Expr> found = new ArrayList<>();
     Terms.forEachInActivation(
@@ -98,7 +98,9 @@ public final class Balances {
             Terms.bound(match).forEach(variable -> found.add(new Expr.Var(variable)));
           }
         });
-    return found.isEmpty() ? null : found.getFirst();
+    boolean hasOneSender =
+        receive.binds().stream().filter(it -> !routes.isClosed(routes.of(it))).count() <= 1;
+    return found.isEmpty() || !hasOneSender ? null : found.getFirst();
   }
 
   boolean tellWhose(Proc.Split split) {

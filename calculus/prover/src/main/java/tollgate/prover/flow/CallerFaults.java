@@ -2,6 +2,7 @@ package tollgate.prover.flow;
 
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -24,7 +25,7 @@ import tollgate.prover.draft.Terms;
  */
 public final class CallerFaults {
   private static final String ADVICE =
-      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender; or do this before taking the state, or under `try { ... } else { ... }`. To accept the risk, prove with --allow-faults.";
+      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender; or do this before taking the state, or under `try { ... } else { ... }`. For a count, a length, a key or a value in the state, a test with `if` will do. To accept the risk, prove with --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
@@ -87,9 +88,27 @@ public final class CallerFaults {
             .anyMatch(flow::isBox);
   }
 
-  /** Whether it stands in no contract, so that nothing takes the state again if it goes back. */
+  /**
+   * Whether no call can set it off again once a fault has put the state back. A timer rings once.
+   */
   private boolean isOnlyChance(Proc proc) {
-    return flow.nesting().takers(proc).stream().noneMatch(Proc.Receive::persistent);
+    for (Proc.Receive taker : flow.nesting().takers(proc)) {
+      List<Route> taken = taker.binds().stream().map(routes::of).toList();
+      if (taker.persistent()) {
+        return triggers.outsideCalls(taker).isEmpty()
+            && triggers.privateCalls(taker).stream()
+                .flatMap(it -> routes.of(it).sends.stream())
+                .noneMatch(it -> it.timeMs() == null && triggers.isForOthers(it));
+      }
+      if (taken.stream()
+          .anyMatch(
+              it ->
+                  !it.sends.isEmpty()
+                      && it.sends.stream().allMatch(send -> send.timeMs() != null))) {
+        return true;
+      }
+    }
+    return true;
   }
 
   /** A stack that the activation captured, unless it can only be the present caller's own. */

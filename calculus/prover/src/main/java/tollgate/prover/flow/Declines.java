@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -33,12 +34,14 @@ public final class Declines {
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
+  private final Triggers triggers;
   private final Set<Route> allowances = new HashSet<>();
 
   private Declines(Flow flow, Routes routes, List<Proc.Split> draws) {
     this.flow = flow;
     this.routes = routes;
     this.custody = new Custody(flow, routes);
+    this.triggers = new Triggers(flow, routes, _ -> false);
     draws.forEach(
         it -> allowances.add(routes.of((Proc.Send) Terms.children(it.tooFew()).getFirst())));
   }
@@ -71,7 +74,7 @@ public final class Declines {
 
   /**
    * Whether a message is made of a private contract's fields, and every call hands those over as
-   * they were taken, or with tokens that have just come in. Any other change may mean "paid".
+   * they were taken, or with a new payment and its payer. Any other change may mean "paid".
    */
   private boolean standsUnpaid(Proc.Send send, Proc.Split draw) {
     Proc.Receive contract =
@@ -83,32 +86,27 @@ public final class Declines {
       return false;
     }
     List<Integer> fields =
-        send.arguments().stream().map(it -> fieldOf(it, contract.binds().getFirst())).toList();
+        send.arguments().stream()
+            .map(it -> Terms.fieldOf(it, contract.binds().getFirst()))
+            .toList();
     for (Proc.Send call :
         fields.contains(-1) ? List.<Proc.Send>of() : routes.of(contract.binds().getFirst()).sends) {
       List<Expr> handed =
           fields.stream().map(it -> flow.nesting().resolve(call.arguments().get(it))).toList();
-      boolean isUnchanged =
-          routes.of(send).binds().stream()
-              .anyMatch(
-                  taken ->
-                      IntStream.range(0, handed.size())
-                          .allMatch(i -> fieldOf(handed.get(i), taken) == i));
-      if (!isUnchanged && handed.stream().noneMatch(this::holdsPayment)) {
+      boolean paysIn = handed.stream().anyMatch(this::holdsPayment);
+      Predicate<Expr> isNew = it -> paysIn && (holdsPayment(it) || flow.trust.isCaller(it));
+      if (routes.of(send).binds().stream()
+          .noneMatch(
+              taken ->
+                  IntStream.range(0, handed.size())
+                      .allMatch(
+                          i ->
+                              Terms.fieldOf(handed.get(i), taken) == i
+                                  || isNew.test(handed.get(i))))) {
         return false;
       }
     }
     return !fields.contains(-1);
-  }
-
-  private static int fieldOf(Expr expr, Proc.Bind bind) {
-    return IntStream.range(0, bind.patterns().size())
-        .filter(
-            i ->
-                expr instanceof Expr.Var(int variable)
-                    && Terms.wholeBinders(bind.patterns().get(i)).contains(variable))
-        .findFirst()
-        .orElse(-1);
   }
 
   /** Whether it is a stack that another deployment has sent, or is joined from one. */
@@ -120,7 +118,8 @@ public final class Declines {
         && flow.draft.variables().declared(variable) == Sort.Basic.STACK
         && flow.listeners.stream()
             .anyMatch(
-                it -> !routes.isClosed(routes.of(it.bind())) && fieldOf(expr, it.bind()) >= 0);
+                it ->
+                    !routes.isClosed(routes.of(it.bind())) && Terms.fieldOf(expr, it.bind()) >= 0);
   }
 
   /** A stack that the block would have moved, and that goes home without it. */
@@ -132,11 +131,20 @@ public final class Declines {
     stacks.removeIf(
         it ->
             !routes.isStack(it)
-                || holdsPayment(new Expr.Var(it))
+                || isCallersOwn(new Expr.Var(it), draw)
                 || allowances.stream()
                     .flatMap(pot -> pot.binds().stream())
-                    .anyMatch(pot -> fieldOf(new Expr.Var(it), pot) == 0));
+                    .anyMatch(pot -> Terms.fieldOf(new Expr.Var(it), pot) == 0));
     return stacks.stream().findFirst();
+  }
+
+  /** Whether a stack came with the very call that is declined. */
+  private boolean isCallersOwn(Expr stack, Proc.Split draw) {
+    return flow.nesting().takers(draw).stream()
+        .filter(triggers::takesOthersMessages)
+        .limit(1)
+        .flatMap(it -> triggers.outsideCalls(it).stream())
+        .anyMatch(it -> Terms.fieldOf(stack, it) >= 0);
   }
 
   private static List<Proc.Split> drawsIn(Flow flow) {
@@ -199,7 +207,21 @@ public final class Declines {
     boolean isTakenHere =
         flow.nesting().takers(draw).stream().anyMatch(it -> !it.persistent() && takes(it, route));
     return maySend(List.of(draw.enough()), route, draw)
-        || (isTakenHere && !maySend(beside(draw, route), route, draw));
+        || (isTakenHere && !maySend(beside(draw, route), route, draw))
+        || (!isTakenAround(draw, route)
+            && route.receives().stream().anyMatch(it -> usesUpFor(it, route, draw)));
+  }
+
+  /** Whether a receive takes a message for good, and leaves it to the draw to pay for it. */
+  private boolean usesUpFor(Proc.Receive receive, Route route, Proc.Split draw) {
+    List<Proc> body = List.of(receive.body().proc());
+    return !receive.persistent()
+        && takes(receive, route)
+        && !maySend(body, route, draw)
+        && flow.nesting().takers(draw).stream()
+            .flatMap(it -> it.binds().stream())
+            .map(routes::of)
+            .anyMatch(call -> !allowances.contains(call) && maySend(body, call, draw));
   }
 
   /** What has run beside the draw since a message was taken. */

@@ -34,6 +34,7 @@ final class Doubts {
   private final Flow flow;
   private final Nesting nesting;
   private final Hazards hazards;
+  private final Routes routes;
   private final Triggers triggers;
   private final Origins origins;
   private final Numbers numbers;
@@ -41,6 +42,7 @@ final class Doubts {
 
   Doubts(Flow flow, Routes routes, Hazards hazards, Triggers triggers) {
     this.triggers = triggers;
+    this.routes = routes;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.hazards = hazards;
@@ -98,7 +100,12 @@ final class Doubts {
               "may make it overflow");
       case SUBTRACT, NEGATE ->
           unless(
-              !hazards.isCallers(first.expr()) || numbers.isNatural(first),
+              (!(hazards.isCallers(first.expr()) || hazards.isCallers(last.expr()))
+                      || numbers.isNatural(first))
+                  && (apply.op() == Op.NEGATE
+                      || !comesFrom(first, site)
+                      || !comesFrom(last, site)
+                      || numbers.isNatural(site)),
               at,
               first,
               "may make it overflow");
@@ -220,7 +227,7 @@ final class Doubts {
           values.forEach(value -> due.addAll(origins.of(value, isSettled)));
         }
       } else if (origin.expr() instanceof Expr.Const
-          ? !isForNoTokens(origin, site.proc())
+          ? !(seeksNil && isThereWithTokens(site))
           : !flow.trust.isFixed(origin.expr())) {
         return true;
       }
@@ -228,18 +235,41 @@ final class Doubts {
     return false;
   }
 
-  /** Whether a value, such as no bidder, comes with an empty stack, and a test has found tokens. */
-  private boolean isForNoTokens(Site origin, Proc use) {
-    return origin.proc() instanceof Proc.Send send
-        && send.arguments().stream()
-            .anyMatch(it -> it instanceof Expr.Apply empty && empty.op() == Op.STACK_EMPTY)
-        && nesting.facts(use).stream()
-            .flatMap(it -> Stream.of(it.left(), it.right()))
-            .anyMatch(
-                it ->
-                    nesting.resolve(it) instanceof Expr.Apply count
-                        && count.op() == Op.STACK_COUNT
-                        && numbers.isNotZero(new Site(it, use)));
+  /** Whether a field is Nil only beside an empty stack, and a test has found tokens in that one. */
+  private boolean isThereWithTokens(Site site) {
+    for (Proc.Receive taker : nesting.takers(site.proc())) {
+      for (Proc.Bind bind : taker.binds()) {
+        int field = Terms.fieldOf(nesting.resolve(site.expr()), bind);
+        for (Nesting.Fact fact : field < 0 ? List.<Nesting.Fact>of() : nesting.facts(site.proc())) {
+          for (Expr tested : List.of(fact.left(), fact.right())) {
+            if (nesting.resolve(tested) instanceof Expr.Apply count
+                && count.op() == Op.STACK_COUNT
+                && numbers.isNotZero(new Site(tested, site.proc()))
+                && isNilOnlyIfEmpty(
+                    routes.of(bind), field, Terms.fieldOf(count.operands().getFirst(), bind))) {
+              return true;
+            }
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isNilOnlyIfEmpty(Route route, int field, int stack) {
+    return stack >= 0
+        && route.sends.stream()
+            .map(Proc.Send::arguments)
+            .allMatch(
+                sent ->
+                    !flow.mayBe(sent.get(field), Kind.NIL)
+                        || (sent.get(stack) instanceof Expr.Apply empty
+                            && empty.op() == Op.STACK_EMPTY)
+                        || route.binds().stream()
+                            .anyMatch(
+                                it ->
+                                    Terms.fieldOf(sent.get(field), it) == field
+                                        && Terms.fieldOf(sent.get(stack), it) == stack));
   }
 
   /** Whether it builds on a value that each call can make from the last one. */

@@ -1,5 +1,6 @@
 package tollgate.prover.flow;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +72,7 @@ public final class LostCallers {
     flow.listeners.stream().filter(it -> it.receive().persistent()).forEach(this::checkShared);
     flow.procs.forEach(this::checkTest);
     paths.needed.forEach(this::checkWorker);
+    paths.carrying.stream().flatMap(it -> it.sends.stream()).forEach(this::checkQuoted);
     Triggers unchecked = new Triggers(flow, paths.routes, flow.trust::checksItsCaller);
     for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
       if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
@@ -221,6 +223,34 @@ public final class LostCallers {
           }
         });
     return names;
+  }
+
+  /** Code that one call makes and another runs could be meant to speak for either. */
+  private void checkQuoted(Proc.Send send) {
+    Proc.Receive anchor = paths.anchor(send);
+    Set<Value> own = anchor == null ? Set.of() : madeIn(anchor);
+    for (Nesting.Step step :
+        anchor == null ? List.<Nesting.Step>of() : flow.nesting().around(send)) {
+      if (step.taker() == anchor) {
+        return;
+      }
+      Expr.Quote quote = step.quote();
+      if (quote != null
+          && flow.running(false).contains(quote.body().proc())
+          && flow.sends.stream()
+              .anyMatch(
+                  it ->
+                      !own.containsAll(paths.routes.of(it).channels)
+                          && !Collections.disjoint(
+                              flow.within(it.arguments()), flow.values(quote)))) {
+        throw new Objection(
+            CODE,
+            send.at(),
+            "one call makes this code and another may run it, so `caller()` in `%s` could be either"
+                .formatted(paths.routes.of(send).name()),
+            "Send the party that you mean as a field.");
+      }
+    }
   }
 
   private Objection unclear(Proc.Receive join, List<Proc.Bind> binds) {
