@@ -1,12 +1,21 @@
 package tollgate.consensus;
 
-/** Stretches timeouts while terms fail, in case the network is slower than we think. */
+/**
+ * Stretches timeouts: as far as {@link RoundTrips round trips} are known to be long, and blindly
+ * while terms fail for no known reason.
+ */
 final class Backoff {
   private static final double STEP = 0.25;
   private static final double FACTOR_MAX = 10;
 
+  /** Enough for any network that finalizes steadily, and a paused leader still goes within 2 s. */
+  private static final double STEADY_FACTOR_MAX = 1.75;
+
   /** What made terms fail may outlast the first finalization, so timeouts shrink only slowly. */
   private static final long SHRINK_MICROS = 1_000_000;
+
+  /** A leader can hear of a certificate a round trip after us, and its cut needs another. */
+  private static final int ROUND_TRIPS_FOR_A_CUT = 2;
 
   private final Context context;
   private double factor = 1;
@@ -16,23 +25,39 @@ final class Backoff {
     this.context = context;
   }
 
-  double factor() {
-    return factor;
-  }
-
   void grow(int steps) {
     factor = Math.min(FACTOR_MAX, factor + steps * STEP);
   }
 
-  void shrink() {
+  /** Takes a finalization, and for how long they have been coming with no stall. */
+  void shrink(long steadyForMicros) {
+    if (steadyForMicros > SHRINK_MICROS) {
+      factor = Math.min(factor, STEADY_FACTOR_MAX);
+    }
     if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
       shrunkMicros = context.nowMicros();
       factor = Math.max(1, factor - STEP);
     }
   }
 
-  /** A validator that is itself behind cannot tell a slow leader from its own slowness. */
   long stretch(long micros) {
+    return Math.max(stretchBlindly(micros), stretchForLinks(micros));
+  }
+
+  /** These are short, so they must grow faster to outlast a slow network's round trip. */
+  long stretchForCuts(long micros) {
+    double slowdown = context.pace().linkSlowdown();
+    return Math.max(
+        (long) (stretchBlindly(micros) * Math.sqrt(factor)),
+        (long) (micros * (1 + (slowdown - 1) * ROUND_TRIPS_FOR_A_CUT)));
+  }
+
+  long stretchForLinks(long micros) {
+    return (long) (micros * context.pace().linkSlowdown());
+  }
+
+  /** A validator that is itself behind cannot tell a slow leader from its own slowness. */
+  private long stretchBlindly(long micros) {
     return context.forCommittee((long) (micros * Math.max(factor, context.pace().slowdown())));
   }
 }

@@ -29,10 +29,14 @@ final class ClockWatch {
   private static final long NOT_ASKED = Long.MAX_VALUE;
   private static final int NAMED_MAX = 10;
 
+  /** Marks an answer whose clock is the time that its sender {@link Clocks#carriedMs carries}. */
+  private static final long CARRIED_NONCE = -3;
+
   private final Context context;
   private final Order order;
   private final Clocks clocks;
   private final Placement placement;
+  private final RoundTrips roundTrips;
   private final Deque<Integer> turns;
   private final long[] askedMicros;
 
@@ -44,6 +48,7 @@ final class ClockWatch {
   private long reviewedOwnMs;
   private long reviewedView;
   private long loggedMicros = Peers.LONG_AGO;
+  private boolean wasCarrying;
   private int reviewsOff;
   private long leadMs;
   private List<Integer> differing = List.of();
@@ -53,6 +58,7 @@ final class ClockWatch {
     this.context = context;
     this.order = order;
     this.clocks = order.clocks();
+    roundTrips = new RoundTrips(context);
     askedMicros = new long[context.committee().size()];
     doubtMs = new long[askedMicros.length];
     Arrays.fill(askedMicros, NOT_ASKED);
@@ -75,6 +81,20 @@ final class ClockWatch {
     return leadMs;
   }
 
+  /** Goes ahead of the answer to a poll, so an older release ends up with our own clock. */
+  void onPoll(int peer) {
+    clocks.carriedMs().ifPresent(timeMs -> context.peers().reply(peer, carrying(timeMs)));
+  }
+
+  void onAnswer(int peer, Message.Answer answer) {
+    if (answer.nonce() == CARRIED_NONCE) {
+      clocks.onCarried(peer, answer.clockMs());
+    } else {
+      onReport(peer, answer.clockMs(), answer.nonce() == Message.Ask.POLL.nonce());
+      roundTrips.onAnswer(peer, answer.nonce());
+    }
+  }
+
   /** Takes a clock from any message. {@code isPolled} says that it answers a question of ours. */
   void onReport(int peer, long clockMs, boolean isPolled) {
     long beforeMs = clocks.readingMs(peer);
@@ -89,6 +109,10 @@ final class ClockWatch {
   }
 
   void onTick(boolean isVoting) {
+    clocks.onFinalTime(order.chain().tip().cut().timeMs());
+    retractIfCarryingEnded();
+    roundTrips.onTick(isVoting, order.certificates().finalView());
+    context.pace().onQuorumRoundTrip(roundTrips.quorumMicros());
     long gapMicros = ROUND_MICROS / askedMicros.length;
     gapMicros = needsAllClocks() ? gapMicros : Math.max(gapMicros, IDLE_ASK_MICROS);
     lastAskMicros = Math.max(lastAskMicros, context.nowMicros() - gapMicros - ROUND_MICROS / 30);
@@ -101,10 +125,28 @@ final class ClockWatch {
     }
   }
 
-  /** The coming leaders do, and whoever suspects that the leader holds time back. */
+  /** Or the coming leaders would go on proposing times that we no longer vote for. */
+  private void retractIfCarryingEnded() {
+    boolean isCarrying = clocks.carriedMs().isPresent();
+    if (wasCarrying && !isCarrying) {
+      long term = context.terms().termOf(order.certificates().currentView());
+      for (int i = 0; i <= Terms.NOTICE_TERMS; i++) {
+        context.peers().send(context.terms().leaderOfTerm(term + i), carrying(clocks.ownMs()));
+      }
+    }
+    wasCarrying = isCarrying;
+  }
+
+  /** No one reads the standing in an answer that it did not ask for. */
+  private static Message carrying(long timeMs) {
+    return new Message.Answer(CARRIED_NONCE, Standing.LOST, List.of(), timeMs);
+  }
+
+  /** The coming leaders do, whoever suspects that the leader holds time back, and the slow. */
   private boolean needsAllClocks() {
     return context.terms().leadsSoon(context.self(), order.certificates().currentView())
-        || leadMs > 0;
+        || leadMs > 0
+        || clocks.isBehindLedger();
   }
 
   private void askNext() {

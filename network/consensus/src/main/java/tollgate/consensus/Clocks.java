@@ -1,17 +1,27 @@
 package tollgate.consensus;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Our wall clock, and what peers have lately said of theirs. A voter trusts only its own. The
- * others tell a leader which time a quorum will vote for.
+ * Our wall clock, and what peers have lately said of theirs. The others tell a leader which time a
+ * quorum will vote for.
+ *
+ * <p>Time jumps only to what a voter's own clock has reached. But one whose clock is among the few
+ * slow ones <i>carries</i> the time of final cuts forward, no faster than time passes, and votes by
+ * that. So it holds nothing back when its vote is needed.
  */
 final class Clocks {
   /** How far a cut's time may be ahead of a voter's clock. */
   static final long EARLY_MS = 500;
 
   private static final long REPORT_LIFE_MICROS = 10_000_000;
+
+  /** A leader asks more often than this. */
+  private static final long CARRIED_LIFE_MICROS = 4_000_000;
+
   private static final long CLOCK_MS_MAX = 1L << 48;
 
   private final Context context;
@@ -21,16 +31,63 @@ final class Clocks {
 
   private final long[] reportedMicros;
 
+  /** The same for the times that peers carry. */
+  private final long[] carriedOffsetsMs;
+
+  private final long[] carriedMicros;
+
+  /** Likewise. It is {@link #EARLY_MS} short, or each vote could push the next one further. */
+  private long ledgerOffsetMs = Peers.LONG_AGO;
+
   Clocks(Context context) {
     this.context = context;
     offsetsMs = new long[context.committee().size()];
     reportedMicros = new long[offsetsMs.length];
     Arrays.fill(reportedMicros, Peers.LONG_AGO);
+    carriedOffsetsMs = offsetsMs.clone();
+    carriedMicros = reportedMicros.clone();
   }
 
   void onReport(int peer, long clockMs) {
-    offsetsMs[peer] = Math.min(clockMs, CLOCK_MS_MAX) - context.nowMicros() / 1000;
+    offsetsMs[peer] = offsetOf(clockMs);
     reportedMicros[peer] = context.nowMicros();
+  }
+
+  void onCarried(int peer, long timeMs) {
+    carriedOffsetsMs[peer] = offsetOf(timeMs);
+    carriedMicros[peer] = context.nowMicros();
+  }
+
+  /** Takes the time of the newest final cut, however old that is. */
+  void onFinalTime(long timeMs) {
+    ledgerOffsetMs = Math.max(ledgerOffsetMs, offsetOf(timeMs - EARLY_MS));
+    if (isBehindLedger()) {
+      // What a quorum's clocks deny is carried no further, or it could come back as a jump.
+      long[] readingsMs = sortedMs(this::readingMs);
+      int quorum = context.committee().quorum();
+      if (readingsMs.length >= quorum) {
+        ledgerOffsetMs = Math.min(ledgerOffsetMs, offsetOf(readingsMs[quorum - 1]));
+      }
+    }
+  }
+
+  boolean isBehindLedger() {
+    return ledgerOffsetMs > offsetOf(ownMs());
+  }
+
+  /**
+   * The time that we carry, if it is past our own clock. More clocks than may be faulty must have
+   * reached it, and no more than may be faulty can be short of it.
+   */
+  OptionalLong carriedMs() {
+    int faultsMax = context.committee().faultsMax();
+    long[] readingsMs = isBehindLedger() ? sortedMs(this::readingMs) : new long[0];
+    if (readingsMs.length <= faultsMax) {
+      return OptionalLong.empty();
+    }
+    long backedMs = readingsMs[Math.min(faultsMax, readingsMs.length - 1 - faultsMax)];
+    long carriedMs = Math.min(backedMs, ledgerOffsetMs + context.nowMicros() / 1000);
+    return carriedMs > ownMs() ? OptionalLong.of(carriedMs) : OptionalLong.empty();
   }
 
   long ownMs() {
@@ -54,7 +111,10 @@ final class Clocks {
 
   /** Whether to vote for a cut's time. The least step needs no clock, so none can stop cuts. */
   boolean allowsStep(long parentMs, long timeMs) {
-    return timeMs > parentMs && (timeMs == parentMs + 1 || timeMs - EARLY_MS <= ownMs());
+    return timeMs > parentMs
+        && (timeMs == parentMs + 1
+            || timeMs - EARLY_MS <= ownMs()
+            || timeMs - EARLY_MS <= carriedMs().orElse(0));
   }
 
   /**
@@ -63,10 +123,10 @@ final class Clocks {
    * @param needsEveryone whether to wait for the slowest, in case faster ones will not vote
    */
   long timeAfter(long parentMs, boolean needsEveryone) {
-    long[] readingsMs = sortedReadingsMs();
+    long[] readingsMs = sortedMs(this::votingMs);
     int slowest = needsEveryone ? 0 : Math.max(0, readingsMs.length - context.committee().quorum());
     long reachedMs = readingsMs[slowest];
-    long ownMs = ownMs();
+    long ownMs = votingMs(context.self());
     // Reports are late by their journey, so our own clock is the better one if it is near.
     boolean isOwnNear = Math.abs(ownMs - reachedMs) <= EARLY_MS / 2;
     return Math.max(parentMs + 1, isOwnNear ? ownMs : reachedMs);
@@ -79,7 +139,21 @@ final class Clocks {
             >= context.committee().quorum();
   }
 
-  private long[] sortedReadingsMs() {
-    return known().mapToLong(this::readingMs).sorted().toArray();
+  /** The time by which a known member votes. */
+  private long votingMs(int member) {
+    if (member == context.self()) {
+      return carriedMs().orElse(ownMs());
+    }
+    return context.microsSince(carriedMicros[member]) < CARRIED_LIFE_MICROS
+        ? Math.max(readingMs(member), carriedOffsetsMs[member] + context.nowMicros() / 1000)
+        : readingMs(member);
+  }
+
+  private long[] sortedMs(IntToLongFunction clockMs) {
+    return known().mapToLong(clockMs).sorted().toArray();
+  }
+
+  private long offsetOf(long clockMs) {
+    return Math.min(clockMs, CLOCK_MS_MAX) - context.nowMicros() / 1000;
   }
 }

@@ -32,6 +32,7 @@ final class Pace {
   private final NavigableMap<Long, Long> finalMicrosByHeight = new TreeMap<>();
   private double runStrain;
   private double certifyStrain;
+  private long roundTripMicros;
 
   /** The share of a full cut that recent cuts would have held at the usual pace. */
   private double fullness;
@@ -44,6 +45,15 @@ final class Pace {
   double slowdown() {
     double strain = Math.max(runStrain, certifyStrain);
     return Math.clamp(strain * fullness > 1 ? 1 / fullness : strain, 1, SLOWDOWN_MAX);
+  }
+
+  /** How many times slower than usual a quorum's links are. It stretches timeouts, and no pace. */
+  double linkSlowdown() {
+    return Math.max(1, (double) roundTripMicros / RoundTrips.USUAL_MICROS);
+  }
+
+  void onQuorumRoundTrip(long micros) {
+    roundTripMicros = micros;
   }
 
   /** Whether cuts are small. */

@@ -45,7 +45,7 @@ final class Pacemaker {
   /** A longer gap between finalizations is a stall, in which blocks wait by no one's choice. */
   private static final long STEADY_MICROS = 700_000;
 
-  private static final long LATE_TIME_MS = 5_000;
+  private static final long LATE_TIME_MICROS = 5_000_000;
   private static final long REPEAT_MICROS = 250_000;
   private static final int NOTICE_VIEWS = 16;
 
@@ -53,6 +53,9 @@ final class Pacemaker {
   private final Order order;
   private final RollCall rollCall;
   private final Backoff backoff;
+
+  /** A term that ends because we withhold our votes casts doubt on that timeout alone. */
+  private final Backoff neglectBackoff;
 
   /** For cuts that were overdue, and for cuts that came but could not be voted for. */
   private final Debt lateness = new Debt();
@@ -65,6 +68,7 @@ final class Pacemaker {
   /** The current term, and those just ahead, if they seem given up: each with the view then. */
   private final NavigableMap<Long, Long> abandonedTerms = new TreeMap<>();
 
+  private boolean isWithholding;
   private long term = -1;
   private long termStartMicros;
   private long finalizedMicros;
@@ -84,6 +88,7 @@ final class Pacemaker {
     this.order = order;
     rollCall = new RollCall(context);
     backoff = new Backoff(context);
+    neglectBackoff = new Backoff(context);
   }
 
   /** Starts the clocks again, as when we begin to vote. */
@@ -91,7 +96,7 @@ final class Pacemaker {
     termStartMicros = context.nowMicros();
     finalizedMicros = termStartMicros;
     lookedMicros = termStartMicros;
-    untilDueMicros = stretchForCuts(FIRST_GAP_MICROS);
+    untilDueMicros = backoff.stretchForCuts(FIRST_GAP_MICROS);
     lateness.forgiveDownTo(0);
     uselessness.forgiveDownTo(0);
   }
@@ -102,8 +107,11 @@ final class Pacemaker {
     }
     boolean wasGivenUp = abandonedTerms.containsKey(term) && !isStalled(STALL_MICROS / 2);
     if (term >= 0 && !wasGivenUp && mayHaveBeenHasty()) {
-      backoff.grow(hasCut() ? 2 : 1);
+      int steps = hasCut() ? 2 : 1;
+      neglectBackoff.grow(steps);
+      backoff.grow(isWithholding ? 0 : steps);
     }
+    isWithholding = false;
     term = context.terms().termOf(view);
     skippedMicros = Peers.LONG_AGO;
     skippedViews.clear();
@@ -134,7 +142,8 @@ final class Pacemaker {
     onNotarization(view);
     finalizedMicros = context.nowMicros();
     skippedViews.values().removeIf(skipped -> skipped <= view);
-    backoff.shrink();
+    backoff.shrink(finalizedMicros - steadyMicros);
+    neglectBackoff.shrink(finalizedMicros - steadyMicros);
     // The others have gone on with it, so we were told wrong, or too late.
     abandonedTerms.values().removeIf(since -> view > since + NOTICE_VIEWS);
   }
@@ -188,7 +197,7 @@ final class Pacemaker {
       lateness.forgiveDownTo(0);
       uselessness.forgiveDownTo(0);
     }
-    boolean isInDebt = lateness.micros() > stretchForCuts(DEBT_MICROS_MAX);
+    boolean isInDebt = lateness.micros() > backoff.stretchForCuts(DEBT_MICROS_MAX);
     boolean isUseless = uselessness.micros() > backoff.stretch(USELESS_DEBT_MICROS_MAX);
     if (isInDebt
         || context.microsSince(cutMicros) > backoff.stretch(IDLE_GAP_MICROS + DEBT_MICROS_MAX)) {
@@ -252,10 +261,14 @@ final class Pacemaker {
    */
   boolean isNeglected(long ownBlockWaitedMicros) {
     long steadyForMicros = finalizedMicros - Math.max(steadyMicros, termStartMicros);
-    return Math.min(ownBlockWaitedMicros, steadyForMicros) > backoff.stretch(NEGLECT_MICROS)
-        || (finalizedMicros > termStartMicros
-            && context.microsSince(termStartMicros) > SETTLE_MICROS
-            && order.clocks().havePassed(order.chain().tip().cut().timeMs() + LATE_TIME_MS));
+    // On slow links the time of a cut is old before it is final.
+    long lateMs = backoff.stretchForLinks(LATE_TIME_MICROS) / 1000;
+    isWithholding =
+        Math.min(ownBlockWaitedMicros, steadyForMicros) > neglectBackoff.stretch(NEGLECT_MICROS)
+            || (finalizedMicros > termStartMicros
+                && context.microsSince(termStartMicros) > SETTLE_MICROS
+                && order.clocks().havePassed(order.chain().tip().cut().timeMs() + lateMs));
+    return isWithholding;
   }
 
   /** Returns whether that is news. */
@@ -269,9 +282,9 @@ final class Pacemaker {
       settleDebt();
       newestCutView = view;
       cutMicros = context.nowMicros();
-      untilDueMicros = stretchForCuts(gapMicros);
+      untilDueMicros = backoff.stretchForCuts(gapMicros);
       // Its cuts can come through relays while our own link to it is down.
-      lateness.forgiveDownTo(isLeaderAway() ? 0 : stretchForCuts(DEBT_MICROS_MAX));
+      lateness.forgiveDownTo(isLeaderAway() ? 0 : backoff.stretchForCuts(DEBT_MICROS_MAX));
       rollCall.end();
     }
   }
@@ -318,11 +331,6 @@ final class Pacemaker {
   private boolean isLeaderAway() {
     return !context.peers().isLinked(leader())
         || rollCall.isUnanswered(leader(), backoff.stretch(FIRST_GAP_MICROS + DEBT_MICROS_MAX));
-  }
-
-  /** These are short, so they must grow faster to outlast a slow network's round trip. */
-  private long stretchForCuts(long micros) {
-    return (long) (backoff.stretch(micros) * Math.sqrt(backoff.factor()));
   }
 
   private int leader() {

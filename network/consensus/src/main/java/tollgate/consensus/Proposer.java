@@ -83,9 +83,13 @@ final class Proposer {
         .flatMap(parent -> build(view, parent));
   }
 
-  /** Sends a proposal through its relays. A term's first goes to everyone, to be heard at once. */
+  /**
+   * Sends a proposal through its relays. An epoch's first, and the first after a skip, go to
+   * everyone, to be heard at once.
+   */
   void send(Proposal proposal, Roster roster) {
-    if (!context.usesRelays() || !proposal.certificates().isEmpty()) {
+    boolean isFirst = proposal.cut().height() == context.committee().start().height() + 1;
+    if (!context.usesRelays() || isFirst || !proposal.certificates().isEmpty()) {
       context.peers().sendToAll(proposal);
       return;
     }

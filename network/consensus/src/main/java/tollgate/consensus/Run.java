@@ -274,6 +274,7 @@ final class Run implements Recovery.Progress {
     context.peers().onAsk(peer, ask);
     if (ask.equals(Message.Ask.POLL)) {
       placement.reachMicros().ifPresent(it -> context.peers().reply(peer, new Message.Reach(it)));
+      clockWatch.onPoll(peer);
     }
     if (ask.isJoining()) {
       agreement.hurry();
@@ -292,7 +293,7 @@ final class Run implements Recovery.Progress {
   }
 
   private void onAnswer(int peer, Message.Answer answer) {
-    clockWatch.onReport(peer, answer.clockMs(), answer.nonce() == Message.Ask.POLL.nonce());
+    clockWatch.onAnswer(peer, answer);
     if (agreement.takeCertificates(peer, answer.certificates())) {
       recovery.onAnswer(peer, answer);
     }

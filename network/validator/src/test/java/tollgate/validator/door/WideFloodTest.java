@@ -14,6 +14,7 @@ import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.validator.door.Doors.Order;
 
@@ -100,6 +101,26 @@ class WideFloodTest {
 
     assertBounds(300_000, 70_000, largeCost);
     assertThat(publisherWaitsMicros).singleElement().matches(wait -> wait < 3_000_000);
+  }
+
+  /** The bound of release 0.3.0, which counts ordinary ones too. */
+  @Test
+  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  void longRunsCostATenthOfACoreInAll() {
+    open(300);
+    flood(4, _ -> {}, List.of(this::longRun));
+
+    assertBounds(600_000, 100_000, dearCost, ordinaryCost);
+  }
+
+  /** The bound of release 0.3.0, which counts small ones too. */
+  @Test
+  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  void aFloodThatReconnectsGetsFewOfAnySizeIn() {
+    open(300);
+    flood(RECONNECTING, _ -> {}, allKinds);
+
+    assertBounds(300_000, 70_000, dearCost, ordinaryCost);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.hostile.Family;
@@ -104,6 +105,29 @@ class FloodTest {
             });
 
     assertThat(leak.entries()).isLessThan(SPARE_PAYMENTS);
+  }
+
+  /** The flood and the bound of release 0.3.0. */
+  @Test
+  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  void drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
+    long tooMuch = 2 * DevelopmentPurses.BALANCE;
+    IntConsumer hostile =
+        door ->
+            send(door, rig.deployments.pay(hostileUser(), Hash.ZERO, tooMuch, rig.window(30_000)));
+
+    assertThat(flood(1000, hostile).entries()).isLessThan(350);
+  }
+
+  /** The flood and the bound of release 0.3.0. */
+  @Test
+  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  void onePayerGetsAtMost1200ASecond() {
+    IntConsumer hostile =
+        door ->
+            send(door, rig.deployments.pay(FIRST_HOSTILE_USER, Hash.ZERO, 1, rig.window(30_000)));
+
+    assertThat(flood(2000, hostile).entries()).isBetween(700L, 1200L);
   }
 
   @Test

@@ -1,0 +1,107 @@
+package tollgate.consensus;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import tollgate.consensus.Message.Ask;
+
+/**
+ * How long it takes to hear back from a quorum. It is measured while nothing is being finalized,
+ * and then for as long as it is long. Those whom a quorum can spare cannot lengthen it.
+ */
+final class RoundTrips {
+  /** The widest round trip for which the timeouts were chosen, and some. */
+  static final long USUAL_MICROS = 300_000;
+
+  /** Messages are promised within 10 s. A peer that takes longer than this counts as out. */
+  private static final long MICROS_MAX = 30_000_000;
+
+  /** Longer than it takes to replace a leader. */
+  private static final long STALL_MICROS = 1_200_000;
+
+  private static final long ROUND_MICROS_MIN = 1_000_000;
+  private static final long GAP_MICROS_MIN = 10_000;
+
+  /** A probe's nonce counts down from here with the time, and any release sends a nonce back. */
+  private static final long FIRST_NONCE = -1_000;
+
+  private static final long NOT_ASKED = Long.MAX_VALUE;
+
+  private final Context context;
+  private final long startMicros;
+  private final long[] latestMicros;
+  private final long[] askedMicros;
+  private final long[] unansweredSinceMicros;
+  private int nextPeer;
+  private long turnMicros;
+  private long finalView = -1;
+  private long finalMicros;
+  private long quorumMicros;
+
+  RoundTrips(Context context) {
+    this.context = context;
+    startMicros = context.nowMicros();
+    latestMicros = new long[context.committee().size()];
+    askedMicros = new long[latestMicros.length];
+    unansweredSinceMicros = new long[latestMicros.length];
+    Arrays.fill(unansweredSinceMicros, NOT_ASKED);
+    nextPeer = context.self();
+  }
+
+  long quorumMicros() {
+    return quorumMicros;
+  }
+
+  void onTick(boolean isVoting, long newestFinalView) {
+    if (newestFinalView != finalView || !isVoting) {
+      finalView = newestFinalView;
+      finalMicros = context.nowMicros();
+    }
+    if (context.microsSince(finalMicros) < STALL_MICROS && quorumMicros <= USUAL_MICROS) {
+      turnMicros = context.nowMicros();
+      Arrays.fill(latestMicros, 0);
+      Arrays.fill(unansweredSinceMicros, NOT_ASKED);
+      return;
+    }
+    long gapMicros = Math.max(GAP_MICROS_MIN, ROUND_MICROS_MIN / latestMicros.length);
+    // After a pause of our own, the turns that we missed are not made up.
+    turnMicros = Math.max(turnMicros, context.nowMicros() - gapMicros - ROUND_MICROS_MIN / 10);
+    for (; context.microsSince(turnMicros) >= gapMicros; turnMicros += gapMicros) {
+      nextPeer = (nextPeer + 1) % latestMicros.length;
+      ask(nextPeer);
+    }
+    quorumMicros = slowestNeededMicros();
+  }
+
+  /** Takes the nonce of any answer. */
+  void onAnswer(int peer, long nonce) {
+    if (nonce > FIRST_NONCE || nonce < nonceAt(askedMicros[peer])) {
+      return;
+    }
+    latestMicros[peer] = Math.min(MICROS_MAX, nonce - nonceAt(context.nowMicros()));
+    unansweredSinceMicros[peer] = NOT_ASKED;
+  }
+
+  private void ask(int peer) {
+    if (peer != context.self() && context.peers().isLinked(peer)) {
+      askedMicros[peer] = context.nowMicros();
+      unansweredSinceMicros[peer] = Math.min(unansweredSinceMicros[peer], askedMicros[peer]);
+      context.peers().send(peer, new Ask(nonceAt(askedMicros[peer]), /* isJoining= */ false));
+    }
+  }
+
+  private long nonceAt(long momentMicros) {
+    return FIRST_NONCE - (momentMicros - startMicros);
+  }
+
+  /** One that has yet to answer counts as quick. With no quorum up, no timeout would help. */
+  private long slowestNeededMicros() {
+    return IntStream.range(0, latestMicros.length)
+        .filter(context.peers()::isLinked)
+        .filter(peer -> unansweredSinceMicros[peer] > context.nowMicros() - MICROS_MAX)
+        .mapToLong(peer -> latestMicros[peer])
+        .sorted()
+        .skip(context.committee().quorum() - 1L)
+        .findFirst()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,166 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.consensus.Message;
+import tollgate.consensus.Terms;
+import tollgate.consensus.Tuning;
+import tollgate.host.fake.FakeLinks;
+import tollgate.machine.edition.Edition;
+import tollgate.rules3.Rules3;
+import tollgate.sim.faults.Liar;
+import tollgate.sim.faults.Lie;
+import tollgate.state.GatedRules;
+import tollgate.state.Rulebook;
+import tollgate.validator.Settings;
+
+/** Finality resumes in 5 s, and then no silence or wait is over 2 s. Times here are simulated. */
+class BoundsUnderFaultsTest {
+  @Test
+  void aLeaderThatIsLateInEverythingIsReplaced() {
+    Rig rig = Rig.worldwide(1, 13);
+    rig.payFor(2);
+    int leader = rig.leader();
+    rig.cluster.conditions().add((from, _, _) -> from == leader ? SECOND : 0);
+    rig.payFor(2);
+    assertThat(rig.leader()).isNotEqualTo(leader);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/leaders-in-a-row.md")
+  void liarsWhoLeadInARowCostFiveSecondsInAll() {
+    Rig rig = new Rig(1, 13, Rig.SETTINGS);
+    List<Integer> liars = comingLeaders(rig, 4);
+    censorAllBlocks(rig, liars);
+    Payers payers = new Payers(rig, rig.members().filter(it -> !liars.contains(it))).payFor(8);
+    assertThat(payers.silenceMs()).isLessThan(5_000);
+  }
+
+  @Test
+  void aCensorBuysTheNextLeaderNoTime() {
+    Rig rig = new Rig(1, 7, Rig.SETTINGS);
+    List<Integer> liars = comingLeaders(rig, 2);
+    censorAllBlocks(rig, liars.subList(0, 1));
+    Liar.turn(rig.cluster, rig.member(liars.getLast()), Lie.FUTURE_TIME);
+    Payers payers = new Payers(rig, rig.members().filter(it -> !liars.contains(it)));
+    long termsMs = 0;
+    for (int i = 0; i < 100; i++) {
+      payers.payOnce();
+      termsMs += rig.leader() == liars.getLast() ? 100 : 0;
+    }
+    assertThat(termsMs).isBetween(100L, 800L);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/cut-off-door-admits.md")
+  void aPaymentSentToAValidatorThatIsCutOffIsServedOrRefusedWithinTwoSeconds() {
+    Rig rig = Rig.worldwide(1, 4);
+    int away = (rig.leader() + 1) % 4;
+    Runnable heal = cutOff(rig, List.of(away));
+    rig.payFor(2);
+    Payers payers = new Payers(rig, IntStream.of(away)).payFor(3);
+    heal.run();
+    rig.payFor(3);
+    assertThat(payers.waitsMs()).allMatch(ms -> ms < 2_000);
+  }
+
+  @Test
+  void anEvenSplitHealsWithinTwoSeconds() {
+    Rig rig = Rig.worldwide(1, 16);
+    Runnable heal = cutOff(rig, rig.members().limit(8).boxed().toList());
+    rig.payFor(15);
+    heal.run();
+    Payers payers = new Payers(rig, rig.members()).payFor(8);
+    assertThat(payers.silenceMs()).isLessThan(2_000);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/leader-leaves-out-a-lane.md")
+  void aLeaderCannotLeaveOutOneLaneForItsTerm() {
+    Rig rig = Rig.worldwide(1, 7);
+    int leader = rig.leader();
+    int victim = (leader + 1) % 7;
+    rig.cluster
+        .conditions()
+        .add(
+            (from, to, frame) ->
+                from == victim && to == leader && read(frame) instanceof Message.Blocks
+                    ? FakeLinks.LinkConditions.LOST
+                    : 0);
+    assertThat(new Payers(rig, IntStream.of(victim)).payFor(10).silenceMs()).isLessThan(5_000);
+  }
+
+  @Test
+  void liarsWhoReportThatOnlyTheyArePresentSlowNoPaymentPastTwoSeconds() {
+    Rig rig = Rig.worldwide(1, 40);
+    int leader = rig.leader();
+    BitSet liars = new BitSet();
+    rig.members().filter(it -> it != leader).skip(27).forEach(liars::set);
+    liars.stream().forEach(it -> Liar.turn(rig.cluster, rig.member(it), Lie.SILENCE));
+    byte[] report = new Message.Presence(liars).toFrame();
+    for (long micros = 0; micros < 15 * SECOND; micros += 20_000) {
+      rig.world.after(
+          micros,
+          () ->
+              liars.stream().forEach(it -> rig.cluster.links().networkOf(it).send(leader, report)));
+    }
+    rig.payFor(5);
+    Payers payers = new Payers(rig, rig.members().filter(it -> !liars.get(it))).payFor(8);
+    rig.world.runFor(2 * SECOND);
+    assertThat(payers.waitsMs()).hasSize(80).allMatch(ms -> ms < 2_000);
+  }
+
+  /** The one that lacks the new rules is honest, so only one of the four is faulty. */
+  @Test
+  @ExpectedToFail("journal/bugs/switch-leaves-no-spare.md")
+  void aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing() {
+    Settings old = Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD)).withSwitchWaitMs(1_000);
+    Rulebook later = Rulebook.of(Rules3.STANDARD, GatedRules.standard(Edition.RULES_4));
+    Rig rig = new Rig(1, 4, old);
+    for (int member = 0; member < 3; member++) {
+      rig.member(member).restartWith(old.withRulebook(later));
+      rig.awaitReady(member);
+    }
+    rig.payFor(10);
+    rig.kill(0);
+    assertThat(new Payers(rig, IntStream.of(1, 2)).payFor(10).silenceMs()).isLessThan(5_000);
+  }
+
+  private static List<Integer> comingLeaders(Rig rig, int count) {
+    Terms terms = new Terms(rig.committee, Tuning.STANDARD);
+    terms.spreadLeaders();
+    long view = Objects.requireNonNull(rig.at(0).status().consensus()).view();
+    return IntStream.range(0, count)
+        .mapToObj(i -> terms.leaderOf(view + (long) i * Tuning.STANDARD.termViews()))
+        .toList();
+  }
+
+  private static void censorAllBlocks(Rig rig, List<Integer> liars) {
+    rig.cluster
+        .conditions()
+        .add(
+            (_, to, frame) ->
+                liars.contains(to) && read(frame) instanceof Message.Blocks
+                    ? FakeLinks.LinkConditions.LOST
+                    : 0);
+  }
+
+  private static Runnable cutOff(Rig rig, List<Integer> side) {
+    return rig.cluster
+        .conditions()
+        .add(
+            (from, to, _) ->
+                side.contains(from) == side.contains(to) ? 0 : FakeLinks.LinkConditions.LOST);
+  }
+
+  private static Object read(byte[] frame) {
+    return frame[0] < Message.TAG_END ? Message.fromFrame(frame) : frame;
+  }
+}
