@@ -46,7 +46,7 @@ def run_faults(options: argparse.Namespace) -> bool:
     folder.mkdir(parents=True)
     print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
     devnet = Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
-    devnet.may_lie = "lie" in (options.rounds or [])
+    devnet.may_lie = "lie" in (options.rounds or ROUNDS)
     has_finished = False
     try:
         programs = Programs(_program(_TRANSFER), _program(_ECHO))

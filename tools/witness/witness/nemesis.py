@@ -49,8 +49,12 @@ ROUNDS = [
     "blackout-late",
     "wipe-one",
     "rot",
+    "lie",
+    # Last, since the order of leaders is not followed past a handover.
+    "handover",
+    "handover-missed",
 ]
-NAMED_ROUNDS = ["upgrade", "switch", "handover", "handover-missed", "lie"]
+NAMED_ROUNDS = ["upgrade", "switch"]
 
 _LEADERS_LIES = [
     "equivocate",
