@@ -25,7 +25,7 @@ And while many were delayed, the door loaded the imports of every submission, on
 - An open name's type is read off the term's `Heading`. A program is checked only when a term that needs it is decoded.
 - A state page and a search for holdings stop after a million ticks, decoding included.
 
-**Fix, under rules 5.** Decoding and building count as work. A batch stops serving once the cut has overrun.
+**Fix, under rules 5.** Decoding and building count as work. A batch stops serving once the cut has overrun. An open name's type is [filed in its index](open-names-queue-stalls.md).
 The merge's loads for open names and for delayed imports have [limits](../../docs/running.md#limits).
 
 | History of `HeavyTerms`, under rules 4 | Most that a cut allocates in 0.4.0 | Now |
@@ -40,6 +40,6 @@ So did 191 worlds of the tester's random programs, given more quotes, and 128 of
 Devnets of 0.4.0 were killed with wrapped quotes, with chained quotes and with open names. Started with this release and the default heap, each paid a transfer within 11 s, and went on to rules 5 with no drift.
 [Two ways remain](rules-4-cut-outgrows-heap.md) until a network has switched.
 
-**Cost.** A cut that holds over 48 MiB decodes some values twice. Under rules 5 a program is refused as `no-room` if 32 MiB wait on the open names that it declares.
+**Cost.** A cut that holds over 48 MiB decodes some values twice. Under rules 5 a program is refused as `no-room` if 32 MiB that rules 4 parked wait on the open names that it declares.
 
 **What failed.** Counting decoding against the limit on loads made a receive `crowded` that 0.4.0 served, so decoding has a limit of its own.

@@ -4,14 +4,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
+import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
@@ -217,23 +220,28 @@ public final class Machine {
 
   /** The shape of each arity of an open name that something waits on, in ascending order. */
   public List<Shape> openShapes(Data openName) {
-    return openShapes(openName, Long.MAX_VALUE).orElseThrow();
+    Hash name = Port.Id.of(Value.of(openName), 0).name();
+    return IntStream.rangeClosed(0, Limits.ARITY_MAX)
+        .mapToObj(arity -> state.space().openShape(new Port.Id(name, arity)))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  /** The same, unless {@link #loadTicks} passes a mark before it is done. */
-  public Optional<List<Shape>> openShapes(Data openName, long loadTicksMax) {
-    Hash name = Port.Id.of(Value.of(openName), 0).name();
-    List<Shape> shapes = new ArrayList<>();
+  /**
+   * Whether something waits on an open name under another shape than this declaration's. It is
+   * empty if {@link #loadTicks} passes a mark before that is known.
+   */
+  public Optional<Boolean> conflicts(Header.Open declared, long loadTicksMax) {
+    Hash name = Port.Id.of(Value.of(declared.name()), 0).name();
+    boolean conflicts = false;
     for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
       if (state.ticks() > loadTicksMax) {
         return Optional.empty();
       }
-      Shape shape = state.space().openShape(new Port.Id(name, arity));
-      if (shape != null) {
-        shapes.add(shape);
-      }
+      conflicts |=
+          state.space().hasOtherShape(new Port.Id(name, arity), declared.type().shape(arity));
     }
-    return Optional.of(shapes);
+    return Optional.of(conflicts);
   }
 
   /** A count that grows by the work of each load. A cut starts it afresh. */

@@ -6,7 +6,9 @@ import static tollgate.merge.Ruling.Plain.DELAY;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
@@ -16,8 +18,8 @@ import tollgate.merge.Ruling;
 import tollgate.protocol.Refusal;
 
 /**
- * Compares the types that one merge's programs declare for open names with those in use. A type is
- * read off a term that waits on the name, which may be heavy, and no one has paid yet.
+ * Compares the types that one merge's programs declare for open names with those in use. Where only
+ * rules 4 have parked terms, the type is read off one, which may be heavy. No one has paid yet.
  */
 final class OpenNames {
   private static final Gate LIMITS_LOADS = Gate.since(5);
@@ -28,7 +30,10 @@ final class OpenNames {
    */
   private static final long PROGRAM_TICKS_MAX = 1 << 23;
 
-  /** Past so much, the rest wait. Those that wait already have as much again, apart. */
+  /**
+   * Past so much, those that declare a name which this cut has yet to look at wait. Those that wait
+   * already have as much again, apart.
+   */
   private static final long CUT_TICKS_MAX = 1 << 22;
 
   private static final Refusal TOO_HEAVY =
@@ -38,6 +43,7 @@ final class OpenNames {
   private final boolean isLimited;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
+  private final Set<Data> lookedAt = new TreeSet<>();
   private final long[] ticksUsed = new long[2];
 
   OpenNames(Books books) {
@@ -48,7 +54,9 @@ final class OpenNames {
   Ruling examine(Candidate candidate) {
     List<Header.Open> opens = opensOf(candidate);
     int share = candidate.cutsWaited() == 0 ? 0 : 1;
-    if (isLimited && !opens.isEmpty() && ticksUsed[share] > CUT_TICKS_MAX) {
+    if (isLimited
+        && ticksUsed[share] > CUT_TICKS_MAX
+        && !opens.stream().allMatch(open -> lookedAt.contains(open.name()))) {
       return DELAY;
     }
     long start = machine.loadTicks();
@@ -67,19 +75,16 @@ final class OpenNames {
 
   private Ruling examine(List<Header.Open> opens, long loadTicksMax) {
     for (Header.Open open : opens) {
-      Optional<List<Shape>> inUse = machine.openShapes(open.name(), loadTicksMax);
-      if (inUse.isEmpty()) {
+      Optional<Boolean> conflicts = machine.conflicts(open, loadTicksMax);
+      if (conflicts.isEmpty()) {
         return new Ruling.Refuse(TOO_HEAVY);
       }
-      if (conflicts(open, inUse.get()) || conflictsWithinCut(open)) {
+      lookedAt.add(open.name());
+      if (conflicts.get() || conflictsWithinCut(open)) {
         return new Ruling.Refuse(new Refusal.TypeConflict(describe(open.name())));
       }
     }
     return ACCEPT;
-  }
-
-  private static boolean conflicts(Header.Open open, List<Shape> inUse) {
-    return inUse.stream().anyMatch(shape -> !shape.equals(open.type().shape(shape.arity())));
   }
 
   private boolean conflictsWithinCut(Header.Open open) {

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.crypto.Domain;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -91,7 +92,12 @@ final class Exchange {
       balances.add(new Amount(main(user).address(), fuel));
       balances.add(new Amount(wallet(user).address(), MONEY));
     }
-    this.rulebook = Rulebook.of(new GatedRules(edition, budget, tariff));
+    this.rulebook =
+        Rulebook.of(
+            Arrays.stream(Edition.values())
+                .filter(it -> it.compareTo(edition) >= 0)
+                .map(it -> new GatedRules(it, budget, tariff))
+                .toArray(Rules[]::new));
     this.ledger = Ledger.create(Genesis.of(balances), rulebook);
   }
 
@@ -244,6 +250,13 @@ final class Exchange {
 
   static List<String> faults(Receipt receipt) {
     return receipt.effects().faults().stream().map(Effects.Fault::code).toList();
+  }
+
+  /** An empty cut, as the first under the next rules. */
+  void switchRules() {
+    long height = ledger.checkpoint().height() + 1;
+    CheckedCut cut = new CheckedCut(height, Hash.ofText("cut " + height), nowMs, List.of());
+    ledger.switchRulesAndApply(cut, Workers.NONE);
   }
 
   /** A cut of one lane. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
@@ -23,8 +24,10 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Checker;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 
@@ -32,11 +35,30 @@ import tollgate.protocol.Name;
 class MergeLoadsTest {
   private static final int HEAVY_NAMES = 12;
 
-  private final Exchange exchange = new Exchange(Budget.DEFAULT);
+  private Exchange exchange = new Exchange(Budget.DEFAULT);
+
+  @Test
+  void theTypesOfOpenNamesAreKnownWithoutLoadingWhatWaitsThere() {
+    parkHeavyReceives();
+    List<CheckedCut.Entry> crowd =
+        Stream.generate(() -> declaring(0, HEAVY_NAMES)).limit(20).toList();
+
+    assertThat(exchange.cutOf(List.of(crowd)).workTicks()).isLessThan(1_000_000);
+    assertThat(crowd).extracting(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void programsThatDeclareTheSameOldNamesShareOneLook() {
+    parkHeavyReceivesUnderRules4();
+    List<CheckedCut.Entry> crowd = Stream.generate(() -> declaring(0, 5)).limit(20).toList();
+
+    exchange.cutOf(List.of(crowd));
+    assertThat(exchange.ledger.sizes().delayed()).isZero();
+  }
 
   @Test
   void aProgramWhoseOpenNamesHoldTooMuchIsRefused() {
-    parkHeavyReceives();
+    parkHeavyReceivesUnderRules4();
     CheckedCut.Entry all = declaring(0, HEAVY_NAMES);
 
     assertThat(exchange.dryRun(all).refusal().code()).isEqualTo("no-room");
@@ -46,7 +68,7 @@ class MergeLoadsTest {
 
   @Test
   void programsThatEachDeclareAFewTakeTurns() {
-    parkHeavyReceives();
+    parkHeavyReceivesUnderRules4();
     List<CheckedCut.Entry> each =
         IntStream.range(0, HEAVY_NAMES).mapToObj(name -> declaring(name, name + 1)).toList();
 
@@ -101,6 +123,12 @@ class MergeLoadsTest {
     boolean isPublished = cold.isPublished(new Name(publisher, "c"));
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(text.length());
     assertThat(isPublished).isTrue();
+  }
+
+  private void parkHeavyReceivesUnderRules4() {
+    exchange = new Exchange(Edition.RULES_4, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    parkHeavyReceives();
+    exchange.switchRules();
   }
 
   /** Each weighs nearly 4 MiB. */

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.kernel.Shape;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -165,6 +167,29 @@ public final class Channel {
 
   public boolean isEmpty() {
     return !hasMessages() && anyOn(WAITING) == null;
+  }
+
+  /** The key of an open name's shape, unless only older rules have filed terms here. */
+  @Nullable Hash shapeKey() {
+    Table.Entry entry = shapeEntry();
+    return entry == null
+        ? null
+        : new Hash(entry.key().b(), entry.key().c(), entry.key().d(), entry.number());
+  }
+
+  /** Keeps that key for as long as anything waits here. Call it after filing a term. */
+  void fileShape(Supplier<Hash> shapeKey, boolean isAdded) {
+    Table.Entry entry = shapeEntry();
+    if (isAdded && entry == null) {
+      Hash key = shapeKey.get();
+      table.put(Part.KEPT.at(line, key.w0(), key.w1(), key.w2()), key.w3());
+    } else if (!isAdded && entry != null && isEmpty()) {
+      table.remove(entry.key());
+    }
+  }
+
+  private Table.@Nullable Entry shapeEntry() {
+    return table.first(Part.KEPT.at(line, Long.MIN_VALUE), 1);
   }
 
   void file(Message message, boolean isAdded) {

@@ -1,14 +1,19 @@
 package tollgate.machine.state;
 
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.Shape;
 import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Name;
 
 /** The index of what waits: messages and continuations by port, timers and deadlines by time. */
 public final class Space {
+  /** The merge then learns an open name's type from its index, and loads no term. */
+  private static final Gate FILES_SHAPES = Gate.since(5);
+
   private final Edition edition;
   private final Pager pager;
   private final Terms terms;
@@ -41,6 +46,18 @@ public final class Space {
     return channel.isEmpty() ? null : channel.shape(id);
   }
 
+  /** Whether something waits on an open name under another shape. */
+  public boolean hasOtherShape(Port.Id id, Shape declared) {
+    Channel channel = channel(id);
+    if (channel.isEmpty()) {
+      return false;
+    }
+    Hash filed = edition.has(FILES_SHAPES) ? channel.shapeKey() : null;
+    return filed == null
+        ? !channel.shape(id).equals(declared)
+        : !filed.equals(pager.shared().keyOf(new Port.OpenShape(declared)));
+  }
+
   /** The oldest of a deployment's receives, and of all that waits or is timed on its names. */
   public @Nullable Term firstOwnedBy(long author) {
     return firstOwnedBy(author, 0);
@@ -68,6 +85,7 @@ public final class Space {
 
   void file(Message message, boolean isAdded) {
     channel(message.port()).file(message, isAdded);
+    fileShape(message.port(), isAdded);
   }
 
   void file(Continuation parked, boolean isAdded) {
@@ -75,6 +93,7 @@ public final class Space {
     for (int bind = 0; bind < parked.ports().size(); bind++) {
       Port port = parked.ports().get(bind);
       channel(port).file(parked, bind, isAdded);
+      fileShape(port, isAdded);
       if (port.owner() != home && port.owner() != Port.NO_OWNER) {
         pager.table(port.owner()).file(Part.OWNED.at(parked.serial()), home, isAdded);
       }
@@ -84,6 +103,13 @@ public final class Space {
     }
     if (parked.hasDeadline()) {
       timetable.file(parked, isAdded);
+    }
+  }
+
+  private void fileShape(Port port, boolean isAdded) {
+    Port.OpenShape open = port.open();
+    if (open != null && edition.has(FILES_SHAPES)) {
+      channel(port).fileShape(() -> pager.shared().keyOf(open), isAdded);
     }
   }
 
