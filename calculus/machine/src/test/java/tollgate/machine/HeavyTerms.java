@@ -15,6 +15,7 @@ import static tollgate.kernel.Terms.slot;
 import static tollgate.kernel.Terms.text;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +46,8 @@ enum HeavyTerms {
    * Each of a cut's many small deployments fires a contract of 4 MiB, and has no time to run it.
    */
   FIRINGS,
+  /** Many deadlines of receives that hold 4 MiB of nested lists fall due at once. */
+  DEADLINES,
   /** Joins take 16 messages each of deeply nested lists. */
   JOINS,
   /** More names, texts and quotes than stay decoded are passed over, and then all are used. */
@@ -61,6 +64,7 @@ enum HeavyTerms {
       case OPEN_NAMES -> openNames(stage);
       case CROWD -> crowd(stage);
       case FIRINGS -> firings(stage);
+      case DEADLINES -> deadlines(stage);
       case JOINS -> joins(stage);
       case READ_TWICE -> readTwice(stage);
     }
@@ -147,6 +151,24 @@ enum HeavyTerms {
       stage.deploy(program(2, send(text("n" + i / 2), paying)));
     }
     stage.settle();
+  }
+
+  private static void deadlines(Stage stage) {
+    Expr[] lengths = new Expr[60];
+    Arrays.setAll(lengths, i -> apply(Op.LENGTH, apply(Op.NTH, slot(i), number(0))));
+    Proc use = let(apply(Op.LIST, lengths), Pattern.WILDCARD, Proc.NIL);
+    Proc.Deadline deadline = new Proc.Deadline(number(100_000), use);
+    Body body = new Body(Collections.nCopies(60, 1), Proc.NIL);
+    for (int i = 0; i < 8; i++) {
+      List<Proc.Bind> binds = List.of(bind(text("n" + i), Shape.plain(0)));
+      Proc parked = new Proc.Receive(0, binds, false, Linear.of(150), body, deadline);
+      stage.deploy(program(4, let(nestedLists(), binder(1), parked)));
+    }
+    stage.settle();
+    stage.await(200_000);
+    for (int cut = 0; cut < 100; cut++) {
+      stage.settle();
+    }
   }
 
   private static void joins(Stage stage) {

@@ -71,6 +71,12 @@ class HeavyTermsTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/work-that-cannot-stop.md")
+  void theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit() {
+    assertThat(play(HeavyTerms.DEADLINES, Edition.NEWEST).mostTicks).isLessThan(CUT_TICKS_MAX);
+  }
+
+  @Test
   @ExpectedToFail("journal/bugs/rules-4-cut-outgrows-heap.md")
   void whatACutWritesUnderRules4IsBounded() {
     assertThat(play(HeavyTerms.FIRINGS, Edition.RULES_4).mostBytesByACut).isLessThan(128 * MIB);
