@@ -132,10 +132,22 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   /** Whether it was gone within the time that a shutdown may take. */
   boolean awaitExit() throws InterruptedException {
     long deadline = System.nanoTime() + STOP_TIME_MAX.toNanos();
-    while (isRunning() && System.nanoTime() - deadline < 0) {
+    while ((isRunning() || isDying()) && System.nanoTime() - deadline < 0) {
       Thread.sleep(10);
     }
     return !isRunning();
+  }
+
+  /** A process loses its command line before its files, and so before its lock and its ports. */
+  private boolean isDying() {
+    try {
+      Path process = Path.of("/proc", Files.readString(pidFile()).strip());
+      String status = Files.readString(process.resolve("status"));
+      return Files.readAllBytes(process.resolve("cmdline")).length == 0
+          && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException gone) {
+      return false;
+    }
   }
 
   private void signal(String... names) throws IOException, InterruptedException {
