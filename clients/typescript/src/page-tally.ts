@@ -42,6 +42,14 @@ export class PageTally implements Tally<History> {
   verdict(haveOthersPruned: boolean): { result: History } | undefined {
     const count = haveOthersPruned ? Math.min(this.witnesses, this.#pages.length) : this.witnesses;
     const binding = this.#pages[count - 1];
+    // A page back that one validator keeps from moving would seem the last.
+    const isDoubtful =
+      !this.leg.isForward &&
+      !haveOthersPruned &&
+      this.wanted > 0 &&
+      binding !== undefined &&
+      !this.leg.isPast(binding.reach, this.leg.from);
+    if (isDoubtful) return undefined;
     return binding && { result: this.#merged(binding.page, binding.reach, count) };
   }
 

@@ -7,7 +7,9 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Encoder } from "../src/codec.js";
 import { address, type Client, Deployment, type News, Purse, SigningKey } from "../src/index.js";
+import { PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
+import { Leg } from "../src/place.js";
 import { Devnet } from "./devnet.js";
 import { clientOf, onlyAt, passingOn, saying, sending, silent, type StandIn } from "./stand-ins.js";
 import { at } from "./vectors.js";
@@ -83,6 +85,17 @@ test("one liar neither repeats nor hides a receipt, nor leads a follower astray"
     const { items, more } = await client.history(payee.address);
     assert.deepEqual([items.map(({ cursor }) => cursor).toReversed(), more], [cursors, false]);
   }
+});
+
+test("a page back that one validator keeps from moving waits for a third", () => {
+  const [from, lowest] = [at(cursors, 3), "1.0"];
+  const tally = new PageTally(new Leg(from, false), 2, 50);
+  const whole = { items: all.slice(0, 3), cursor: lowest, more: false, retainedFromHeight: 0 };
+  tally.hear({ ...whole, items: [], cursor: from });
+  tally.hear(whole);
+  assert.equal(tally.verdict(false), undefined);
+  tally.hear(whole);
+  assert.equal(tally.verdict(false)?.result.items.length, 3);
 });
 
 test("two stale validators do not bear each other out, and four are reported", async (t) => {

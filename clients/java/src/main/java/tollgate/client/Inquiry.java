@@ -115,7 +115,8 @@ final class Inquiry<T> implements Dispatch.Job {
         (toAskAgain.isEmpty() && !tally.asksAgain())
             || denials + prunings >= enough()
             || haveOthersPruned();
-    if ((open == 0 && isVain) || (awaited.isEmpty() && tally.verdict(false).isPresent())) {
+    boolean willDo = !tally.isDoubtful() && tally.verdict(false).isPresent();
+    if ((open == 0 && isVain) || (awaited.isEmpty() && willDo)) {
       giveUp();
     } else if (!isPausing && !isVain) {
       isPausing = true;

@@ -49,7 +49,21 @@ final class PageTally implements Tally<History> {
   @Override
   public Optional<History> verdict(boolean haveOthersPruned) {
     boolean isEnough = pages.size() >= (haveOthersPruned ? 1 : witnesses);
+    if (!haveOthersPruned && !leg.isForward() && isDoubtful()) {
+      return Optional.empty();
+    }
     return isEnough ? Optional.of(merged(Math.min(witnesses, pages.size()))) : Optional.empty();
+  }
+
+  /** A page that is held back is only short, unless it then seems the last, or says when now is. */
+  @Override
+  public boolean isDoubtful() {
+    if (pages.size() < witnesses || wanted() == 0) {
+      return false;
+    }
+    return leg.isForward()
+        ? leg.from().equals(Place.START)
+        : reachOf(pages.get(witnesses - 1)).equals(leg.from());
   }
 
   private boolean isHeldBack() {

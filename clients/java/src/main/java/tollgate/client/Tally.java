@@ -12,6 +12,13 @@ interface Tally<T> {
     return false;
   }
 
+  /**
+   * Whether one liar could have made the verdict so far wrong, so that slow answers are awaited.
+   */
+  default boolean isDoubtful() {
+    return false;
+  }
+
   /** How many more answers to ask for. With none, the {@link #verdict} is there. */
   int wanted();
 

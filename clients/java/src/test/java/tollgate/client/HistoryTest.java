@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,6 +97,22 @@ class HistoryTest {
   void oneLiarHidesNoReceipt(UnaryOperator<History> lie) {
     ledger.serve(network.get(0), lie);
     assertEachReaderGetsThemAll();
+  }
+
+  @Test
+  void oneLiarAndTwoSlowValidatorsDoNotEndAHistory() {
+    ledger.serve(network.get(0), _ -> new History(List.of(), "5.1", false, 0));
+    for (int slow : List.of(2, 3)) {
+      ledger.serve(
+          network.get(slow),
+          page -> {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+            return page;
+          });
+    }
+    try (Client near = Client.open(network.file, Options.DEFAULT.withSilenceMs(50))) {
+      assertThat(cursorsOf(near.history(SUBJECT, "5.1", 2).join())).containsExactly("5.0", "4.1");
+    }
   }
 
   @Test

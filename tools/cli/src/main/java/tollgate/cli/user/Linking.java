@@ -16,7 +16,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.cli.language.ProofOptions;
-import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.client.ValidatorApi;
@@ -129,8 +128,7 @@ final class Linking {
 
   /** Asked once, so that the pin is that of the code which the proof was made against. */
   private Published published(Name name, Target target) throws IOException {
-    Client client = target.session().client();
-    return names.computeIfAbsent(name, _ -> Session.await(client.published(name)));
+    return names.computeIfAbsent(name, target.session()::published);
   }
 
   private static Optional<ChannelType> typeBy(

@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,10 +12,12 @@ import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Fate;
 import tollgate.client.Options;
+import tollgate.client.Published;
 import tollgate.client.ValidatorApi;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Name;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
@@ -23,11 +26,13 @@ import tollgate.schema.Problem;
 /** A client that blocks, and turns whatever goes wrong into advice. */
 final class Session implements AutoCloseable {
   private final Client client;
-  private final long timeoutMs;
+  private final NetworkFile network;
+  private final Options options;
 
   Session(NetworkFile network, Options options) {
     this.client = Client.open(network, options);
-    this.timeoutMs = options.patienceMs();
+    this.network = network;
+    this.options = options;
   }
 
   Client client() {
@@ -35,7 +40,25 @@ final class Session implements AutoCloseable {
   }
 
   long timeoutMs() {
-    return timeoutMs;
+    return options.patienceMs();
+  }
+
+  /**
+   * One validator alone can vouch for a name only by its publisher's receipt. If it has pruned
+   * that, the others are asked.
+   */
+  Published published(Name name) {
+    try {
+      return client.published(name).join();
+    } catch (CompletionException e) {
+      Problem problem = ApiException.problemOf(e);
+      if (options.only().isEmpty() || !problem.needsArchive()) {
+        throw failureOf(problem);
+      }
+    }
+    try (Client all = Client.open(network, options.withOnly(List.of()))) {
+      return await(all.published(name));
+    }
   }
 
   <T> T read(Function<ValidatorApi, CompletableFuture<T>> question) {

@@ -52,7 +52,7 @@ final class TollProbe {
     try {
       List<Optional<VerifiedProgram>> programs =
           deployment.intent().imports().stream()
-              .map(each -> Session.await(session.client().published(each.name())).program())
+              .map(each -> session.published(each.name()).program())
               .toList();
       return programs.contains(Optional.empty())
           ? List.of()
