@@ -7,7 +7,7 @@
 - Exposed: no user directly; the tests could miss a bug
 - Meanwhile: read the audit's list of what it could not check
 
-**Mended (T1).** `lie`, `handover` and `handover-missed` ran only if named. They now end the default run. With them it was clean on 8 validators, at 200 deployments a second and with 200,000 purses, where the defaults are 833 and 2 million.
+**Mended (T1).** `lie`, `handover` and `handover-missed` ran only if named. They now end the default run. With them it was clean on 8 and on 13 validators, one run each, at 200 deployments a second and with 200,000 purses, where the defaults are 833 and 2 million.
 The witness still does not follow members that join or leave.
 
 **Left.**

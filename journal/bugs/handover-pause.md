@@ -7,7 +7,7 @@
 - Exposed: large or busy networks, at a change of committee
 - Meanwhile: change the committee at a quiet time; clients retry by themselves
 
-**How it shows.** Silences of 3.6 and 4.2 s on 300 validators with about a core each, and of 1.8 to 3.1 s on 13. A model tester later saw at most 1.2 s on 4 to 13, and this release gave 0.9 and 1.6 s on 8 under a light load.
+**How it shows.** Silences of 3.6 and 4.2 s on 300 validators with about a core each, and of 1.8 to 3.1 s on 13. A model tester later saw at most 1.2 s on 4 to 13, and this release gave 0.9 to 1.8 s on 8 and 13 under a light load.
 
 **Cause.** Not confirmed. A handover is a restart inside the process: it saves the state, closes the API, and opens the ledger with empty caches. Links come up before consensus takes frames. An epoch's first cut [went through relays](first-cut-relayed.md), and no longer does. Checking all keys again was a wrong guess: the cache of 0fc48bb9 gained nothing.
 
