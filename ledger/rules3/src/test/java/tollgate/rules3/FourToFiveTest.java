@@ -1,0 +1,51 @@
+package tollgate.rules3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Workers;
+import tollgate.machine.edition.Edition;
+import tollgate.state.Applied;
+import tollgate.state.CheckedCut;
+import tollgate.state.GatedRules;
+import tollgate.state.Ledger;
+import tollgate.state.Rulebook;
+
+/** The histories that release 0.4.0 ran, switched to rules 5 half way with all that was open. */
+class FourToFiveTest {
+  private static final int CUTS_AFTER_MAX = 300;
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("tollgate.rules3.ReplayTest#tapes")
+  void aRestoredLedgerAgreesAndEveryTokenIsAccountedFor(Path tape) {
+    ReleasedHistory history = ReleasedHistory.read(tape);
+    GatedRules four = (GatedRules) history.rules();
+    Rulebook book =
+        Rulebook.of(four, new GatedRules(Edition.RULES_5, four.budget(), four.tariff()));
+    List<CheckedCut> cuts = history.cuts();
+    int half = cuts.size() / 2;
+    Ledger ledger = Ledger.create(history.genesis(), book);
+    cuts.subList(0, half).forEach(ledger::apply);
+    Ledger restored = ReplayTest.restored(ledger, book);
+
+    for (CheckedCut cut : cuts.subList(half, Math.min(cuts.size(), half + CUTS_AFTER_MAX))) {
+      Applied applied = applyUnderRules5(ledger, cut);
+      assertThat(applied.checkpoint().rules()).isEqualTo(5);
+      assertThat(applyUnderRules5(restored, cut).checkpoint()).isEqualTo(applied.checkpoint());
+      assertThat(applied.receipts())
+          .flatMap(receipt -> receipt.effects().faults())
+          .noneMatch(fault -> fault.code().equals("ran-dry"));
+      restored = cut.height() == half + 1 ? ReplayTest.restored(ledger, book) : restored;
+    }
+    assertThat(ledger.census().held()).isEqualTo(ledger.checkpoint().supply().held());
+  }
+
+  private static Applied applyUnderRules5(Ledger ledger, CheckedCut cut) {
+    return ledger.rules().version() == 5
+        ? ledger.apply(cut)
+        : ledger.switchRulesAndApply(cut, Workers.NONE);
+  }
+}
