@@ -77,7 +77,11 @@ public final class Code extends Shared {
 
   /** Only the thread that reads the state may ask. */
   Blueprint blueprint(Expr.Quote quote) {
-    return blueprints.computeIfAbsent(quote, _ -> new Blueprint(this, quote));
+    // Each stored quote that is read asks twice, and a capturing lambda would be garbage each time.
+    Blueprint known = blueprints.get(quote);
+    return known != null
+        ? known
+        : blueprints.computeIfAbsent(quote, _ -> new Blueprint(this, quote));
   }
 
   /** The process that one of the program's {@link VerifiedProgram#sites} runs. */
