@@ -259,6 +259,11 @@ class SubmitTest {
     network.all(says(ErrorCode.NOT_ADMITTED));
     network.get(0).onSubmit = says(ErrorCode.EXPIRED);
     assertThat(submit().fate()).isInstanceOf(Fate.Unknown.class);
+
+    Deployment late = network.deployment().window(new Window(0, 60_000)).build();
+    assertThat(client.submit(late).join().fate())
+        .as("with its window closed")
+        .isInstanceOf(Fate.Unknown.class);
   }
 
   @Test

@@ -68,7 +68,9 @@ class NetworkFileTest {
   void aFileWithAllTheHandoversThatThereIsRoomForCanBeRead() throws IOException {
     NetworkFile network = NetworkFile.read(fileOf("0.3.0"));
     Member member = network.members().getFirst();
-    var seats = Collections.nCopies(120, new Lineup.Seat(member, "p".repeat(900), "a".repeat(900)));
+    var seats =
+        Collections.nCopies(
+            120, new Lineup.Seat(member, "p".repeat(900), "http://a/" + "a".repeat(891)));
     Lineup change = new Lineup(1, seats, List.of());
     Lineup recovery = new Lineup(1, seats, List.of(member.identity()));
     Checkpoint last =
