@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Member;
+import tollgate.crypto.SigningKey;
+import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
@@ -68,9 +70,14 @@ class NetworkFileTest {
   void aFileWithAllTheHandoversThatThereIsRoomForCanBeRead() throws IOException {
     NetworkFile network = NetworkFile.read(fileOf("0.3.0"));
     Member member = network.members().getFirst();
-    var seats =
-        Collections.nCopies(
-            120, new Lineup.Seat(member, "p".repeat(900), "http://a/" + "a".repeat(891)));
+    List<Lineup.Seat> seats =
+        IntStream.range(0, 120)
+            .mapToObj(i -> new ValidatorKey(new SigningKey(Hash.ofText("key " + i).toBytes())))
+            .map(
+                key ->
+                    new Lineup.Seat(
+                        key.toMember("local"), "p".repeat(900), "http://a/" + "a".repeat(891)))
+            .toList();
     Lineup change = new Lineup(1, seats, List.of());
     Lineup recovery = new Lineup(1, seats, List.of(member.identity()));
     Checkpoint last =
