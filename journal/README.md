@@ -1,6 +1,6 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries are as they were written, so [the manual](../README.md#documents) is the place for how things are now.
+[Each bug](bugs/README.md) has a file of its own. Beside those, there is one entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries are as they were written, so [the manual](../README.md#documents) is the place for how things are now.
 
 ## The calculus
 
@@ -8,6 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [The checker's cost for each byte](checker-cost.md)
 - [The prover](prover.md)
 - [Proving ordinary business programs](business-programs.md)
+- [Saying it in the bytes](saying-it-in-the-bytes.md)
 
 ## The machine
 
@@ -15,6 +16,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Scheduling: tokens pay for steps, and a second meter shares out time](machine-scheduling.md)
 - [Bounded cuts: a meter that counts everything, and three buckets](bounded-cuts.md)
 - [The machine on disk: one B+ tree for each deployment](machine-on-disk.md)
+- [A cut's heap is bounded by letting go, and not by charging](working-set.md)
 - [Keeping money from going astray](money.md)
 - [Attacking rules 4](attacks.md)
 - [Pools, prices and callers: right, or refused](pools-prices-callers.md)
@@ -31,6 +33,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Days for co-signers](long-windows.md)
 - [The store on disk](state-on-disk.md)
 - [Rules that switch on by themselves](switching-rules.md)
+- [Rules 5: gates in one machine](rules-5.md)
 - [A checksummed form for addresses](addresses.md)
 
 ## Consensus and the network
@@ -52,12 +55,14 @@ One entry for each key decision: the problem, the options with their numbers, wh
 
 - [One rule for admission](admission.md)
 - [Admission on real cores](admission-on-real-cores.md)
+- [Reserving an answer before making it](reserving-answers.md)
 - [Event streams](event-streams.md)
 - [Snapshots and history](snapshots-and-history.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)
 - [Coming back under load](returning.md)
 - [One fetcher](one-fetcher.md)
 - [Finding old receipts](finding-old-receipts.md)
+- [Leads on storage that led to no change](storage-leads.md)
 - [A validator's JVM options](jvm-options.md)
 - [Warming up on one core](warm-up.md)
 - [Starting validators](starting-validators.md)
@@ -65,6 +70,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 ## Clients
 
 - [One round trip, and whom to ask next](client-failover.md)
+- [Pages of history from several validators](pages-from-several.md)
 - [The explorer and the TypeScript client](explorer-and-typescript.md)
 
 ## Checks and measurements
@@ -78,6 +84,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 - [Measurements on one quiet machine](measurements.md)
 - [Against BFT-SMaRt](peers.md)
 - [Release 0.4.0 on real machines](real-machines.md)
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 
 ## Designs that have been replaced
 

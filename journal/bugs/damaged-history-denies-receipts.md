@@ -1,6 +1,6 @@
 # A validator that finds its history damaged says that a payment never ran
 
-- Ids: `operator/damaged-newest-history-is-hidden`
+- Ids: `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned`
 - Status: fixed
 - Found by: a model tester
 - Test: [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java)

@@ -1,6 +1,6 @@
 # `committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs
 
-- Ids: `upkeep/recover-accepts-wiped-survivor`
+- Ids: `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor`
 - Status: fixed
 - Found by: a model tester
 - Test: [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java)
