@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
@@ -56,7 +57,7 @@ public final class Audit {
             .sorted(Comparator.comparing(Heard<Long>::answer).reversed())
             .map(Heard::validator)
             .toList();
-    Checkpoint end = askInTurn(answering, this::awaitEndOfRun);
+    Checkpoint end = askInTurn(answering, validator -> await(validator, subject::isOverAt));
     // A minority may simply be behind. Only if a quorum lacks a certified height is it lost.
     if (3 * answering.size() <= 2 * witnesses.size() && subject.hasAnswersAbove(end.height())) {
       findings.couldNotCheck("the answers above height " + end.height() + ", without a quorum");
@@ -74,14 +75,14 @@ public final class Audit {
     return findings.result();
   }
 
-  /** A checkpoint after the last answer and the last timer, or failing that the latest. */
-  private Checkpoint awaitEndOfRun(int validator) throws IOException {
+  /** A checkpoint that is late enough, or failing that the latest. */
+  private Checkpoint await(int validator, Predicate<Checkpoint> isLateEnough) throws IOException {
     Witness witness = witnesses.get(validator);
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     Checkpoint latest;
     do {
       latest = witness.checkpoint(witness.height());
-    } while (!subject.isOverAt(latest) && pauseBefore(deadlineNanos));
+    } while (!isLateEnough.test(latest) && pauseBefore(deadlineNanos));
     return latest;
   }
 
@@ -129,19 +130,36 @@ public final class Audit {
   }
 
   private void replay(Checkpoint base, Checkpoint top, List<Integer> sources) throws IOException {
-    EscrowCheck escrows = new EscrowCheck(subject, findings);
+    LateDeposits late = new LateDeposits();
+    EscrowCheck escrows = new EscrowCheck(subject, late, findings);
+    PaymentCheck payments = new PaymentCheck(subject, late, findings);
     List<Check> checks =
         List.of(
             new RefusalCheck(subject, balances, escrows, findings),
             new VerdictCheck(subject, findings),
             new SupplyCheck(base, findings),
-            new PaymentCheck(subject, findings),
+            payments,
             balances,
             escrows);
     balances.takeReadings(base.height());
-    new History(sources.stream().map(witnesses::get).toList(), findings)
-        .replay(base, top, cut -> checks.forEach(check -> check.onCut(cut)));
+    History history = new History(sources.stream().map(witnesses::get).toList(), findings);
+    history.replay(base, top, cut -> checks.forEach(check -> check.onCut(cut)));
     checks.forEach(Check::finish);
+    if (late.areAwaited()) {
+      progress.accept("waiting for the deposits of programs that have just ended");
+      long dueMs = top.timeMs() + EscrowCheck.OVERDUE_MS;
+      Checkpoint due = askInTurn(sources, at -> await(at, it -> it.timeMs() > dueMs));
+      if (due.height() > top.height()) {
+        history.replay(top, due, cut -> readUpTo(dueMs, cut, List.of(payments, escrows)));
+      }
+      late.judgeTheRest();
+    }
+  }
+
+  private static void readUpTo(long timeMs, Witness.Cut cut, List<Check> checks) {
+    if (cut.checkpoint().timeMs() <= timeMs) {
+      checks.forEach(check -> check.onCut(cut));
+    }
   }
 
   private Checkpoint checkpoint(List<Integer> sources, long height) throws IOException {

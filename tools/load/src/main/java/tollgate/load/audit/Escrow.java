@@ -17,7 +17,6 @@ import tollgate.protocol.Receipt;
 /** The money that went through one auction or lane, from the receipts of all who called it. */
 final class Escrow {
   private static final Pattern LAST_WORD = Pattern.compile("\\(\"(sold|unsold|closed|returned)\"");
-  private static final Pattern OPENING_LABEL = Pattern.compile("(bid|post)/");
   private static final long OPEN = Long.MAX_VALUE;
 
   private final Net money = new Net();
@@ -26,30 +25,10 @@ final class Escrow {
   private long closedAtMs;
   private long held;
   private boolean wasAskedToClose;
-  private boolean wasUnwound;
-  private boolean hasRun;
 
   private record Offer(Amount amount, long height) {}
 
-  /**
-   * Whether an opening found no room and was undone, though its receipt lists its names. One that
-   * did open holds the fuel for its close. It is known by those names, since another process of the
-   * run may have sent it, or an earlier release with other programs.
-   */
-  static boolean isUnwoundOpening(Receipt receipt) {
-    return receipt.status() == Receipt.Status.FAULTED
-        && RefusalCheck.foundNoRoom(receipt)
-        && receipt.charge().held() == 0
-        && receipt.effects().names().stream()
-            .anyMatch(name -> OPENING_LABEL.matcher(name.label()).lookingAt());
-  }
-
   void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
-    if (isUnwoundOpening(receipt)) {
-      wasUnwound = true;
-    } else if (receipt.status() != Receipt.Status.RUNNING) {
-      hasRun = true;
-    }
     Movements all = receipt.movements();
     held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
@@ -59,11 +38,6 @@ final class Escrow {
       closedAtHeight = receipt.height();
       closedAtMs = receipt.timeMs();
     }
-  }
-
-  /** A call that ran, or a timer that fired, shows that it opened whatever its receipt said. */
-  boolean neverOpened() {
-    return wasUnwound && !hasRun;
   }
 
   boolean isClosed() {

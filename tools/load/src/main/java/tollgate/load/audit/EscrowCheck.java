@@ -21,6 +21,7 @@ final class EscrowCheck implements Check {
   static final long OVERDUE_MS = 5_000;
 
   private final Subject subject;
+  private final LateDeposits late;
   private final Findings findings;
   private final Map<Name, Escrow> byName = new HashMap<>();
   private final Map<Hash, Escrow> byDeployment = new HashMap<>();
@@ -28,23 +29,24 @@ final class EscrowCheck implements Check {
 
   private long timeMs;
 
-  EscrowCheck(Subject subject, Findings findings) {
+  EscrowCheck(Subject subject, LateDeposits late, Findings findings) {
+    this.late = late;
     this.subject = subject;
     this.findings = findings;
   }
 
   boolean isOpen(Hash opening) {
     Escrow escrow = byDeployment.get(opening);
-    return escrow != null && !escrow.isClosed() && !escrow.neverOpened();
+    return escrow != null && !escrow.isClosed();
   }
 
-  /** Whether a program closed before a cut, or was refused or found no room by then. */
+  /** Whether a program closed before a cut, or was refused by then. */
   boolean isOver(Hash opening, Witness.Cut cut) {
     Escrow escrow = byDeployment.get(opening);
     return escrow != null
-        ? escrow.isClosed() || escrow.neverOpened()
+        ? escrow.isClosed()
         : refused.contains(opening)
-            || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && isTurnedDown(r));
+            || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
   }
 
   @Override
@@ -74,11 +76,13 @@ final class EscrowCheck implements Check {
       } else if (sent.planned().action() instanceof Action.Opening opening) {
         Escrow escrow = byDeployment.get(sent.id());
         if (escrow != null) {
-          if (!escrow.neverOpened()) {
-            judge(subject.describe(sent.id()), opening, escrow);
-          }
+          String name = subject.describe(sent.id());
+          judge(name, opening, escrow);
           if (escrow.isClosed()) {
-            checkAllWentHome(subject.describe(sent.id()), escrow);
+            late.judge(
+                escrow.held() == 0,
+                escrow.closedBefore(timeMs - OVERDUE_MS),
+                () -> checkAllWentHome(name, escrow));
           }
         } else if (sent.answer() != null
             && !sent.answer().refused()
@@ -110,21 +114,14 @@ final class EscrowCheck implements Check {
     }
   }
 
-  /** Clearing a closed program can take some cuts. */
   private void checkAllWentHome(String name, Escrow escrow) {
     if (escrow.held() == 0) {
       findings.checked("depositsReturned", 1);
-    } else if (escrow.closedBefore(timeMs - OVERDUE_MS)) {
+    } else {
       findings.broke(
           Promise.BALANCES_MATCH,
           name + " closed and kept " + escrow.held() + " of its deposits and fuel");
-    } else {
-      findings.couldNotCheck("that a program which had just closed gave back every deposit");
     }
-  }
-
-  private static boolean isTurnedDown(Receipt receipt) {
-    return receipt.refusal() != null || Escrow.isUnwoundOpening(receipt);
   }
 
   /** The first receipt with a name is its publisher's. A deployment's later ones go with it. */

@@ -15,12 +15,14 @@ final class PaymentCheck implements Check {
   private record Owed(Line.Sent sent, Net moved, Net due, long sinceMs) {}
 
   private final Subject subject;
+  private final LateDeposits late;
   private final Findings findings;
   private final Map<Hash, Net> movedSoFar = new HashMap<>();
   private final Map<Hash, Owed> owed = new HashMap<>();
   private long timeMs;
 
-  PaymentCheck(Subject subject, Findings findings) {
+  PaymentCheck(Subject subject, LateDeposits late, Findings findings) {
+    this.late = late;
     this.subject = subject;
     this.findings = findings;
   }
@@ -64,11 +66,10 @@ final class PaymentCheck implements Check {
   @Override
   public void finish() {
     for (Owed it : owed.values()) {
-      if (it.moved().equals(it.due()) || it.sinceMs() < timeMs - EscrowCheck.OVERDUE_MS) {
-        judge(it.sent(), it.moved(), it.due());
-      } else {
-        findings.couldNotCheck("that a payment which had just ended got its deposit back");
-      }
+      late.judge(
+          it.moved().equals(it.due()),
+          it.sinceMs() < timeMs - EscrowCheck.OVERDUE_MS,
+          () -> judge(it.sent(), it.moved(), it.due()));
     }
   }
 
@@ -97,9 +98,7 @@ final class PaymentCheck implements Check {
               subject.payer(sent),
               -Math.min(receipt.charge().held(), receipt.surcharge().deposit()));
         }
-        if (!RefusalCheck.foundNoRoom(receipt)) {
-          due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));
-        }
+        due.move(subject.addressed(payment.draws()), subject.addressed(payment.deposits()));
         if (wasCarried && receipt.charge().held() > 0) {
           owed.put(sent.id(), new Owed(sent, moved, due, receipt.timeMs()));
         } else {

@@ -6,6 +6,8 @@ public enum Promise {
   SAVED,
   /** No deployment is accepted twice, or gets two verdicts. */
   JUDGED_ONCE,
+  /** An accepted deployment never faults for room. */
+  NEVER_ABORTS,
   /** A cut accepts no more than a purse held before it. */
   NO_OVERDRAFT,
   /** Tokens neither appear nor vanish. */

@@ -28,22 +28,11 @@ final class RefusalCheck implements Check {
     this.findings = findings;
   }
 
-  /**
-   * Whether the validators had no room for what a deployment, or code that it called, would keep.
-   */
-  static boolean foundNoRoom(Receipt receipt) {
-    return receipt.effects().faults().stream().anyMatch(fault -> fault.code().equals("no-room"));
-  }
-
   @Override
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
       Refusal refusal = receipt.refusal();
       Line.Sent sent = subject.sent(receipt.id());
-      if (sent != null && foundNoRoom(receipt)) {
-        findings.checked("foundNoRoom", 1);
-        findings.couldNotCheck("that the validators had no room, which receipts do not show");
-      }
       if (refusal != null && sent != null) {
         findings.checked("refusals", 1);
         if (!receipt.movements().equals(Movements.NONE)) {

@@ -7,7 +7,7 @@ import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.protocol.Receipt;
 
-/** Each deployment is judged once, and the verdict is the one that its sender was given. */
+/** Each deployment is judged once, as its sender was told, and is not taken back for room. */
 final class VerdictCheck implements Check {
   private final Subject subject;
   private final Findings findings;
@@ -28,6 +28,9 @@ final class VerdictCheck implements Check {
       if ((isJudgement && running.contains(id)) || ((isJudgement || isRun) && ended.contains(id))) {
         findings.broke(
             Promise.JUDGED_ONCE, subject.describe(id) + " is judged again at " + cut.height());
+      }
+      if (subject.sent(id) != null && foundNoRoom(receipt)) {
+        findings.broke(Promise.NEVER_ABORTS, subject.describe(id) + " faulted for room");
       }
       if (receipt.status() == Receipt.Status.RUNNING) {
         running.add(id);
@@ -50,6 +53,10 @@ final class VerdictCheck implements Check {
                 .formatted(subject.describe(sent.id()), answer.height()));
       }
     }
+  }
+
+  private static boolean foundNoRoom(Receipt receipt) {
+    return receipt.effects().faults().stream().anyMatch(fault -> fault.code().equals("no-room"));
   }
 
   private void compareWithRecord(Receipt receipt) {

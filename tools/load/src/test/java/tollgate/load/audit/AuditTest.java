@@ -33,7 +33,7 @@ import tollgate.protocol.Surcharge;
 
 /** The true history is clean, and each planted violation is caught under its own promise. */
 class AuditTest {
-  private static final Rehearsed TRUE = Rehearsed.workload();
+  static final Rehearsed TRUE = Rehearsed.workload();
   private static final Run RECORD = TRUE.record(Share.ALL);
   private static final Receipt TRANSFER = executed(Action.Transfer.class);
   private static final Hash THIEF = Hash.ofText("thief");
@@ -199,30 +199,20 @@ class AuditTest {
   }
 
   @Test
-  void aPaymentThatFoundNoRoomMayMoveNothingButItsFuel() throws IOException {
-    Effects effects = with(TRANSFER.effects(), "faults", List.of(NO_ROOM));
-    Receipt paidAnyway = with(TRANSFER, "effects", effects);
-    assertThat(broken(TRUE.replacing(TRANSFER, paidAnyway))).containsOnly(Promise.BALANCES_MATCH);
-
+  void anAcceptedRunFaultsForRoom() throws IOException {
     List<Amount> back = new ArrayList<>(TRANSFER.movements().debits());
     back.set(
         0, new Amount(back.getFirst().purse(), back.getFirst().tokens() - TRANSFER.reductions()));
-    Rehearsed turnedDown = TRUE.replacing(TRANSFER, crediting(paidAnyway, back));
-    // Later balances are those of the true history, so only the payment itself is looked at.
-    AuditResult result = audit(turnedDown.record(Share.ALL), turnedDown);
-    assertThat(result.violations()).noneMatch(found -> found.toString().contains(" moved "));
-    assertThat(result.checked()).containsEntry("foundNoRoom", 1L);
+    assertThat(broken(TRUE.replacing(TRANSFER, crediting(findingNoRoom(TRANSFER), back))))
+        .contains(Promise.NEVER_ABORTS, Promise.BALANCES_MATCH);
+    Receipt bid = executed(Action.Bid.class);
+    assertThat(broken(TRUE.replacing(bid, findingNoRoom(bid)))).containsOnly(Promise.NEVER_ABORTS);
   }
 
   @Test
-  void anothersOpeningJustifiesARefusalOnlyIfItPublishedNothing() throws IOException {
+  void anothersOpeningThatFaultedJustifiesNoRefusal() throws IOException {
     Receipt opening = openingOf(executed(Action.Bid.class));
-    Receipt unwound = holdingNothing(findingNoRoom(opening));
-    Receipt carried = with(opening, "status", Receipt.Status.RUNNING);
-    assertThat(refusingItsBids(opening, unwound)).doesNotContain(Promise.REFUSAL_JUSTIFIED);
-    assertThat(refusingItsBids(opening, carried, unwound))
-        .doesNotContain(Promise.REFUSAL_JUSTIFIED);
-    assertThat(refusingItsBids(opening, findingNoRoom(opening)))
+    assertThat(refusingItsBids(opening, holdingNothing(findingNoRoom(opening))))
         .contains(Promise.REFUSAL_JUSTIFIED);
   }
 
@@ -302,12 +292,12 @@ class AuditTest {
     return audit(run, witnesses).violations().stream().map(AuditResult.Violation::promise);
   }
 
-  private static AuditResult audit(Run run, Witness... witnesses) throws IOException {
+  static AuditResult audit(Run run, Witness... witnesses) throws IOException {
     return new Audit(run, List.of(witnesses), Duration.ZERO, _ -> {}).run();
   }
 
   /** What a record of the callers alone finds, if every call of an auction is told it retired. */
-  private static Stream<Promise> refusingItsBids(Receipt opening, Receipt... instead)
+  private static Stream<Promise> refusingItsBids(Receipt opening, Receipt instead)
       throws IOException {
     var retired =
         new Refusal.ImportRetired(new Import(opening.effects().names().getFirst(), opening.id()));
@@ -392,7 +382,7 @@ class AuditTest {
 
   /** A copy of a record with one component changed. */
   @SuppressWarnings("unchecked")
-  private static <T extends Record> T with(T record, String name, Object value) {
+  static <T extends Record> T with(T record, String name, Object value) {
     RecordComponent[] components = record.getClass().getRecordComponents();
     try {
       Object[] values = new Object[components.length];
