@@ -3,17 +3,18 @@
 - Ids: T1, T7, T8, T11
 - Status: open
 - Found by: a model reviewer, by comparing the tests of two releases
-- Test: none yet
+- Test: [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java)
 - Exposed: no user directly; the tests could miss a bug
 - Meanwhile: read the audit's list of what it could not check
 
 **Mended (T1).** `lie`, `handover` and `handover-missed` ran only if named. They now end the default run. With them it was clean on 8 and on 13 validators, one run each, at 200 deployments a second and with 200,000 purses, where the defaults are 833 and 2 million.
 The witness still does not follow members that join or leave.
 
-**Left.**
+**Mended (T7, T8).** The audit called a deposit that was missing in its last 5 s unchecked, which counted as clean. It now reads on for those 5 s, and then judges.
+It also passed over a run that faulted for room, and excused the payment and the refusals that followed. That is now the violation `never-aborts`. The tests failed before both changes.
+One difference from 0.3.0 stays, since the ledger's rule changed: calls, and payments that open a purse, take deposits and so may be refused for room.
 
-- The audit judges a carried payout only at the end, and calls a mismatch in the last 5 s unchecked, which still counts as clean (T7). A kept deposit has the same grace (T8).
-  This has no test. One was tried, but no payout of `ShapesTest` is carried, so it needs a history that has one.
+**Left.**
 - A third of 300 lanes that lie for 70 s became 16 doors for 10 s (T11).
 
 [The flood bounds](floods-get-more-in.md) are back.

@@ -3,7 +3,7 @@
 - Ids: N37
 - Status: open
 - Found by: a model developer, on real validators
-- Test: none yet
+- Test: [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java)
 - Exposed: open networks under a paid flood
 - Meanwhile: limit connections for each source in front of the API, and keep CPU to spare
 
@@ -11,4 +11,9 @@
 
 **Cause.** Each new key and each new connection gets one deployment in before it can be judged, paid floods from many keys look like load, and a lying lane's valid waste is bounded only by its turn.
 
-It was not worked on for this release. The simulator's `FloodTest` bounds what a flood gets in, but charges no more time for a dear cut than for a cheap one, so it does not show the waits.
+
+**Measured again** on 4 validators that shared 4 cores of a busy machine, with 10,000 valid large programs and long runs offered each second. No honest deployment went unserved. The quiet p99 was about 600 ms.
+In the first flood that those processes met it was 2 to 12 s. In the second it was up to 4.3 s for five seconds, and then about 900 ms.
+The doors let in 400,000 of cost a second, against 110,000 when quiet, and 220,000 of that was spare room. That took the whole core, a fifth of it for the compiler.
+
+**Not tried.** The room is 1.2 s of work for every rank, and what is admitted is served in order, so a full room slows everyone. Giving worse ranks less room would turn their payers away sooner, which is [a promise of its own](floods-get-more-in.md).

@@ -3,7 +3,7 @@
 - Ids: N27, N38, N39
 - Status: open
 - Found by: a model developer, on real validators
-- Test: none yet
+- Test: [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38
 - Exposed: networks that run near their capacity, or start cold on a large ledger
 - Meanwhile: raise the load gradually, keep capacity to spare, and send again what was turned away
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.validator.door.Traffic.Flow;
 
 /** Whole committees of doors, before validators that have one core each. */
@@ -57,6 +58,11 @@ class CommitteeTest {
   @ParameterizedTest
   @MethodSource("floods")
   void aFloodTakesUnderTwoFifthsOfTheCoreAndFreightKeepsItsWait(Function<Traffic, Flow> start) {
+    assertThat(aFloodLeavesFreightItsWait(start).costPerSecond(4, 10)).isLessThan(CORE * 2 / 5);
+  }
+
+  /** Returns the flood. */
+  private static Flow aFloodLeavesFreightItsWait(Function<Traffic, Flow> start) {
     Traffic traffic = new Traffic(1, 16, CORE);
     Flow atFirst = traffic.freight(PEAK);
     Flow flood = start.apply(traffic);
@@ -68,7 +74,31 @@ class CommitteeTest {
 
     assertThat(atFirst.waitMicros(0.99)).isLessThan(SECOND);
     assertThat(later.waitMicros(0.99)).isLessThan((long) (1.2 * QUIET_WAIT_MICROS));
-    assertThat(flood.costPerSecond(4, 10)).isLessThan(CORE * 2 / 5);
+    return flood;
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/floods-slow-honest-users.md")
+  void freightKeepsItsWaitBesideAPaidFloodFromManyKeys() {
+    aFloodLeavesFreightItsWait(it -> it.payments(FLOOD, 1_000, AVERAGE_BALANCE, true));
+  }
+
+  /** The burst asks twice what the validators can do. */
+  @Test
+  @ExpectedToFail("journal/bugs/waits-near-the-limit.md")
+  void waitsAreAsUsualFiveSecondsAfterABurst() {
+    Traffic traffic = new Traffic(1, 16, CORE / 3);
+    Flow burst = traffic.freight(5 * PEAK);
+    traffic.run(10);
+    burst.stop();
+    Flow atFirst = traffic.freight(PEAK);
+    traffic.run(5);
+    atFirst.stop();
+    Flow later = traffic.freight(PEAK);
+    traffic.run(5);
+    traffic.finish();
+
+    assertThat(later.waitMicros(0.99)).isLessThan((long) (1.2 * QUIET_WAIT_MICROS));
   }
 
   @ParameterizedTest
