@@ -21,7 +21,18 @@ The earlier one costs a request but no pairing, since its hash is in the later o
 
 Two stale validators would bear each other out, and a page of 0.4.0 does not say how old it is. So each witness is first asked for its status. A liar can lie there too, but only the honest witness's answer matters.
 
+## Many followers in one process
+
+A poll at k validators every 10 s is too dear for thousands of followers in TypeScript: [it starved their process](bugs/ts-followers-starve-backend.md). So 128 poll at a time, in turn, and the others listen to one validator's
+server-sent events. Nothing is taken from that stream. It only sends its follower to the front, for a page that is merged as any other. A process with few followers opens no stream.
+
+| Option | Why not |
+|---|---|
+| Only bound the polls | With 8,000 followers every receipt would wait for minutes |
+| k streams for each follower | 16,000 to 24,000 connections for 8,000 followers, where 0.4.0 had 8,000 |
+| One reader of `/v1/cuts` for all of them | It proves completeness, but decodes every receipt of the network, and anyone can make those large |
+| A request for many subjects | Validators of 0.4.0 have none, so the rest would be needed too |
+
 ## What we did not do
 
 - **Take two witnesses' word for a cursor,** and save the checkpoint. Then a repeat would be as likely as a gap, and a client that is held to one validator would have no guard.
-- **Keep server-sent events in TypeScript,** with pages beside them as a check. That is two mechanisms, and a receipt still could not be handed over before the check.

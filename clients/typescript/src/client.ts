@@ -4,7 +4,8 @@ import { Committee } from "./committee.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
 import { type News, pathOf, type Subject } from "./events.js";
 import { carry, type Job } from "./failover.js";
-import { type Following, Histories } from "./histories.js";
+import { Followers, type Following } from "./followers.js";
+import { Histories } from "./histories.js";
 import { type History, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
 import type { Network } from "./network.js";
@@ -77,6 +78,7 @@ export class Client {
   readonly #roster: Roster;
   readonly #present: Present;
   readonly #histories: Histories;
+  readonly #followers: Followers;
   readonly #batchers = new Map<Peer, Batcher>();
   readonly #waits = new Waits();
   #openSubmissions = 0;
@@ -90,6 +92,7 @@ export class Client {
     this.#roster = new Roster(this.#committee, this.#options.prefer);
     this.#present = new Present(this.#roster, this.#options);
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
+    this.#followers = new Followers(this.#histories, this.#roster, this.#options);
   }
 
   /** Sends the same bytes to validators until their fate is known. It never throws. */
@@ -243,7 +246,7 @@ export class Client {
     after: string | number,
     signal: AbortSignal = new AbortController().signal,
   ): AsyncGenerator<News> {
-    return this.#histories.follow(subject, new Leg(String(after), true), signal);
+    return this.#followers.follow(subject, new Leg(String(after), true), signal);
   }
 
   #batcherOf(peer: Peer): Batcher {

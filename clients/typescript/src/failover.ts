@@ -30,6 +30,11 @@ function pauseMs(setbacks: number): number {
   return doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN * 2 ** doublings, PAUSE_MS_MAX);
 }
 
+/** A timer. What has arrived while this process was busy is read before its step. */
+export function afterReading(delayMs: number, step: () => unknown): NodeJS.Timeout {
+  return setTimeout(() => setImmediate(step), Math.max(0, delayMs));
+}
+
 /** The order in which one job tries the validators. */
 export class Itinerary {
   readonly #tries = new Map<Peer, number>();
@@ -209,11 +214,10 @@ class Carrier<T> {
     });
   }
 
-  /** Replaces the timer. What has arrived while this process was busy is read before its step. */
+  /** Replaces the timer. */
   #after(delayMs: number, step: () => void): void {
     clearTimeout(this.#timer);
-    const stepIfWanted = () => !this.#isOver && this.#timer === timer && step();
-    const timer = setTimeout(() => setImmediate(stepIfWanted), Math.max(0, delayMs));
+    const timer = afterReading(delayMs, () => !this.#isOver && this.#timer === timer && step());
     this.#timer = timer;
   }
 

@@ -1,5 +1,4 @@
-import { setTimeout as sleep } from "node:timers/promises";
-import { type News, pathOf, type Subject } from "./events.js";
+import { pathOf, type Subject } from "./events.js";
 import type { Timing } from "./failover.js";
 import { type History, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
@@ -10,25 +9,13 @@ import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
 const NEWS_ITEMS_MAX = 50;
-const WAIT_MS_MAX = 10_000;
-const PAUSE_MS = 1_000;
-
-export interface Following extends Timing {
-  /** A validator that a stream has not heard from for this long is left. */
-  readonly streamSilenceMs: number;
-  /**
-   * Hears that a stream has found too few current validators for `patienceMs`, so that receipts
-   * past its cursor may be late. The stream goes on trying, unless this throws.
-   */
-  readonly onBehind: (problem: ApiError, cursor: string) => void;
-}
 
 /** Reads a subject's receipts from several validators, so that no one of them can hide any. */
 export class Histories {
   constructor(
     private readonly roster: Roster,
     private readonly present: Present,
-    private readonly options: Following,
+    private readonly timing: Timing,
   ) {}
 
   /** Where one validator's history ends, an archive's goes on. */
@@ -45,23 +32,9 @@ export class Histories {
     }
   }
 
-  /** Ends on the signal. Throws `pruned` once all that answer, and over a third, lack what follows. */
-  async *follow(subject: Subject, start: Leg, signal: AbortSignal): AsyncGenerator<News> {
-    const waitMs = Math.min(WAIT_MS_MAX, this.options.streamSilenceMs / 2);
-    for (let leg = start; !signal.aborted;) {
-      const page = await this.#page(subject, leg, NEWS_ITEMS_MAX, waitMs, signal).catch(
-        (thrown: unknown) => this.#onSetback(thrown, leg, signal),
-      );
-      yield* page?.items ?? [];
-      if (page !== undefined) leg = new Leg(page.cursor, true);
-    }
-  }
-
-  async #onSetback(thrown: unknown, { cursor }: Leg, signal: AbortSignal): Promise<undefined> {
-    if (signal.aborted) return;
-    if (!(thrown instanceof ApiError) || thrown.needsArchive) throw thrown;
-    this.options.onBehind(thrown, cursor);
-    await sleep(PAUSE_MS);
+  /** The receipts that follow, oldest first. If there are none yet, it waits for one. */
+  after(subject: Subject, leg: Leg, waitMs: number, signal: AbortSignal): Promise<History> {
+    return this.#page(subject, leg, NEWS_ITEMS_MAX, waitMs, signal);
   }
 
   async #page(subject: Subject, leg: Leg, limit: number, waitMs = 0, signal?: AbortSignal) {
@@ -77,6 +50,6 @@ export class Histories {
       return pages.placed(leg, `limit=${limit}&waitMs=${leftMs}`);
     };
     const tally = new PageTally(leg, this.roster.fewWitnesses, limit);
-    return inquire({ ask, tally, waitMs, signal }, this.roster, this.options);
+    return inquire({ ask, tally, waitMs, signal }, this.roster, this.timing);
   }
 }

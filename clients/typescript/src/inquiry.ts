@@ -1,5 +1,5 @@
 import { toHex } from "./codec.js";
-import { Itinerary, type Timing } from "./failover.js";
+import { afterReading, Itinerary, type Timing } from "./failover.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
@@ -188,7 +188,7 @@ class Inquiry<T> {
   }
 
   #after(delayMs: number, step: () => void): void {
-    this.#timers.add(setTimeout(step, delayMs));
+    this.#timers.add(afterReading(delayMs, () => !this.#isOver && step()));
   }
 
   readonly #finish = (): void => {

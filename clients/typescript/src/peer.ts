@@ -3,6 +3,7 @@ import { demand } from "./codec.js";
 import { Json } from "./json.js";
 import type { Validator } from "./network.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
+import { Shared } from "./shared.js";
 
 const BINARY = "application/octet-stream";
 const ANSWER_BYTES_MAX = 32 * 1024 * 1024;
@@ -19,6 +20,8 @@ export interface Request {
 export class Peer {
   /** In the newest committee known. One that has moved may still be reached at its old address. */
   standing: "member" | "moved" | "left" = "member";
+  /** Thousands of reads may want to know whether it is current. */
+  readonly lateStatus = new Shared((signal) => this.status(signal));
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;
   #heardMs = -Infinity;
@@ -52,6 +55,10 @@ export class Peer {
     if (problem.isValidatorsFault)
       this.avoid(problem.code === "false-answer" ? LIAR_MS : SUSPECT_MS);
     return problem;
+  }
+
+  async status(signal: AbortSignal): Promise<Json> {
+    return parseJson(await this.fetch({ path: "/v1/status", accept: "application/json" }, signal));
   }
 
   async fetch(request: Request, signal: AbortSignal): Promise<Uint8Array> {

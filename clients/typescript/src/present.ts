@@ -2,9 +2,10 @@ import { Decoder } from "./codec.js";
 import type { Checkpoint } from "./committee.js";
 import type { Timing } from "./failover.js";
 import { inquire, type Read } from "./inquiry.js";
-import { parseJson, type Peer } from "./peer.js";
+import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
+import { Shared } from "./shared.js";
 
 /** An old balance or checkpoint has a true proof too, so one older than this is not believed. */
 const AGE_MS_MAX = 30_000;
@@ -23,8 +24,7 @@ export function demandRecent(what: string, timeMs: number): void {
  * say that it keeps up with the network.
  */
 export async function demandCurrentOrPast(height: number, peer: Peer, signal: AbortSignal) {
-  const request = { path: "/v1/status", accept: "application/json" };
-  const status = parseJson(await peer.fetch(request, signal));
+  const status = await (height === Infinity ? peer.lateStatus.get(signal) : peer.status(signal));
   const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
   const isCurrent = phase === "ready" || phase === "filling";
   if (own < height && !(isCurrent && height - own > LAG_HEIGHTS_MAX)) {
@@ -38,6 +38,7 @@ export async function demandCurrentOrPast(height: number, peer: Peer, signal: Ab
  * checkpoint shows that, since an epoch that has ended certifies none.
  */
 export class Present {
+  readonly #shared = new Shared((signal) => this.#latest(signal));
   #confirming: Promise<Checkpoint> | undefined;
   #seenMs = -Infinity;
 
@@ -56,7 +57,7 @@ export class Present {
 
   /** Returns once a checkpoint was fresh a short while ago. It seldom takes a request. */
   async recent(signal?: AbortSignal): Promise<void> {
-    if (performance.now() - this.#seenMs > AGE_MS_MAX) await this.#latest(signal);
+    if (performance.now() - this.#seenMs > AGE_MS_MAX) await this.#shared.get(signal);
   }
 
   async #latest(signal?: AbortSignal): Promise<Checkpoint> {

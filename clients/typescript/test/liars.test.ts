@@ -1,17 +1,35 @@
 // One validator of four lies, is stale or hangs, and the client neither pays twice nor misses a payment.
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { after, test } from "node:test";
+import { EventEmitter, once, setMaxListeners } from "node:events";
+import { after, test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Encoder } from "../src/codec.js";
-import { address, type Client, Deployment, type News, Purse, SigningKey } from "../src/index.js";
+import { SEATS } from "../src/followers.js";
+import {
+  address,
+  type Client,
+  Deployment,
+  type News,
+  type Options,
+  Purse,
+  SigningKey,
+} from "../src/index.js";
 import { PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
 import { Leg } from "../src/place.js";
 import { Devnet } from "./devnet.js";
-import { clientOf, onlyAt, passingOn, saying, sending, silent, type StandIn } from "./stand-ins.js";
+import {
+  clientOf,
+  onlyAt,
+  passingOn,
+  saying,
+  sending,
+  silent,
+  type StandIn,
+  streamingOn,
+} from "./stand-ins.js";
 import { at } from "./vectors.js";
 
 const net = await Devnet.start();
@@ -53,9 +71,9 @@ const lying = (items: readonly News[], cursor: string): StandIn =>
     response.end(isStream ? `${events.join("")}id: ${cursor}\n\n` : page(items, cursor));
   });
 
-async function heardBy(client: Client): Promise<string[]> {
+async function heardBy(client: Client, stop = AbortSignal.timeout(60_000)): Promise<string[]> {
   const heard = [];
-  for await (const { cursor } of client.events(payee.address, 0, AbortSignal.timeout(60_000))) {
+  for await (const { cursor } of client.events(payee.address, 0, stop)) {
     if (heard.push(cursor) === all.length) break;
   }
   return heard;
@@ -133,6 +151,71 @@ test("a cursor is checked at the oldest height that is kept too", async (t) => {
 test("a stream moves on from a validator that hangs", async (t) => {
   const { client } = await clientOf(net.network, t, [onlyAt(/history|events/, silent)]);
   assert.deepEqual(await heardBy(client), cursors);
+});
+
+const PATIENT = { hedgeMs: 600_000, patienceMs: 600_000, streamSilenceMs: 600_000 };
+const TIMED = { timeout: 300_000 };
+
+/** Fills the seats, and as many again. Their polls wait until they are released. */
+async function crowded(t: TestContext, bell: StandIn, options: Partial<Options> = {}) {
+  const idle = Purse.of(SigningKey.development(77)).address;
+  const stop = new AbortController();
+  setMaxListeners(0, stop.signal);
+  t.after(() => stop.abort());
+  const polls: ((standIn: StandIn) => unknown)[] = [];
+  const seen = { statuses: 0, instead: undefined as StandIn | undefined };
+  const full = new EventEmitter();
+  const standIns = [bell, streamingOn, streamingOn, streamingOn].map((events): StandIn => {
+    return (response, asked) => {
+      const path = asked.url.pathname;
+      if (path === "/v1/status") seen.statuses++;
+      if (path.endsWith("events")) return events(response, asked);
+      if (!path.endsWith(`${idle}/history`)) return passingOn(response, asked);
+      if (seen.instead) return seen.instead(response, asked);
+      return polls.push((standIn) => standIn(response, asked)) === 2 * SEATS && full.emit("full");
+    };
+  });
+  const { client } = await clientOf(net.network, t, standIns, { ...PATIENT, ...options });
+  const { height } = await net.client.balance(idle);
+  for (let i = 0; i < 2 * SEATS; i++) {
+    client.events(idle, height, stop.signal).next().catch(String);
+  }
+  await once(full, "full");
+  const release = (standIn: StandIn) => polls.forEach((poll) => poll((seen.instead = standIn)));
+  return { client, polls, seen, release, height, stop: stop.signal };
+}
+
+test("idle followers make few requests, and hold up no payment or news", TIMED, async (t) => {
+  const { client, polls, seen, height, stop } = await crowded(t, streamingOn);
+  assert.ok(seen.statuses < SEATS / 4, `${seen.statuses} asked for the status`);
+  const paid = new Purse(1, [bob], "unseated");
+  const follower = client.events(paid.address, height, stop);
+  for (const each of [payment(paid), payment(paid)]) {
+    const [news, fate] = await Promise.all([follower.next(), client.submit(each)]);
+    assert.ok(fate.kind === "final" && !news.done);
+    assert.equal(news.value.receipt.id, each.id);
+  }
+  assert.equal(polls.length, 2 * SEATS);
+});
+
+test("a stream that lies to a follower with no seat only delays a receipt", TIMED, async (t) => {
+  for (const lie of ["id: 999999999999\n\n", "data: {}\nid: 999999999999.0\n\n"]) {
+    const { client, release, stop } = await crowded(t, (response) => response.write(lie));
+    const heard = heardBy(client, stop);
+    release((response) => setTimeout(() => response.end(page([], "999999999999")), 500));
+    assert.deepEqual(await heard, cursors);
+  }
+});
+
+test("a follower with no seat is told when the others find no validator", TIMED, async (t) => {
+  const onBehind = (problem: Error, cursor: string) => {
+    if (cursor === "0") throw problem;
+  };
+  const { client, polls, stop } = await crowded(t, silent, { onBehind });
+  const unseated = client.events(payee.address, 0, stop).next();
+  // Those who are ahead of it get the seats, and keep them.
+  for (const poll of polls) poll(saying(400, "bad-request"));
+  await assert.rejects(unseated, { code: "bad-request" });
 });
 
 test("a body that hangs can be aborted after a collection", { timeout: 60_000 }, async (t) => {

@@ -1,6 +1,6 @@
 // Servers on loopback that take the place of a devnet's first validators.
 import { once } from "node:events";
-import { createServer, type ServerResponse } from "node:http";
+import { createServer, get, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
@@ -31,6 +31,13 @@ export const passingOn: StandIn = async (response, { url, accept, body }) => {
   const headers = { accept, "content-type": "application/octet-stream" };
   const answer = await fetch(url, { headers, ...(body.length > 0 && { method: "POST", body }) });
   response.writeHead(answer.status).end(new Uint8Array(await answer.arrayBuffer()));
+};
+
+/** The same for an answer that has no end. */
+export const streamingOn: StandIn = (response, { url }) => {
+  const request = get(url, (answer) => answer.pipe(response.writeHead(answer.statusCode ?? 500)));
+  request.on("error", () => response.destroy());
+  response.on("close", () => request.destroy());
 };
 
 /** Honest, but for the paths that match. */

@@ -3,12 +3,16 @@ package tollgate.client;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
 import tollgate.client.http.Transport;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
+import tollgate.schema.Status;
 
 /** The connections to one validator. Each kind of request has its own, so none starves another. */
 final class Line {
@@ -16,11 +20,14 @@ final class Line {
   private static final int READS_MAX = 512;
   private static final int WAITS_MAX = 4096;
   private static final long TIMEOUT_MS = 10_000;
+  private static final long SHARED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Endpoint submissions;
   private final Endpoint reads;
   private final Endpoint waits;
   private final Semaphore roomToWait = new Semaphore(WAITS_MAX);
+  private @Nullable CompletableFuture<Status> status;
+  private long statusNanos;
 
   Line(Transport transport, URI api) {
     this.submissions = transport.endpoint(api, SUBMISSIONS_MAX);
@@ -34,6 +41,15 @@ final class Line {
 
   Endpoint submissions() {
     return submissions;
+  }
+
+  /** Thousands of reads may want the status, so it is asked for once for all within a second. */
+  synchronized CompletableFuture<Status> lateStatus(Supplier<CompletableFuture<Status>> ask) {
+    if (status == null || System.nanoTime() - statusNanos > SHARED_NANOS) {
+      statusNanos = System.nanoTime();
+      status = ask.get();
+    }
+    return status;
   }
 
   /** {@code waitMs} is how long the validator is asked to wait for something to say. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import tollgate.client.http.Call;
 import tollgate.client.http.Response;
 import tollgate.codec.Bytes;
@@ -87,8 +88,9 @@ public final class ValidatorApi {
    * say that it keeps up with the network.
    */
   CompletableFuture<Status> currentOrPast(long height) {
-    return json(Call.get("/v1/status"))
-        .thenApply(Status::fromJson)
+    Supplier<CompletableFuture<Status>> ask =
+        () -> json(Call.get("/v1/status")).thenApply(Status::fromJson);
+    return (height == Long.MAX_VALUE ? line.lateStatus(ask) : ask.get())
         .thenApply(
             status -> {
               long shortBy = height - status.height();

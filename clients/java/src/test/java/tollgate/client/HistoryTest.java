@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -146,6 +147,24 @@ class HistoryTest {
       try (Client reader = Client.open(network.file)) {
         assertThat(reader.receipt(paid.receipt().id(), 0).join()).isEqualTo(paid);
       }
+    }
+  }
+
+  @Test
+  void followersShareWhatAValidatorSaysOfItself() {
+    AtomicInteger asked = new AtomicInteger();
+    var routes = network.get(0).routes;
+    network.get(0).routes =
+        uri -> {
+          asked.addAndGet(uri.getPath().equals("/v1/status") ? 1 : 0);
+          return routes.apply(uri);
+        };
+    try (Client reader = Client.open(network.file, Options.DEFAULT.withOnly(List.of(0)))) {
+      long startNanos = System.nanoTime();
+      var pages = Stream.generate(() -> reader.news(SUBJECT, "5", 0)).limit(200).toList();
+      assertThat(pages).allMatch(HistoryTest::isBelieved);
+      long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+      assertThat((long) asked.get()).isBetween(1L, 1 + seconds);
     }
   }
 

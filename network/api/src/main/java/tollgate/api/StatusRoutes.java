@@ -35,7 +35,7 @@ final class StatusRoutes {
     router
         .get("/v1/health", (_, exchange) -> exchange.asProbe().replyJson(Json.object("ok", true)))
         .get("/v1/ready", (_, exchange) -> ready(exchange.asProbe()))
-        .get("/v1/status", (_, exchange) -> status(exchange.asProbe()))
+        .get("/v1/status", (_, exchange) -> status(exchange.asStatus()))
         .get("/v1/network", (_, exchange) -> describe(exchange))
         .get("/v1/live", (_, exchange) -> live.follow(exchange));
   }

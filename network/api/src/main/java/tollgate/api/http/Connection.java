@@ -139,9 +139,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     pay(crowd.screening(), account.covers(costMicros) ? 0 : costMicros, proceed);
   }
 
-  /** Pays for this exchange from the budget that no other kind of request can use up. */
-  void payAsProbe() {
-    reads = crowd.probes();
+  /** Pays for this exchange from a budget that no other kind of request can use up. */
+  void payFrom(Budget own) {
+    reads = own;
   }
 
   /** No request can follow an endless response, so the buffers that parsed this one can go. */

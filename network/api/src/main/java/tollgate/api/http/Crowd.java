@@ -39,6 +39,7 @@ public final class Crowd {
   private final Budget reads;
   private final Budget pushes;
   private final Budget probes;
+  private final Budget statuses;
   private final Budget gifts;
   private final Budget arrivals;
   private final Budget screening;
@@ -61,6 +62,7 @@ public final class Crowd {
     this.reads = new Budget(limits.readPercent(), loop, this::nowMicros);
     this.pushes = new Budget(PUSH_PERCENT, loop, this::nowMicros);
     this.probes = new Budget(PROBE_PERCENT, loop, this::nowMicros);
+    this.statuses = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
     this.screening = new Budget(SCREENING_PERCENT, loop, this::nowMicros);
@@ -117,6 +119,10 @@ public final class Crowd {
 
   Budget probes() {
     return probes;
+  }
+
+  Budget statuses() {
+    return statuses;
   }
 
   Budget gifts() {

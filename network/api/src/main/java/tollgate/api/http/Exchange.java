@@ -141,7 +141,13 @@ public final class Exchange {
 
   /** Marks a request after the validator's own health, which no crowd of readers may hold up. */
   public Exchange asProbe() {
-    connection.payAsProbe();
+    connection.payFrom(connection.crowd().probes());
+    return this;
+  }
+
+  /** Marks a request for the status. Readers make these too, so probes share nothing with them. */
+  public Exchange asStatus() {
+    connection.payFrom(connection.crowd().statuses());
     return this;
   }
 

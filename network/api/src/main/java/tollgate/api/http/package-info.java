@@ -9,7 +9,7 @@
  *   <li>Useful requests earn their connection credit, and wasted ones spend it. A connection with
  *       none left waits for its turn in one budget that all waste shares, so more connections buy
  *       no more of the core. Reads share a second budget, with small submissions that found the
- *       door shut to all. Streams have a third, and probes of health a fourth.
+ *       door shut to all. Streams, the status and probes of health have one each.
  *   <li>A new connection is given a little credit, unless too many have lately left with theirs
  *       spent. A flood that waits for no answer meets only the budget for accepting connections.
  *   <li>A connection carries one exchange at a time, and is not read until that has been paid for

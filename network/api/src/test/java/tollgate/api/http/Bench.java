@@ -49,6 +49,8 @@ final class Bench {
                         new Draft(MediaType.EVENTS, Weight.NONE, 1, out -> out.write(0)), () -> {});
                   }
                 })
+            .get("/status", (_, exchange) -> exchange.asStatus().replyJson("ready"))
+            .get("/health", (_, exchange) -> exchange.asProbe().replyJson("alive"))
             .get("/bug", (_, _) -> List.of().getFirst())
             .get("/echo/{text}", (in, out) -> out.replyJson(in.get("text", text -> text)));
     server = new HttpServer(router, limits, loop.eventLoop());

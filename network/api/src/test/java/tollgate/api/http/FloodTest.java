@@ -161,6 +161,13 @@ class FloodTest {
     assertThat(honest.post("/good", 10).received()).contains("200 OK");
   }
 
+  @Test
+  void aCrowdThatAsksForTheStatusHoldsUpNoProbe() {
+    List<Socket> crowd = Stream.generate(() -> bench.connect().get("/status")).limit(500).toList();
+    assertThat(crowd.getLast().received()).isEmpty();
+    assertThat(bench.connect().get("/health").received()).contains("alive");
+  }
+
   private List<Socket> startFlood(int connections) {
     return Stream.generate(() -> bench.connect().post("/junk", LARGE)).limit(connections).toList();
   }
