@@ -10,7 +10,7 @@
 **Cause.** A cut that ended between taking state and putting it back merged the deposit that came free into the run's own, and forgot its channel.
 
 **Fix (rules 5).** While such tokens lie with a run or a task, they carry their channel's mark in the field for a pool's owner, which a deposit does not use. The next cut sorts them out again.
-No stored form changes. [A run that holds over 32 at once](reader-pays-for-wide-state.md) still forgets the oldest.
+No stored form changes. [A run that holds many at once](reader-pays-for-wide-state.md) needed more.
 
 **Cost.** 16 ticks for each depositor, at a cut's end and again at the next one's start.
 

@@ -1,11 +1,17 @@
-# A reader who takes over 32 messages before putting any back takes over some of their deposits
+# A reader who takes several messages and puts them back moves their deposits
 
 - Ids: `ledger/reader-pays-for-state` (its last remark)
-- Status: open
-- Found by: a model tester, by reading
-- Test: [`HeldUpTest.aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java)
-- Exposed: callers of such a contract, up to the deposit that they were shown
-- Meanwhile: take and put back fewer messages at a time
+- Status: fixed
+- Found by: a model tester, by reading, and a model developer
+- Test: [`HeldUpTest.aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.eachRowThatIsPutBackKeepsItsOwnDepositorOverManyCuts`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java)
 
-A run keeps the last 32 deposits that came free, and sends older ones home, so that a run which clears much holds little. What it then puts back takes its own deposit.
-Nothing is lost, and the caller puts up no more than it was shown. A fix must keep any number by channel without making each cut of a long run read them all. None was tried.
+**How it showed.** A reader of 40 rows was left holding the deposits of 8. And a reader of two swapped theirs, so that removing one party's row refunded the other.
+
+**Causes.** A run kept the last 32 deposits that came free, and sent older ones home. It told them apart by channel alone, and gave the latest out first.
+
+**Fix (rules 5).** An older deposit becomes a refund that is the run's last task, and is filed by its channel and its term's first field. A new term takes the deposit with both the same, or else one of its channel.
+A cut still reads only 32 and those that it uses.
+
+**Cost.** A run that clears many entries refunds them as it ends, and no longer as it goes. Each is a task until then. Rows that do not differ in a first field of a kind that [has a key](../../docs/running.md#pairing) still count as alike.
+
+**Rejected.** Merging the deposits of one depositor would have passed the first test, and mended no book with many.

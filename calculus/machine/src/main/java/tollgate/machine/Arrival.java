@@ -370,7 +370,11 @@ final class Arrival {
       bytes += message.values().bytes();
     }
     cut.books().pair(firing);
-    cut.queues().add(run, continuation.author().serial(), firing);
+    Task.Turn turn =
+        term instanceof Message sent
+            ? Strangers.turnOf(continuation, sent, run, cut)
+            : Task.Turn.USUAL;
+    cut.queues().add(run, continuation.author().serial(), firing, turn);
     meter.count(ARRIVAL_TICKS);
     firings += 1 + bytes / FIRING_BYTES;
     slice.advance();

@@ -163,7 +163,7 @@ final class Callers {
   }
 
   /** A program speaks for its callers only to itself, even if it lets others listen. */
-  private static Caller callerOf(Message message, Author receiver) {
+  static Caller callerOf(Message message, Author receiver) {
     Message.Sender sender = message.sender();
     Name name = message.port().anchor();
     if (name != null

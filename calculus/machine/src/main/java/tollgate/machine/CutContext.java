@@ -21,6 +21,7 @@ final class CutContext {
   private final Placeholders placeholders;
   private final Slice slice;
   private final Precedence precedence;
+  private final ExpectedCalls expectedCalls;
   private final long firstSerial;
   private final Tariff tariff;
   private final Purses purses;
@@ -36,7 +37,8 @@ final class CutContext {
     this.queues = new Queues(state);
     this.books = new Books(state, meter, slice, queues, deployments);
     this.precedence = new Precedence(this);
-    this.deposits = new Deposits(state, meter, books, tariff);
+    this.expectedCalls = new ExpectedCalls(this);
+    this.deposits = new Deposits(state, meter, books, queues, tariff);
     this.placeholders = new Placeholders(state, meter, books, deposits, purses);
   }
 
@@ -95,6 +97,10 @@ final class CutContext {
 
   Precedence precedence() {
     return precedence;
+  }
+
+  ExpectedCalls expectedCalls() {
+    return expectedCalls;
   }
 
   /**

@@ -3,12 +3,15 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Hash;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
-import tollgate.machine.state.Port;
+import tollgate.machine.state.DepositMark;
 import tollgate.machine.state.Run;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Task;
+import tollgate.machine.state.Term;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -19,20 +22,21 @@ import tollgate.machine.value.Value;
  * state which is put back keeps its depositors and the caller pays only for the growth.
  *
  * <p>Between cuts the tokens lie with the run and its tasks. Those that came free then carry their
- * channel's mark in place of an owner, which a deposit has no other use for.
+ * {@link DepositMark}.
  */
 final class DepositPool {
-  /** Before, a cut's end made them the run's own. */
+  /** Before, a cut's end made them the run's own, and all but the latest went home at once. */
   static final Gate MARKS_CHANNELS = Gate.since(5);
 
-  /** Older ones go home at once, so that a run which clears much holds little. */
+  /** Each cut of the run reads so many. Older ones wait in tasks of their own. */
   private static final int FREED_MAX = 32;
 
   private static final int MARKING_TICKS = 16;
 
-  private record Freed(@Nullable Hash mark, Stack deposit) {}
+  private record Freed(@Nullable DepositMark mark, Stack deposit) {}
 
   private final Run run;
+  private final State state;
   private final Meter meter;
   private final boolean marksChannels;
   private final List<Freed> freed = new ArrayList<>(2);
@@ -44,10 +48,11 @@ final class DepositPool {
   /** The tokens that it has burnt in this cut while room was rationed. */
   long burnt;
 
-  DepositPool(Run run, Stack carried, long spareUnits, Meter meter, boolean marksChannels) {
+  DepositPool(Run run, Stack carried, long spareUnits, State state, Meter meter) {
     this.run = run;
+    this.state = state;
     this.meter = meter;
-    this.marksChannels = marksChannels;
+    this.marksChannels = state.edition().has(MARKS_CHANNELS);
     this.spareUnits = spareUnits;
     if (marksChannels) {
       sortOut(carried);
@@ -60,36 +65,73 @@ final class DepositPool {
     return run;
   }
 
-  /** Takes in a deposit that came free, and returns one that must go home to make room, if any. */
-  Stack add(Port.@Nullable Id channel, Stack deposit) {
-    if (channel == null && marksChannels) {
+  /**
+   * Takes in the deposit of a term that has gone.
+   *
+   * @return how many tokens of older ones it gave up to make room
+   */
+  long add(Term gone, Stack deposit, Books books, Queues queues) {
+    DepositMark mark = DepositMark.of(gone, marksChannels);
+    if (mark == null && marksChannels) {
       sortOut(deposit);
     } else if (deposit.runCount() == 1 && isOwn(deposit.run(0))) {
       own = own.join(deposit);
     } else {
-      freed.add(new Freed(markOf(channel), deposit));
+      freed.add(new Freed(mark, deposit));
     }
-    Stack overflow = Stack.EMPTY;
+    long givenUp = 0;
     while (freed.size() > FREED_MAX) {
-      overflow = overflow.join(freed.removeFirst().deposit());
+      Freed oldest = freed.removeFirst();
+      givenUp += oldest.deposit().tokens();
+      if (marksChannels && oldest.mark() != null && run.hasTasks()) {
+        var refund = new Task.Payment(marked(oldest.deposit(), oldest.mark()), null);
+        queues.add(run, Task.NO_AUTHOR, refund, Task.Turn.LAST);
+      } else {
+        books.sendHome(oldest.deposit());
+      }
     }
-    return overflow;
+    return givenUp;
   }
 
-  /** So many tokens for a term on a channel, or all that there are. */
-  Stack take(Port.@Nullable Id channel, long tokens) {
-    Stack taken =
-        channel == null ? Stack.EMPTY : takeFreed(Stack.EMPTY, markOf(channel), tokens, false);
-    return takeFreed(takeOwn(taken, tokens), null, tokens, false);
+  /** Up to so many tokens from the terms that a new one is the same as, by channel and key. */
+  Stack takeBack(Term term, long tokens) {
+    DepositMark mark = marksChannels ? DepositMark.of(term, true) : null;
+    return mark == null ? Stack.EMPTY : takeMarked(Stack.EMPTY, mark, true, tokens);
   }
 
-  /** The same for the run or a task to hold until a later cut. */
+  /** Tops a new term's deposit up to so many tokens, or with all that there are. */
+  Stack topUp(Stack soFar, Term term, long tokens) {
+    DepositMark mark = soFar.tokens() < tokens ? DepositMark.of(term, false) : null;
+    return takeAny(mark == null ? soFar : takeMarked(soFar, mark, false, tokens), tokens, false);
+  }
+
+  /** So many for the run or a task to hold until a later cut. */
   Stack takeToCarry(long tokens) {
-    return takeFreed(takeOwn(Stack.EMPTY, tokens), null, tokens, marksChannels);
+    return takeAny(Stack.EMPTY, tokens, marksChannels);
   }
 
   Stack takeAll() {
-    return take(null, Long.MAX_VALUE);
+    return takeAny(Stack.EMPTY, Long.MAX_VALUE, false);
+  }
+
+  private Stack takeAny(Stack soFar, long tokens, boolean keepsMarks) {
+    return takeFreed(takeOwn(soFar, tokens), _ -> true, tokens, keepsMarks);
+  }
+
+  private Stack takeMarked(Stack soFar, DepositMark mark, boolean isExact, long tokens) {
+    Predicate<@Nullable DepositMark> fits =
+        other -> other != null && (isExact ? mark.equals(other) : mark.hasChannelOf(other));
+    Stack taken = takeFreed(soFar, fits, tokens, false);
+    while (marksChannels && taken.tokens() < tokens && run.hasTasks()) {
+      Task refund = state.agenda().freed(run, mark, isExact);
+      if (refund == null) {
+        break;
+      }
+      state.remove(refund);
+      sortOut(refund.stacks().getFirst());
+      taken = takeFreed(taken, fits, tokens, false);
+    }
+    return taken;
   }
 
   private Stack takeOwn(Stack soFar, long tokens) {
@@ -98,12 +140,13 @@ final class DepositPool {
     return soFar.join(halves.first());
   }
 
-  /** Tops a deposit up from what was freed on a channel, or with none given on any. */
-  private Stack takeFreed(Stack soFar, @Nullable Hash mark, long tokens, boolean keepsMarks) {
+  /** Tops a deposit up from what came free, the latest first. */
+  private Stack takeFreed(
+      Stack soFar, Predicate<@Nullable DepositMark> fits, long tokens, boolean keepsMarks) {
     Stack taken = soFar;
     for (int i = freed.size() - 1; i >= 0 && taken.tokens() < tokens; i--) {
       Freed next = freed.get(i);
-      if (mark == null || mark.equals(next.mark())) {
+      if (fits.test(next.mark())) {
         Stack deposit = next.deposit();
         Stack.Halves halves = deposit.split(Math.min(deposit.tokens(), tokens - taken.tokens()));
         taken = taken.join(keepsMarks ? marked(halves.first(), next.mark()) : halves.first());
@@ -121,7 +164,7 @@ final class DepositPool {
   private void sortOut(Stack carried) {
     for (int i = carried.runCount() - 1; i >= 0; i--) {
       Stack.Tokens tokens = carried.run(i);
-      Hash mark = tokens.owner().equals(tokens.home()) ? null : tokens.owner();
+      DepositMark mark = DepositMark.on(tokens);
       Stack plain = Stack.of(tokens.source(), tokens.home(), tokens.count());
       if (mark == null && isOwn(tokens)) {
         own = own.join(plain);
@@ -133,7 +176,7 @@ final class DepositPool {
     }
   }
 
-  private Stack marked(Stack deposit, @Nullable Hash mark) {
+  private Stack marked(Stack deposit, @Nullable DepositMark mark) {
     if (mark == null) {
       return deposit;
     }
@@ -141,18 +184,12 @@ final class DepositPool {
     List<Value> runs = new ArrayList<>(deposit.runCount());
     for (int i = 0; i < deposit.runCount(); i++) {
       Stack.Tokens tokens = deposit.run(i);
-      runs.add(new Stack.Tokens(tokens.source(), tokens.home(), mark, tokens.count()));
+      runs.add(new Stack.Tokens(tokens.source(), tokens.home(), mark.words(), tokens.count()));
     }
     return new Stack(Rope.of(runs));
   }
 
   private boolean isOwn(Stack.Tokens tokens) {
     return tokens.source().equals(run.deployment());
-  }
-
-  private static @Nullable Hash markOf(Port.@Nullable Id channel) {
-    return channel == null
-        ? null
-        : new Hash(channel.w0() + channel.arity(), channel.w1(), channel.w2(), channel.w3());
   }
 }

@@ -32,17 +32,19 @@ final class Deposits {
   private final Storage storage;
   private final Meter meter;
   private final Books books;
+  private final Queues queues;
   private final Tariff tariff;
   private final Map<Long, DepositPool> pools = new LinkedHashMap<>();
   private @Nullable DepositPool last;
   private long keptUnits;
   private long unpaidUnits;
 
-  Deposits(State state, Meter meter, Books books, Tariff tariff) {
+  Deposits(State state, Meter meter, Books books, Queues queues, Tariff tariff) {
     this.state = state;
     this.storage = state.storage();
     this.meter = meter;
     this.books = books;
+    this.queues = queues;
     this.tariff = tariff;
     this.keptUnits = state.counters().usage().keptUnits();
     this.unpaidUnits = state.counters().usage().unpaidUnits();
@@ -108,21 +110,11 @@ final class Deposits {
 
   /** Puts the terms that came and went since the last call down to a run. */
   void settle(Run run) {
-    if (storage.isSettled()) {
-      return;
-    }
-    DepositPool pool = poolOf(run);
-    for (Storage.Departure gone : storage.takeDepartures()) {
-      Stack deposit = discharge(gone);
-      if (deposit.tokens() > 0) {
-        pool.spareUnits += Math.max(0, tariff.unitsFor(deposit.tokens()) - gone.term().units());
-        Stack overflow = pool.add(channelOf(gone.term()), deposit);
-        pool.spareUnits -= tariff.unitsFor(overflow.tokens());
-        books.sendHome(overflow);
-      }
-    }
-    for (Term term : storage.takeArrivals()) {
-      charge(term, pool);
+    // Taking a deposit back from a task is one more departure.
+    while (!storage.isSettled()) {
+      DepositPool pool = poolOf(run);
+      storage.takeDepartures().forEach(gone -> free(gone, pool));
+      charge(storage.takeArrivals(), pool);
     }
   }
 
@@ -138,7 +130,7 @@ final class Deposits {
   /** Has the work that outlasts the cut pay like any term, and stores what its runs have left. */
   void carry() {
     for (Task task : state.newTasks()) {
-      charge(task, poolOf(state.agenda().runOf(task)));
+      charge(task, poolOf(state.agenda().runOf(task)).takeToCarry(tokensFor(task)));
     }
     for (DepositPool pool : pools.values()) {
       state.touch(pool.run());
@@ -168,12 +160,31 @@ final class Deposits {
     }
   }
 
+  private void free(Storage.Departure gone, DepositPool pool) {
+    Stack deposit = discharge(gone);
+    if (deposit.tokens() > 0) {
+      pool.spareUnits += Math.max(0, tariff.unitsFor(deposit.tokens()) - gone.term().units());
+      pool.spareUnits -= tariff.unitsFor(pool.add(gone.term(), deposit, books, queues));
+    }
+  }
+
+  /** Those that are put back choose first, so that a new one beside them takes none of theirs. */
+  private void charge(List<Term> arrivals, DepositPool pool) {
+    long[] tokens = new long[arrivals.size()];
+    Stack[] takenBack = new Stack[arrivals.size()];
+    for (int i = 0; i < tokens.length; i++) {
+      tokens[i] = tokensFor(arrivals.get(i));
+      takenBack[i] = pool.takeBack(arrivals.get(i), tokens[i]);
+    }
+    for (int i = 0; i < tokens.length; i++) {
+      charge(arrivals.get(i), pool.topUp(takenBack[i], arrivals.get(i), tokens[i]));
+    }
+  }
+
   /** Fuel that waits brings the deposit for what its steps could add, as a deployment's does. */
-  private void charge(Term term, DepositPool pool) {
+  private long tokensFor(Term term) {
     long toGrow = Tariff.units(growthOf(term).bytesIn(term.fuel().tokens()));
-    long tokens = tariff.tokensFor(term.units() + toGrow);
-    charge(
-        term, term instanceof Task ? pool.takeToCarry(tokens) : pool.take(channelOf(term), tokens));
+    return tariff.tokensFor(term.units() + toGrow);
   }
 
   private void charge(Term term, Stack deposit) {
@@ -200,8 +211,7 @@ final class Deposits {
   }
 
   private DepositPool open(Run run, Stack own) {
-    boolean marks = state.edition().has(DepositPool.MARKS_CHANNELS);
-    DepositPool pool = new DepositPool(run, own, tariff.unitsFor(own.tokens()), meter, marks);
+    DepositPool pool = new DepositPool(run, own, tariff.unitsFor(own.tokens()), state, meter);
     pools.put(run.serial(), pool);
     last = pool;
     return pool;
@@ -215,9 +225,5 @@ final class Deposits {
     return ports.isEmpty() || ports.getFirst().anchor() == null
         ? Growth.NONE
         : Objects.requireNonNull(ports.getFirst().anchor()).owner().growth();
-  }
-
-  private static Port.@Nullable Id channelOf(Term term) {
-    return term.ports().isEmpty() ? null : term.ports().getFirst().id();
   }
 }

@@ -135,6 +135,7 @@ final class Leftovers {
       cut.deposits().end(run);
     }
     if (!run.hasTasks()) {
+      cut.expectedCalls().forget(run);
       state.remove(run);
     }
   }

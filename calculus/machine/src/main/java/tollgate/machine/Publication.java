@@ -35,6 +35,11 @@ public final class Publication {
     return name.owner().growth();
   }
 
+  /** The serial of that deployment. */
+  long author() {
+    return name.owner().serial();
+  }
+
   Value sendOnly() {
     return Bundle.of(name, true, false);
   }

@@ -100,7 +100,8 @@ final class Publisher {
       case Effect.Start start -> {
         Stack hand = fuel.join(start.funds());
         var work = new Task.Start(start.author(), start.site(), start.captures(), hand, 0);
-        cut.queues().add(run, start.author().serial(), work);
+        Task.Turn turn = Strangers.turnOf(start.author(), activation);
+        cut.queues().add(run, start.author().serial(), work, turn);
       }
       case Effect.Decline left -> {
         books.declined(left, author);

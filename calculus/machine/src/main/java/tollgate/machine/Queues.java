@@ -25,7 +25,15 @@ final class Queues {
   }
 
   void add(Run run, long author, Task.Work work) {
-    long serial = state.takeSerial();
+    add(run, author, work, Task.Turn.USUAL);
+  }
+
+  /** What follows from work that was set aside is set aside too. */
+  void add(Run run, long author, Task.Work work, Task.Turn turn) {
+    boolean followsAside = serving != null && serving.turn() == Task.Turn.ASIDE;
+    long serial =
+        (turn == Task.Turn.USUAL && followsAside ? Task.Turn.ASIDE : turn)
+            .serial(state.takeSerial());
     boolean isUnderWay = isServing(author);
     long call = isUnderWay ? serving().call() : serial;
     state.add(new Task(serial, run.serial(), author, call, isUnderWay, work));

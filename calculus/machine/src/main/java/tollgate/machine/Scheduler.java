@@ -160,6 +160,7 @@ final class Scheduler {
         long start = slice.ticks();
         worker.serve(run, committedTicks() < ticksMax ? slices[i] - served : 0, false);
         served += slice.ticks() - start;
+        cut.expectedCalls().note(run, accepted.get(i).imports());
       }
       promptWork.spend(Math.max(0, served - budget.leastTicks()));
     }

@@ -119,7 +119,8 @@ final class TimerSweep {
         || ticksByAuthor.getOrDefault(next.author(), 0L) > authorShare()
         || !precedence.isDue(first)
         || precedence.isHeld(first)
-        || precedence.ahead(first) != null) {
+        || precedence.ahead(first) != null
+        || cut.expectedCalls().holds(first)) {
       return Step.PASS_AUTHOR;
     }
     worker.serve(worker.fire(first), budget.sliceTicks(), false);

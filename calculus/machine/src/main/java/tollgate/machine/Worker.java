@@ -229,6 +229,7 @@ final class Worker {
       long lackingUnits = cut.deposits().claim(activation, task.work(), opened.size());
       fault = lackingUnits > 0 ? credit.refusalOf(run) : null;
       if (lackingUnits > 0 && fault == null) {
+        Strangers.release(task, activation.author(), run, cut);
         putOff(task, run);
         credit.await(run, lackingUnits);
         return;

@@ -49,6 +49,13 @@ class DeadlineTest {
       }
       """;
 
+  private static final String SLOW_CALL =
+      """
+      param n: Nat
+      import confirm
+      new loop in { contract loop(@i) = { if (i > 0) { loop!(i - 1) } else { confirm!(1) } } | loop!(n) }
+      """;
+
   private static final String BUSY =
       "param n: Nat\nnew loop in { contract loop(@i) = { if (i > 0) { loop!(i - 1) } } | loop!(n) }";
 
@@ -107,6 +114,48 @@ class DeadlineTest {
     assertThat(world.outputOf(call)).isEmpty();
 
     assertThat(verdictWithin(3_000)).isEqualTo(IN_TIME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UNTIL, TIMER})
+  void soDoesALongOneThatImportsTheContract(String deadline) {
+    open(deadline);
+    world.restartingAfterEachCut();
+    world.deploy("consignee", SLOW_CALL, new Data.Int(100_000));
+    world.cutAt(DEADLINE_MS - 1);
+    assertThat(verdictWithin(Precedence.PATIENCE_MS)).isEqualTo(IN_TIME);
+  }
+
+  @Test
+  void butOnlyForAWhileAfterItWasAccepted() {
+    open(UNTIL);
+    world.deploy("vandal", SLOW_CALL, new Data.Int(1 << 24));
+    world.cutAt(1_000);
+    world.cutAt(1_000 + Precedence.PATIENCE_MS - 1);
+    assertThat(verdicts()).isEmpty();
+    world.cutAt(1_000 + Precedence.PATIENCE_MS);
+    assertThat(verdicts()).containsExactly(TOO_LATE);
+  }
+
+  @Test
+  void andItHoldsUpNoLaterCaller() {
+    open(UNTIL);
+    world.deploy("vandal", SLOW_CALL, new Data.Int(1 << 24));
+    world.cutAt(DEADLINE_MS - 1);
+    Hash late = world.deploy("consignee", "import confirm\nconfirm!(1)");
+    world.cutAt(DEADLINE_MS);
+    assertThat(verdicts()).containsExactly(TOO_LATE);
+    assertThat(world.progressOf(late).getLast().phase()).isEqualTo(Progress.Phase.DONE);
+  }
+
+  @Test
+  void aLongRunThatHasEndedOrCameLateHoldsNoDeadline() {
+    open(UNTIL);
+    world.deploy("early", SLOW_CALL.replace("confirm!(1)", "confirm!(0)"), new Data.Int(100_000));
+    assertThat(world.settle()).isGreaterThan(1);
+    world.deploy("late", SLOW_CALL, new Data.Int(1 << 24));
+    world.cutAt(DEADLINE_MS);
+    assertThat(verdicts()).containsExactly(TOO_LATE);
   }
 
   @ParameterizedTest

@@ -46,6 +46,13 @@ class RationedHistoriesTest {
           "for (<- @\"never\") { Nil } until now() + 150 else { state!(n + 1) | @\"copies\"!(text) }",
           "new x, y in { x!(text) | for (<- y) { for (_ <- x) { Nil } } until now() + 200 else { Nil } } | state!(n + 1)");
 
+  private static final String LISTENER =
+      """
+      for (@x <- @"copies") {
+        new c in { c!(x) | for (@y <- c) { @"junk"!(y, y, y, y, y, y, y, y) | emit(1) } }
+      }""";
+
+  private final Set<Hash> listeners = new HashSet<>();
   private final Set<Port.Id> lostPorts = new HashSet<>();
   private Budget budget;
   private World world;
@@ -58,6 +65,25 @@ class RationedHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyCallTakesEffectOrIsToldAndOnlyWhatIsOutOfReachIsDropped(long seed) {
+    play(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItIsWhileStrangersListenAndTheirCodeAllRuns(long seed) {
+    play(seed, true);
+    for (Hash listener : listeners) {
+      assertThat(world.noticesOf(listener)).isEmpty();
+    }
+    long heard = world.history.stream().mapToLong(it -> it.events().size()).sum();
+    long waiting =
+        termsOf(world.records).values().stream()
+            .filter(it -> it instanceof Continuation parked && listeners.contains(parked.cause()))
+            .count();
+    assertThat(heard + waiting).isEqualTo(listeners.size());
+  }
+
+  private void play(long seed, boolean hasListeners) {
     Random random = new Random(new Random(seed).nextLong());
     int slice = random.nextBoolean() ? 1_000 : random.nextInt(40, 400);
     budget = new Budget(slice, 16 * slice, 250 * slice, 115 * slice, 1_000, 8, 100);
@@ -82,6 +108,9 @@ class RationedHistoriesTest {
         int by = i == 0 && random.nextInt(8) == 0 ? 0 : 1;
         String call = "import add%1$d\nadd%1$d!(%2$b, %3$d)".formatted(i, random.nextBoolean(), by);
         calls.get(i).add(world.deploy("user " + random.nextInt(5), call));
+      }
+      if (hasListeners) {
+        listeners.add(world.deploy("stranger " + cut % 3, LISTENER));
       }
       cut(random.nextInt(10, 200));
     }

@@ -220,9 +220,8 @@ final class Exchange {
       int user, String source, CheckedCut.Entry callee, String label, Data... arguments) {
     Name name = new Name(callee.authorized().parties().caller(), label);
     Imports imports = Imports.NONE.orLookup(_ -> ledger.published(name).map(PublishedName::type));
-    pinned.computeIfAbsent(
-        source,
-        _ -> Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
+    Options options = Options.DEFAULT.withImports(imports).acceptingTolls();
+    pinned.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program());
     return call(user, source, callee, label, arguments);
   }
 

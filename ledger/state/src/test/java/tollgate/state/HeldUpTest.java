@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
@@ -57,7 +59,6 @@ class HeldUpTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/strangers-code-stops-a-run.md")
   void aStrangersCodeThatACallWakesDoesNotStopIt() {
     CheckedCut.Entry journal = fullJournal();
     String listener = "param text: String\nfor (<- @\"bell\") { " + HOARD + " }";
@@ -69,7 +70,41 @@ class HeldUpTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/deadline-beats-long-call.md")
+  void norDoesItUseUpTheDepositFirstOrGetLost() {
+    exchange = new Exchange(Budget.DEFAULT, 1L << 50, new Tariff(1000, 4 << 20));
+    String source =
+        """
+        new add, entries, a, b, c in {
+          publish add | contract add(@text: String) = { @"bell"!() | a!(text) } |
+          contract a(@text) = { b!(text) } | contract b(@text) = { c!(text) } |
+          contract c(@text) = { @"entries"!(text) | @"entries"!(text) | emit("added") }
+        }""";
+    CheckedCut.Entry board = exchange.deploy(0, source);
+    send(board);
+    String listener =
+        """
+        new loop in {
+          contract loop(@i) = { if (i > 0) { @"junk"!(i) | loop!(i - 1) } else { emit("done") } } |
+          let @fuel <- draw(payer, 1000) in for (<- @"bell") { {% loop!(100) %}[fuel] else Nil }
+        }""";
+    send(exchange.sendTo(6, listener));
+    rationRoom();
+    Data text = new Data.Text("x".repeat(2_000));
+    CheckedCut.Entry call =
+        exchange.callOf(1, "param text: String\nimport add\nadd!(text)", board, "add", text);
+
+    Receipt receipt = send(call);
+    assertThat(receipt.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(receipt.effects().events()).hasSize(1);
+    for (int cuts = 0; receipt.status().isFinal() || receipt.effects().events().isEmpty(); cuts++) {
+      assertThat(cuts).isLessThan(200);
+      exchange.nowMs += 1_000;
+      receipt = receiptOf(receipt, exchange.cut());
+    }
+    assertThat(receipt.status()).isEqualTo(Receipt.Status.FOLLOW_UP);
+  }
+
+  @Test
   void aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline() {
     String source =
         """
@@ -92,7 +127,6 @@ class HeldUpTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/reader-pays-for-wide-state.md")
   void aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors() {
     String source =
         """
@@ -114,6 +148,48 @@ class HeldUpTest {
     exchange.settle();
 
     assertThat(exchange.ledger.held(Exchange.main(1).address())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 120})
+  void eachRowThatIsPutBackKeepsItsOwnDepositorOverManyCuts(int rows) {
+    exchange = new Exchange(new Budget(500, 2_000, 0, 2_000, 9, 200), 1L << 50);
+    String source =
+        """
+        new add, clear, read, rows, take, give in {
+          publish add | publish clear | publish read |
+          contract add(@key: Int) = { rows!(key) } |
+          contract clear(@key: Int) = { for (@{=key} <- rows) { Nil } } |
+          contract read(@n: Nat) = { take!(n, n) } |
+          contract take(@i, @n) = { if (i > 0) { for (_ <- rows) { take!(i - 1, n) } } else { give!(n) } } |
+          contract give(@i) = { if (i > 0) { rows!(i) | give!(i - 1) } }
+        }""";
+    CheckedCut.Entry board = exchange.deploy(0, source);
+    send(board);
+    for (int key = rows; key > 0; key--) {
+      finish(2 + (key - 1) % 3, board, "add", key);
+    }
+    long[] before = heldByUsers();
+    finish(1, board, "read", rows);
+    assertThat(heldByUsers()).isEqualTo(before);
+
+    for (int key = 1; key <= rows; key += 3) {
+      finish(1, board, "clear", key);
+    }
+    before[2] = 0;
+    assertThat(heldByUsers()).isEqualTo(before);
+  }
+
+  private void finish(int user, CheckedCut.Entry callee, String label, int argument) {
+    String source = "param n: Nat\nimport %1$s\n%1$s!(n)".formatted(label);
+    exchange.cut(exchange.callOf(user, source, callee, label, new Data.Int(argument)));
+    exchange.settle();
+  }
+
+  private long[] heldByUsers() {
+    return IntStream.range(0, Exchange.USERS)
+        .mapToLong(user -> exchange.ledger.held(Exchange.main(user).address()))
+        .toArray();
   }
 
   private CheckedCut.Entry fullJournal() {

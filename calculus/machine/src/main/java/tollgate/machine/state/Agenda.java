@@ -225,6 +225,22 @@ public final class Agenda {
     file(run, 1);
   }
 
+  /**
+   * Ends a deployment's first run, and leaves its tasks to a signer's share of the work. The caller
+   * has it stored again.
+   */
+  public void handOver(Run run, Hash signer) {
+    file(run, -1);
+    firstRuns.remove(run.deployment());
+    queues.refile(run, () -> run.handOver(signer));
+    file(run, 1);
+  }
+
+  /** A task of a run's that holds a freed deposit with this mark, or else with its channel. */
+  public @Nullable Task freed(Run run, DepositMark mark, boolean isExact) {
+    return queues.freed(run, mark, isExact);
+  }
+
   void add(Run run) {
     runs.put(run.serial(), run);
     if (run.account() != null) {

@@ -60,10 +60,15 @@ public final class Channel {
   /** The numbers that equal values may be filed under, the oldest rules' first. */
   private long[] numbersOf(Key key) {
     Value value = key.first();
-    long old = value == null || value.bytes() > KEYED_BYTES_MAX ? UNKEYED : numberInRules4(value);
+    long old = value == null ? UNKEYED : quickNumber(value);
     return value == null || old == UNKEYED || !edition.has(HASHES_KEYS)
         ? new long[] {old}
         : new long[] {old, number(value)};
+  }
+
+  /** Equal values have the same, and anyone can find others that do. */
+  static long quickNumber(Value value) {
+    return value.bytes() > KEYED_BYTES_MAX ? UNKEYED : numberInRules4(value);
   }
 
   /** It is odd. */

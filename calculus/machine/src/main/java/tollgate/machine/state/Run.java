@@ -43,9 +43,9 @@ public final class Run implements Term {
   private final Hash deployment;
   private final long height;
   private final long timeMs;
-  private final Hash payer;
-  private final long rank;
   private final SortedSet<Long> retiring = new TreeSet<>();
+  private Hash payer;
+  private long rank;
   private @Nullable Account account;
   private long namesMade;
   private Standing standing = Standing.PROMPT;
@@ -199,6 +199,13 @@ public final class Run implements Term {
   /** When it is served next, in the virtual time of the slow runs, or of those short of room. */
   public long turn() {
     return turn;
+  }
+
+  /** Makes it like the run of a signer's timer that was due when it began. */
+  void handOver(Hash signer) {
+    account = null;
+    payer = signer;
+    rank = rankOfTimer(timeMs);
   }
 
   void moveTo(Standing newStanding, long newTurn) {

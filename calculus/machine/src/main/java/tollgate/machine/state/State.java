@@ -38,6 +38,7 @@ public final class State {
   private final Directory directory;
   private final References references;
   private final Made made;
+  private final Importers importers;
   private final Held held;
   private final Storage storage;
 
@@ -61,6 +62,7 @@ public final class State {
     directory = new Directory(pager, terms);
     references = new References(pager, terms, tally);
     made = new Made(pager, terms);
+    importers = new Importers(pager);
     held = new Held(pager, records, tally);
     storage = new Storage(edition, terms, tally);
     countersRecord = records.get(COUNTERS_KEY);
@@ -101,6 +103,10 @@ public final class State {
 
   public Made made() {
     return made;
+  }
+
+  public Importers importers() {
+    return importers;
   }
 
   public Held held() {

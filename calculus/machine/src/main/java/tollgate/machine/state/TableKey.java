@@ -49,7 +49,9 @@ record TableKey(Part part, long a, long b, long c, long d) {
     /** Serial: a task outside the owner's queue that holds its code, or a message of its own. */
     ELSEWHERE,
     /** A name's run and index: a suspect that cannot be judged until the owner has no work. */
-    DEFERRED;
+    DEFERRED,
+    /** A {@link DepositMark}'s channel and number, and the serial of the task that holds it. */
+    FREED;
 
     private static final Part[] ALL = values();
     private static final TableKey[] FIRSTS =

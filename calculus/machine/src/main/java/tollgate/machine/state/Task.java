@@ -25,6 +25,29 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
   /** The author of the machine's own chores, which wait for no one. */
   public static final long NO_AUTHOR = 0;
 
+  /** A run's tasks go by their serials, so one that must come late has a high bit set there. */
+  public enum Turn {
+    USUAL(0),
+    /** The work of a stranger's code that the run woke, and all that follows from it. */
+    ASIDE(1L << 59),
+    /** A {@link Payment} of a deposit that came free, which the run may yet put back. */
+    LAST(1L << 60);
+
+    private final long bit;
+
+    Turn(long bit) {
+      this.bit = bit;
+    }
+
+    public long serial(long fresh) {
+      return bit | fresh;
+    }
+  }
+
+  public Turn turn() {
+    return serial < Turn.ASIDE.bit ? Turn.USUAL : serial < Turn.LAST.bit ? Turn.ASIDE : Turn.LAST;
+  }
+
   public sealed interface Work {
     /** Every stack that it holds. */
     List<Stack> stacks();

@@ -123,6 +123,15 @@ final class TaskQueues {
     return first;
   }
 
+  @Nullable Task freed(Run run, DepositMark mark, boolean isExact) {
+    TableKey key = mark.key(0);
+    Table.Entry first =
+        isExact
+            ? firstFiled(run.serial(), key, 3)
+            : firstFiled(run.serial(), Part.FREED.at(key.a(), key.b(), Long.MIN_VALUE, 0), 2);
+    return first == null ? null : terms.task(run.serial(), first.key().d());
+  }
+
   void add(Task task, Stored stored) {
     if (unfiled.size() == UNFILED_MAX) {
       fileAll();
@@ -130,6 +139,9 @@ final class TaskQueues {
     Run run = runOf(task);
     count(run, 1);
     unfiled.add(new Unfiled(task, run, stored));
+    if (task.turn() == Task.Turn.LAST) {
+      fileAll();
+    }
   }
 
   Stored remove(Task task) {
@@ -234,6 +246,10 @@ final class TaskQueues {
   private void queue(Task task, boolean isAdded) {
     if (tracesWork) {
       trace(task, isAdded);
+    }
+    if (task.turn() == Task.Turn.LAST) {
+      DepositMark mark = Objects.requireNonNull(DepositMark.on(task.stacks().getFirst().run(0)));
+      pager.table(task.run()).file(mark.key(task.serial()), 0, isAdded);
     }
     if (task.author() == Task.NO_AUTHOR) {
       return;

@@ -1,0 +1,18 @@
+# A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late
+
+- Ids: N40
+- Status: no fix
+- Found by: known from 0.4.0, and a model developer
+- Test: [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java)
+- Exposed: calls that do over 128,000 ticks of work before they reach a contract
+- Meanwhile: call first, and do long work afterwards
+
+[A long run holds the deadlines of what it imports](deadline-beats-long-call.md). Until it calls, it looks just like a stranger's run that never will. So whatever waits for it, anyone can make wait.
+
+| The deadline wins if | Otherwise anyone could |
+|---|---|
+| The run needs over 10 s | Put a refund off for as long as a loop's tokens last |
+| A later call reaches the contract first | Stall every caller of a contract that has timers: a later call must come after the deadline, and so after the whole long run |
+| The run does not import the contract, and is slow in another that calls it | Make every timer of the ledger late with one loop, since open names and the registry can lead a run anywhere |
+
+Forty payers' 40,000 timers for one time fired up to 4 s late. A cut's work is bounded and the number of timers for one time is not, so some must be. Each author and signer has its share, and the order of calls and deadlines holds.
