@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
@@ -106,6 +107,38 @@ class RightPartyTest {
       run(world, "ada", upgrade);
       run(world, "eve", "import save\nsave!(0)");
       assertThat(world.outputOf(run(world, "bob", "import save\nsave!(1)"))).containsExactly("500");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "contract claim(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | pot!(all) } }",
+        "for (@n: Int <= claim & @all: Stack <= pot) { out!(count(all) / n) | pot!(all) }",
+        """
+        contract claim(@n: Int) = { ask!(n) } |
+        for (@n: Int <= ask & @all: Stack <= pot) { out!(count(all) / n) | pot!(all) }"""
+      })
+  void andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft(String claim) {
+    World world = new World();
+    run(
+        world,
+        "ada",
+        """
+        new save, claim, ask, pot, out(`rho:io:stdout`) in {
+          publish save | publish claim | pot!(draw(payer, 500)) | %s |
+          upgradable<90> contract save() keeps pot = { for (@all: Stack <- pot) { pot!(all) } }
+        }"""
+            .formatted(claim));
+    run(
+        world,
+        "ada",
+        "import save\nupgrade contract save() keeps pot = { for (@all: Stack <- pot) { pot!(all) } }");
+    for (String caller : List.of("eve", "ada")) {
+      run(world, "bob", "import save\nsave!()");
+      assertThat(world.noticesOf(run(world, caller, "import claim\nclaim!(0)"))).isNotEmpty();
+      Hash later = run(world, "bob", "import claim\nclaim!(1)");
+      assertThat(world.outputOf(later)).containsExactly("500");
     }
   }
 
