@@ -3,10 +3,13 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import tollgate.kernel.Proc;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Made;
+import tollgate.machine.state.Message;
 import tollgate.machine.state.Names;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
@@ -26,6 +29,9 @@ final class Leftovers {
   private static final int FORGOTTEN_IN_A_CUT = 128;
 
   private static final int FORGOTTEN_FOR_EACH = 2;
+
+  /** A program's own run may wake others' calls, and their faults must not pass for its own. */
+  private static final Gate TELLS_CALLS_IN_OWN_RUNS = Gate.since(5);
 
   private static final int DROP_TICKS = 48;
 
@@ -89,6 +95,33 @@ final class Leftovers {
     }
   }
 
+  /** Notes a firing that is about to be published or unwound. */
+  void noteFiring(Task.Firing firing, Run run) {
+    if (cut.has(TELLS_CALLS_IN_OWN_RUNS)
+        && isOwn(run, firing.continuation().author())
+        && isAnothersCall(firing)) {
+      run.noteServesOthers();
+    }
+  }
+
+  private static boolean isOwn(Run run, Author author) {
+    return !run.servesOthers() && run.deployment().equals(author.id());
+  }
+
+  private boolean isAnothersCall(Task.Firing firing) {
+    Continuation fired = firing.continuation();
+    Author author = fired.author();
+    Predicate<Message> isAnothers =
+        it -> it.sender().author() != author.serial() || !it.cause().equals(author.id());
+    if (fired.receive().persistent()) {
+      return firing.messages().stream().anyMatch(isAnothers)
+          && Taken.by(firing, cut).calls().stream().anyMatch(isAnothers);
+    }
+    return !fired.cause().equals(author.id())
+        || firing.messages().stream()
+            .anyMatch(it -> it.port().published() != null && isAnothers.test(it));
+  }
+
   /**
    * Sees that a fault does not keep a program from retiring, since all that it holds would stay. A
    * fault that may be the code's way to refuse a stranger, or a caller's mistake, ends nothing.
@@ -101,7 +134,7 @@ final class Leftovers {
     exits.noteFault(author, activation.run().deployment());
     if (work instanceof Task.Firing(Continuation continuation, _)) {
       exits.noteLost(continuation);
-      boolean isOwnRun = activation.run().deployment().equals(author.id());
+      boolean isOwnRun = isOwn(activation.run(), author);
       if (activation.isBoundToRetire() && (isOwnRun || !continuation.site().mayBeRetried())) {
         retire(author, activation.run());
       }

@@ -236,6 +236,9 @@ final class Worker {
       }
     }
     state.remove(task);
+    if (task.work() instanceof Task.Firing firing) {
+      leftovers.noteFiring(firing, run);
+    }
     if (fault == null) {
       opened.forEach(cut.placeholders()::open);
       publisher.publish(activation);

@@ -142,6 +142,38 @@ class RightPartyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "contract redeem(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | retire() } }",
+        """
+        contract redeem(@n: Int) = { for (<- open) { open!() | ask!(n) } } |
+        contract ask(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | retire() } }""",
+        """
+        contract redeem(@n: Int) = { ask!(n) } |
+        for (@n: Int <= ask & @all: Stack <= pot) {
+          if (n > 9) { pot!(all) } else { out!(count(all) / n) | retire() }
+        }"""
+      })
+  void aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt(String redeem) {
+    World world = new World(new Budget(10, 40, 0, 40, 9, 200)).restartingAfterEachCut();
+    String voucher =
+        """
+        new redeem, ask, open, pot, ring, out(`rho:io:stdout`) in {
+          publish redeem | ring!() at 90000 | %s |
+          let @money <- draw(payer, 500) in for (<- ring) { pot!(money) | open!() }
+        }""";
+    run(world, "ada", voucher.formatted(redeem));
+    run(world, "eve", "import redeem\nredeem!(0)");
+    world.cutAt(90_000);
+    world.settle();
+    assertThat(world.history).flatMap(Progress::notices).isNotEmpty();
+
+    assertThat(world.machine.published(World.address("ada"), "redeem")).isPresent();
+    Hash good = run(world, "bob", "import redeem\nredeem!(1)");
+    assertThat(world.outputOf(good)).containsExactly("500");
+  }
+
   @Test
   void noProgramStartsWhoseMeaningRestsOnItsSource() {
     World world = new World();

@@ -55,6 +55,7 @@ public final class Run implements Term {
   private long waitedTicks;
   private long lackingUnits;
   private long creditUnits;
+  private boolean servesOthers;
 
   // The state keeps these up.
   long tasks;
@@ -116,6 +117,7 @@ public final class Run implements Term {
       run.tasks = in.nat();
       run.lackingUnits = in.nat();
       run.creditUnits = in.nat();
+      run.servesOthers = in.remaining() > 0 && in.bool();
     }
     return run;
   }
@@ -130,6 +132,9 @@ public final class Run implements Term {
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
     out.nat(lackingUnits).nat(creditUnits);
+    if (servesOthers) {
+      out.bool(true);
+    }
   }
 
   @Override
@@ -253,6 +258,15 @@ public final class Run implements Term {
 
   public void addWaitedTicks(long ticks) {
     waitedTicks += ticks;
+  }
+
+  /** Whether its deployment's own code has taken up another's call in it. */
+  public boolean servesOthers() {
+    return servesOthers;
+  }
+
+  public void noteServesOthers() {
+    servesOthers = true;
   }
 
   public Stage stage() {
