@@ -162,8 +162,9 @@ class RightPartyTest {
         new redeem, ask, open, pot, ring, out(`rho:io:stdout`) in {
           publish redeem | ring!() at 90000 | %s |
           let @money <- draw(payer, 500) in for (<- ring) { pot!(money) | open!() }
-        }""";
-    run(world, "ada", voucher.formatted(redeem));
+        }"""
+            .formatted(redeem);
+    run(world, "ada", voucher);
     run(world, "eve", "import redeem\nredeem!(0)");
     world.cutAt(90_000);
     world.settle();
