@@ -13,4 +13,4 @@
 monotonic clock, and votes by that. It does so only as far as more clocks than may be faulty have come, and only if no more than may be faulty are short of it. The carried time is kept 500 ms behind, which is a voter's tolerance, so votes cannot ratchet it up.
 It goes to the leader in an answer of its own, ahead of the answer to a poll, so the wrong clock is still named. `SlowClockTest.twoFastClocksOfThreeStillMoveNoTime` holds the other side. On real validators the case above now leaves the others `ready`, 0.6 s behind, and the payment runs.
 
-**Cost.** While that vote is needed, the ledger's time runs about a second late. The leader and the slow validator must both run this release. Time that was lost [in a stop](slow-clock-after-a-stop.md) is not made up.
+**Cost.** While that vote is needed, the ledger's time runs about a second late. The leader and the slow validator must both run this release. [Restarts and handovers](slow-clock-after-a-stop.md) were mended later.

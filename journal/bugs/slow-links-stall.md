@@ -19,4 +19,4 @@ In the simulator the first receipt comes after 8 to 14 journeys: 16 s at 2 s, an
 The first real run at 10 s showed no receipt in 240 s. Its script signed a new payment for each try, and the door turns away a window that opens after the ledger's time. The second sent the same bytes again, as the clients do.
 
 **Cost.** During a stall each validator sends up to 100 more questions a second. While links are slow a dead leader takes longer to replace. A validator is still `stale` whenever no cut has come for 5 s, and its ledger's time
-trails by several journeys, so clients must send again and sign long windows. Balances are withheld while that time is over 10 s old, and the log wrongly calls peers' clocks slow. Until a quorum runs this release, the old timeouts still end terms.
+trails by several journeys, so clients must send again and sign long windows. Balances are withheld while that time is over 10 s old. Until a quorum runs this release, the old timeouts still end terms.

@@ -32,6 +32,9 @@ final class ClockWatch {
   /** Marks an answer whose clock is the time that its sender {@link Clocks#carriedMs carries}. */
   private static final long CARRIED_NONCE = -3;
 
+  /** Marks one whose clock is the time that its sender knows to have {@link Clocks#passedMs}. */
+  private static final long PASSED_NONCE = -4;
+
   private final Context context;
   private final Order order;
   private final Clocks clocks;
@@ -39,9 +42,6 @@ final class ClockWatch {
   private final RoundTrips roundTrips;
   private final Deque<Integer> turns;
   private final long[] askedMicros;
-
-  /** How late each peer's last report may have been. A late one must not pass for a slow clock. */
-  private final long[] doubtMs;
 
   private long lastAskMicros;
   private long reviewedMicros;
@@ -60,7 +60,6 @@ final class ClockWatch {
     this.clocks = order.clocks();
     roundTrips = new RoundTrips(context);
     askedMicros = new long[context.committee().size()];
-    doubtMs = new long[askedMicros.length];
     Arrays.fill(askedMicros, NOT_ASKED);
     turns =
         LeaderOrder.scattered(
@@ -81,30 +80,42 @@ final class ClockWatch {
     return leadMs;
   }
 
-  /** Goes ahead of the answer to a poll, so an older release ends up with our own clock. */
-  void onPoll(int peer) {
-    clocks.carriedMs().ifPresent(timeMs -> context.peers().reply(peer, carrying(timeMs)));
+  /** Goes ahead of the answer, so an older release ends up with our own clock. */
+  void onAsk(int peer, Message.Ask ask) {
+    boolean isPoll = ask.equals(Message.Ask.POLL);
+    if (isPoll) {
+      clocks
+          .carriedMs()
+          .ifPresent(timeMs -> context.peers().reply(peer, telling(CARRIED_NONCE, timeMs)));
+    }
+    boolean mayLackTime = ask.isJoining() || (isPoll && leadMs > 0);
+    if (mayLackTime && order.chain().tip().height() > 0 && context.peers().knowsNewFrames(peer)) {
+      context.peers().reply(peer, telling(PASSED_NONCE, clocks.passedMs()));
+    }
   }
 
   void onAnswer(int peer, Message.Answer answer) {
     if (answer.nonce() == CARRIED_NONCE) {
       clocks.onCarried(peer, answer.clockMs());
+    } else if (answer.nonce() == PASSED_NONCE) {
+      clocks.onToldPassed(peer, answer.clockMs());
     } else {
-      onReport(peer, answer.clockMs(), answer.nonce() == Message.Ask.POLL.nonce());
-      roundTrips.onAnswer(peer, answer.nonce());
+      clocks.onReport(peer, answer.clockMs());
+      roundTrips.onAnswer(peer, answer.nonce()).ifPresent(micros -> clocks.onTimed(peer, micros));
+      if (answer.nonce() == Message.Ask.POLL.nonce()) {
+        onPolled(peer);
+      }
     }
   }
 
-  /** Takes a clock from any message. {@code isPolled} says that it answers a question of ours. */
-  void onReport(int peer, long clockMs, boolean isPolled) {
-    long beforeMs = clocks.readingMs(peer);
-    clocks.onReport(peer, clockMs);
-    if (isPolled && askedMicros[peer] != NOT_ASKED) {
-      doubtMs[peer] = context.microsSince(askedMicros[peer]) / 1000;
+  /** Polls share a nonce, so only a probe can tell a slow clock from a late answer. */
+  private void onPolled(int peer) {
+    if (askedMicros[peer] != NOT_ASKED) {
       placement.onRoundTrip(peer, context.microsSince(askedMicros[peer]));
       askedMicros[peer] = NOT_ASKED;
-    } else if (Math.abs(clocks.readingMs(peer) - beforeMs) > Clocks.EARLY_MS) {
-      doubtMs[peer] = Long.MAX_VALUE / 2;
+      if (aheadMs(peer) < -PEER_OFF_MS || clocks.readingMs(peer) < clocks.passedMs()) {
+        roundTrips.probe(peer);
+      }
     }
   }
 
@@ -131,15 +142,16 @@ final class ClockWatch {
     if (wasCarrying && !isCarrying) {
       long term = context.terms().termOf(order.certificates().currentView());
       for (int i = 0; i <= Terms.NOTICE_TERMS; i++) {
-        context.peers().send(context.terms().leaderOfTerm(term + i), carrying(clocks.ownMs()));
+        int leader = context.terms().leaderOfTerm(term + i);
+        context.peers().send(leader, telling(CARRIED_NONCE, clocks.ownMs()));
       }
     }
     wasCarrying = isCarrying;
   }
 
   /** No one reads the standing in an answer that it did not ask for. */
-  private static Message carrying(long timeMs) {
-    return new Message.Answer(CARRIED_NONCE, Standing.LOST, List.of(), timeMs);
+  private static Message telling(long nonce, long timeMs) {
+    return new Message.Answer(nonce, Standing.LOST, List.of(), timeMs);
   }
 
   /** The coming leaders do, whoever suspects that the leader holds time back, and the slow. */
@@ -197,8 +209,13 @@ final class ClockWatch {
   }
 
   private long errorMs(int peer) {
-    long errorMs = clocks.readingMs(peer) - clocks.ownMs();
-    return errorMs > PEER_OFF_MS || errorMs + doubtMs[peer] < -PEER_OFF_MS ? errorMs : 0;
+    long aheadMs = aheadMs(peer);
+    boolean isSlow = clocks.ceilingMs(peer) - clocks.ownMs() < -PEER_OFF_MS;
+    return aheadMs > PEER_OFF_MS || isSlow ? aheadMs : 0;
+  }
+
+  private long aheadMs(int peer) {
+    return clocks.readingMs(peer) - clocks.ownMs();
   }
 
   private void report() {

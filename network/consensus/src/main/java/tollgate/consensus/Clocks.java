@@ -3,7 +3,9 @@ package tollgate.consensus;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import tollgate.host.Loop;
 
 /**
  * Our wall clock, and what peers have lately said of theirs. The others tell a leader which time a
@@ -11,7 +13,8 @@ import java.util.stream.IntStream;
  *
  * <p>Time jumps only to what a voter's own clock has reached. But one whose clock is among the few
  * slow ones <i>carries</i> the time of final cuts forward, no faster than time passes, and votes by
- * that. So it holds nothing back when its vote is needed.
+ * that. So it holds nothing back when its vote is needed. One that has restarted learns how much
+ * time has <i>passed</i> from its peers' monotonic clocks, which no wrong wall clock can move.
  */
 final class Clocks {
   /** How far a cut's time may be ahead of a voter's clock. */
@@ -31,6 +34,9 @@ final class Clocks {
 
   private final long[] reportedMicros;
 
+  /** What each peer's clock is known not to have passed, however late its reports are. */
+  private final long[] ceilingOffsetsMs;
+
   /** The same for the times that peers carry. */
   private final long[] carriedOffsetsMs;
 
@@ -39,18 +45,32 @@ final class Clocks {
   /** Likewise. It is {@link #EARLY_MS} short, or each vote could push the next one further. */
   private long ledgerOffsetMs = Peers.LONG_AGO;
 
+  /** The same, as each peer has told it. */
+  private final long[] passedOffsetsMs;
+
   Clocks(Context context) {
     this.context = context;
     offsetsMs = new long[context.committee().size()];
     reportedMicros = new long[offsetsMs.length];
     Arrays.fill(reportedMicros, Peers.LONG_AGO);
+    ceilingOffsetsMs = new long[offsetsMs.length];
+    Arrays.fill(ceilingOffsetsMs, CLOCK_MS_MAX);
     carriedOffsetsMs = offsetsMs.clone();
     carriedMicros = reportedMicros.clone();
+    passedOffsetsMs = reportedMicros.clone();
   }
 
   void onReport(int peer, long clockMs) {
     offsetsMs[peer] = offsetOf(clockMs);
     reportedMicros[peer] = context.nowMicros();
+    if (offsetsMs[peer] > ceilingOffsetsMs[peer] + EARLY_MS) {
+      ceilingOffsetsMs[peer] = CLOCK_MS_MAX;
+    }
+  }
+
+  /** Says that a peer's last report answered a question that we had asked so long before. */
+  void onTimed(int peer, long roundTripMicros) {
+    ceilingOffsetsMs[peer] = offsetsMs[peer] + roundTripMicros / 1000;
   }
 
   void onCarried(int peer, long timeMs) {
@@ -58,15 +78,41 @@ final class Clocks {
     carriedMicros[peer] = context.nowMicros();
   }
 
+  /** A final cut's time, and what has passed since. It is never ahead unless that cut was. */
+  long passedMs() {
+    return passedClock().getAsLong();
+  }
+
+  /** The same, for any thread. */
+  LongSupplier passedClock() {
+    long offsetMs = ledgerOffsetMs;
+    Loop loop = context.loop();
+    return () -> Math.max(0, offsetMs + loop.nowMicros() / 1000);
+  }
+
+  void onPassed(long timeMs) {
+    ledgerOffsetMs = Math.max(ledgerOffsetMs, offsetOf(timeMs));
+  }
+
+  /** Takes a peer's {@link #passedMs}. It counts once more have said as much than can lie. */
+  void onToldPassed(int peer, long timeMs) {
+    passedOffsetsMs[peer] = offsetOf(timeMs);
+    long[] toldMs = Arrays.stream(passedOffsetsMs).sorted().toArray();
+    long vouchedMs = toldMs[toldMs.length - 1 - context.committee().faultsMax()];
+    ledgerOffsetMs = Math.max(ledgerOffsetMs, vouchedMs);
+  }
+
   /** Takes the time of the newest final cut, however old that is. */
   void onFinalTime(long timeMs) {
-    ledgerOffsetMs = Math.max(ledgerOffsetMs, offsetOf(timeMs - EARLY_MS));
+    onPassed(timeMs - EARLY_MS);
     if (isBehindLedger()) {
       // What a quorum's clocks deny is carried no further, or it could come back as a jump.
-      long[] readingsMs = sortedMs(this::readingMs);
+      long[] ceilingsMs = sortedMs(this::ceilingMs);
       int quorum = context.committee().quorum();
-      if (readingsMs.length >= quorum) {
-        ledgerOffsetMs = Math.min(ledgerOffsetMs, offsetOf(readingsMs[quorum - 1]));
+      if (ceilingsMs.length >= quorum) {
+        long deniedMs = offsetOf(ceilingsMs[quorum - 1] - EARLY_MS);
+        ledgerOffsetMs = Math.min(ledgerOffsetMs, deniedMs);
+        Arrays.setAll(passedOffsetsMs, peer -> Math.min(passedOffsetsMs[peer], deniedMs));
       }
     }
   }
@@ -76,17 +122,15 @@ final class Clocks {
   }
 
   /**
-   * The time that we carry, if it is past our own clock. More clocks than may be faulty must have
-   * reached it, and no more than may be faulty can be short of it.
+   * The time that we carry, if it is past our own clock. We must know a quorum's clocks, and no
+   * more than may be faulty can be short of it.
    */
   OptionalLong carriedMs() {
-    int faultsMax = context.committee().faultsMax();
     long[] readingsMs = isBehindLedger() ? sortedMs(this::readingMs) : new long[0];
-    if (readingsMs.length <= faultsMax) {
+    if (readingsMs.length < context.committee().quorum()) {
       return OptionalLong.empty();
     }
-    long backedMs = readingsMs[Math.min(faultsMax, readingsMs.length - 1 - faultsMax)];
-    long carriedMs = Math.min(backedMs, ledgerOffsetMs + context.nowMicros() / 1000);
+    long carriedMs = Math.min(readingsMs[context.committee().faultsMax()], passedMs());
     return carriedMs > ownMs() ? OptionalLong.of(carriedMs) : OptionalLong.empty();
   }
 
@@ -107,6 +151,13 @@ final class Clocks {
   /** A known member's clock, less the time that its report took to come. */
   long readingMs(int member) {
     return member == context.self() ? ownMs() : offsetsMs[member] + context.nowMicros() / 1000;
+  }
+
+  /** The most that a known member's clock can show. */
+  long ceilingMs(int member) {
+    return member == context.self()
+        ? ownMs()
+        : ceilingOffsetsMs[member] + context.nowMicros() / 1000;
   }
 
   /** Whether to vote for a cut's time. The least step needs no clock, so none can stop cuts. */

@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -18,6 +19,7 @@ public final class Consensus {
   private final Host host;
   private final Context context;
   private final Application application;
+  private final Clocks clocks;
   private @Nullable Run run;
   private long votedView;
   private boolean isUnbroken;
@@ -40,6 +42,7 @@ public final class Consensus {
     Pace pace = new Pace(host.loop());
     context =
         new Context(host.loop(), committee, signer, tuning, terms, groups, peers, pace, counters);
+    clocks = new Clocks(context);
   }
 
   /**
@@ -60,7 +63,7 @@ public final class Consensus {
 
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
-    run = new Run(host, context, application, anchor);
+    run = new Run(host, context, application, anchor, clocks);
     run.begin(votedView, survivors, isUnbroken, isCopy);
   }
 
@@ -86,6 +89,16 @@ public final class Consensus {
    */
   public void carryOn() {
     isUnbroken = true;
+  }
+
+  /** A time that has passed, whatever wall clocks say. It runs on after this has stopped. */
+  public LongSupplier passedMs() {
+    return clocks.passedClock();
+  }
+
+  /** Before the start: takes the {@link #passedMs} of the epoch before, in this process. */
+  public void inheritTime(long passedMs) {
+    clocks.onPassed(passedMs);
   }
 
   /**

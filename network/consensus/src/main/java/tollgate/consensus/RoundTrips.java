@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import tollgate.consensus.Message.Ask;
 
@@ -67,21 +68,23 @@ final class RoundTrips {
     turnMicros = Math.max(turnMicros, context.nowMicros() - gapMicros - ROUND_MICROS_MIN / 10);
     for (; context.microsSince(turnMicros) >= gapMicros; turnMicros += gapMicros) {
       nextPeer = (nextPeer + 1) % latestMicros.length;
-      ask(nextPeer);
+      probe(nextPeer);
     }
     quorumMicros = slowestNeededMicros();
   }
 
-  /** Takes the nonce of any answer. */
-  void onAnswer(int peer, long nonce) {
+  /** Takes the nonce of any answer, and returns its round trip if it answers a probe. */
+  OptionalLong onAnswer(int peer, long nonce) {
     if (nonce > FIRST_NONCE || nonce < nonceAt(askedMicros[peer])) {
-      return;
+      return OptionalLong.empty();
     }
-    latestMicros[peer] = Math.min(MICROS_MAX, nonce - nonceAt(context.nowMicros()));
+    long micros = nonce - nonceAt(context.nowMicros());
+    latestMicros[peer] = Math.min(MICROS_MAX, micros);
     unansweredSinceMicros[peer] = NOT_ASKED;
+    return OptionalLong.of(micros);
   }
 
-  private void ask(int peer) {
+  void probe(int peer) {
     if (peer != context.self() && context.peers().isLinked(peer)) {
       askedMicros[peer] = context.nowMicros();
       unansweredSinceMicros[peer] = Math.min(unansweredSinceMicros[peer], askedMicros[peer]);

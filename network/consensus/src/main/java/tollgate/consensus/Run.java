@@ -42,7 +42,7 @@ final class Run implements Recovery.Progress {
   private boolean isDelivering;
   private boolean isAfterDisaster;
 
-  Run(Host host, Context context, Application application, Anchor anchor) {
+  Run(Host host, Context context, Application application, Anchor anchor, Clocks clocks) {
     this.context = context;
     this.application = application;
     List<Entry> entries = new ArrayList<>();
@@ -50,8 +50,7 @@ final class Run implements Recovery.Progress {
     archive = new Archive(host.disk(), voteLog::markLost);
     certificates = new Certificates(context.terms());
     chain = new Chain(certificates, anchor);
-    order =
-        new Order(certificates, chain, new BlockStore(context, application), new Clocks(context));
+    order = new Order(certificates, chain, new BlockStore(context, application), clocks);
     delivery =
         new Delivery(context, application, chain, order.blocks(), new Stores(voteLog, archive));
     delivery.replayArchive();
@@ -101,7 +100,7 @@ final class Run implements Recovery.Progress {
       case Message.Vote vote -> agreement.onVotes(peer, vote.votes());
       case Message.Proposal proposal -> agreement.onProposal(peer, proposal);
       case Message.Appeal appeal -> {
-        clockWatch.onReport(peer, appeal.clockMs(), /* isPolled= */ false);
+        order.clocks().onReport(peer, appeal.clockMs());
         agreement.onAppeal(peer, appeal);
       }
       case Message.Sighting sighting -> safetyWatch.onSighting(peer, sighting.votes());
@@ -274,8 +273,8 @@ final class Run implements Recovery.Progress {
     context.peers().onAsk(peer, ask);
     if (ask.equals(Message.Ask.POLL)) {
       placement.reachMicros().ifPresent(it -> context.peers().reply(peer, new Message.Reach(it)));
-      clockWatch.onPoll(peer);
     }
+    clockWatch.onAsk(peer, ask);
     if (ask.isJoining()) {
       agreement.hurry();
       safetyWatch

@@ -3,11 +3,14 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong clocks, past any limit on their number. Times here are simulated. */
 final class ClockTest {
@@ -71,6 +74,20 @@ final class ClockTest {
     assertThat(warningsAt(cluster, 2).clockLeadMs()).isLessThan(-HOUR_MS + 60_000);
   }
 
+  @Test
+  void aTimeThatAQuorumHasTakenBackIsNotCarriedOnToJumpLater() {
+    Cluster cluster = ready(4);
+    setClocks(cluster, List.of(0, 1, 2, 3), 30_000);
+    cluster.load(10, 5);
+    setClocks(cluster, List.of(0, 1, 2, 3), 0);
+    cluster.load(10, 40);
+    cluster.get(3).losePower();
+    setClocks(cluster, List.of(0, 1), HOUR_MS);
+    cluster.load(10, 20);
+
+    assertThat(lagMs(cluster)).isBetween(-Clocks.EARLY_MS, 1_000L);
+  }
+
   /**
    * They say that a quorum's clocks are right, so every leader's time runs ahead of the slow one.
    */
@@ -84,6 +101,20 @@ final class ClockTest {
       cluster.load(10, 15);
       assertThat(cluster.height()).isGreaterThan(height);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void onSlowLinksOnlyAClockThatIsSlowIsNamed(int journeySeconds) {
+    Cluster cluster = ready(4);
+    setClocks(cluster, List.of(3), -HOUR_MS);
+    cluster.extraDelayMicros = journeySeconds * SECOND;
+    Set<Integer> named = new HashSet<>();
+    for (int second = 0; second < 90; second++) {
+      cluster.load(1, 1);
+      IntStream.range(0, 3).forEach(it -> named.addAll(warningsAt(cluster, it).differingClocks()));
+    }
+    assertThat(named).containsExactly(3);
   }
 
   private static Cluster ready(int size) {

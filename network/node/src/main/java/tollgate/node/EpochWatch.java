@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
@@ -30,7 +31,7 @@ final class EpochWatch {
   private static final int ASKING_MAX = 4;
 
   /** The network in its later epoch, and whether to {@link Succession#carryOn} there. */
-  record Move(Lineage later, boolean isUnbroken, boolean isStateChecked) {}
+  record Move(Lineage later, boolean isUnbroken, boolean isStateChecked, LongSupplier passedMs) {}
 
   private final Loop loop;
   private final Validator validator;
@@ -61,7 +62,9 @@ final class EpochWatch {
     if (succession.mayMoveOn()) {
       if (newest.network().indexOf(files.key().identity()).isPresent()) {
         boolean isUnbroken = succession.prepareFor(newest.committee());
-        moveOn.accept(new Move(newest, isUnbroken, validator.status().isStateChecked()));
+        moveOn.accept(
+            new Move(
+                newest, isUnbroken, validator.status().isStateChecked(), validator.passedMs()));
         return;
       }
       sayFarewell();

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
@@ -61,7 +62,11 @@ final class Node {
 
   /** What the epoch before, in this process, leaves to this one. */
   private record Legacy(
-      Committee committee, boolean isUnbroken, boolean isStateChecked, KeptLinks links) {}
+      Committee committee,
+      boolean isUnbroken,
+      boolean isStateChecked,
+      LongSupplier passedMs,
+      KeptLinks links) {}
 
   private final DataFolder data;
   private final ThreadLoop loop;
@@ -135,6 +140,7 @@ final class Node {
           validator.expectVoteIn(mark.read());
           validator.inheritFrom(new LeaverApis(loop, LeaverApis.of(network)));
           recovery.ifPresent(validator.succession()::recover);
+          validator.inheritTime(before.passedMs().getAsLong());
           if (before.isUnbroken()) {
             validator.succession().carryOn(network.handovers().getLast());
           }
@@ -167,7 +173,8 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      var nothing = new Legacy(files.network().newCommittee(), false, false, KeptLinks.none());
+      var nothing =
+          new Legacy(files.network().newCommittee(), false, false, () -> 0, KeptLinks.none());
       return new Node(files, nothing, interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
@@ -195,6 +202,7 @@ final class Node {
             move.later().committee(),
             move.isUnbroken(),
             move.isStateChecked(),
+            move.passedMs(),
             mesh.leave(staying::contains));
     loop.close();
     loop.awaitClosed();

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.consensus.Anchor;
@@ -154,6 +155,16 @@ public final class Validator implements Network.Receiver {
   /** Before the start: see {@link Consensus#doubtDisk}. */
   public void doubtDisk() {
     consensus.doubtDisk();
+  }
+
+  /** See {@link Consensus#passedMs}. */
+  public LongSupplier passedMs() {
+    return consensus.passedMs();
+  }
+
+  /** Before the start: see {@link Consensus#inheritTime}. */
+  public void inheritTime(long passedMs) {
+    consensus.inheritTime(passedMs);
   }
 
   /** Before the start: see {@link Recovery#trustState}. */

@@ -222,6 +222,7 @@ final class EpochRig {
     private @Nullable Liar liar;
     private int epoch;
     private boolean isRecovering;
+    private long skewMicros;
 
     private Machine(int key) {
       this.key = key;
@@ -282,12 +283,17 @@ final class EpochRig {
       epoch = fileEpoch;
     }
 
+    void setClockSkewMicros(long micros) {
+      skewMicros = micros;
+      loop.setClockSkewMicros(micros);
+    }
+
     void start() {
       start(null);
     }
 
     void start(@Nullable CommitteeChange recovery) {
-      start(recovery, /* isUnbroken= */ false);
+      start(recovery, /* isUnbroken= */ false, 0);
     }
 
     /** From now on, and in every later epoch. Nothing that it does is judged. */
@@ -296,10 +302,11 @@ final class EpochRig {
       liar = null;
     }
 
-    private void start(@Nullable CommitteeChange recovery, boolean isUnbroken) {
+    private void start(@Nullable CommitteeChange recovery, boolean isUnbroken, long passedMs) {
       liar = null;
       loop.kill();
       loop = new FakeLoop(world);
+      loop.setClockSkewMicros(skewMicros);
       isRecovering = recovery != null;
       Committee ours = committees.get(epoch);
       Host host = new Host(loop, networkOf(ours), disk, world.random().split());
@@ -329,6 +336,7 @@ final class EpochRig {
       if (isUnbroken) {
         started.succession().carryOn(handovers.getLast());
       }
+      started.inheritTime(passedMs);
       started.start();
       loop.after(0, this::watch);
     }
@@ -404,7 +412,7 @@ final class EpochRig {
       if (succession.mayMoveOn() && sitsIn(committee())) {
         boolean isUnbroken = succession.prepareFor(committee());
         epoch = handovers.size();
-        start(null, isUnbroken);
+        start(null, isUnbroken, validator().passedMs().getAsLong());
       }
     }
   }

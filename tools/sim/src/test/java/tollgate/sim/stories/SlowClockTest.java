@@ -3,12 +3,14 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.consensus.Message;
 import tollgate.validator.Phase;
 
 /** Wrong clocks while every vote is needed. Times here are simulated. */
@@ -47,18 +49,133 @@ class SlowClockTest {
     assertThat(rig.at(0).status().ageMs()).isBetween(0L, 2_000L);
   }
 
+  /** A clock that is slow by less than the stop is not even behind the last cut. */
+  @ParameterizedTest
+  @CsvSource({"4, 1, 3600", "4, 1, 15", "13, 4, 3600"})
+  void norDoesOneThatRestartsMeanwhile(int size, int dead, int slowSeconds) {
+    Rig rig = Rig.worldwide(1, size);
+    int slow = size - dead - 1;
+    rig.payFor(2);
+    IntStream.range(slow, size).forEach(rig::kill);
+    rig.payFor(20);
+    rig.member(slow).setClockSkewMicros(-slowSeconds * SECOND);
+    rig.start(slow);
+    rig.payFor(30);
+    assertTimeGoesOn(rig);
+  }
+
   @Test
-  @ExpectedToFail("journal/bugs/slow-clock-after-a-stop.md")
-  void norDoesOneThatRestartsMeanwhile() {
+  void norDoAllRestartingInTurn() {
+    Rig rig = Rig.worldwide(1, 4);
+    rig.payFor(2);
+    rig.kill(3);
+    rig.member(2).setClockSkewMicros(-HOUR);
+    for (int turn = 0; turn < 6; turn++) {
+      rig.kill(turn % 3);
+      rig.payFor(5);
+      rig.start(turn % 3);
+      rig.awaitReady(turn % 3);
+    }
+    assertTimeGoesOn(rig);
+  }
+
+  /** The clocks in its peers' answers are old when they come, and must not pass for slow ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 30})
+  void norDoesOneWhoseLinksStall(int seconds) {
+    Rig rig = Rig.worldwide(1, 4);
+    rig.payFor(2);
+    rig.kill(3);
+    rig.member(2).setClockSkewMicros(-HOUR);
+    rig.payFor(10);
+    long startMicros = rig.world.nowMicros();
+    // What was held comes a hundred times as fast as it was sent.
+    rig.cluster
+        .conditions()
+        .add(
+            (_, to, _) -> {
+              long heldMicros = seconds * SECOND - (rig.world.nowMicros() - startMicros) * 99 / 100;
+              return to == 2 ? Math.max(0, heldMicros) : 0;
+            });
+    rig.payFor(seconds + 20);
+
+    assertTimeGoesOn(rig);
+  }
+
+  @Test
+  void norDoHandovers() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.at(3).wipe(0);
+    rig.at(2).setClockSkewMicros(-HOUR);
+    for (int epoch = 1; epoch <= 6; epoch++) {
+      rig.world.runFor(5 * SECOND);
+      rig.propose(0, rig.change(List.of(0, 1, 2, 3 + epoch)));
+      rig.awaitEpoch(epoch);
+    }
+    rig.world.runFor(5 * SECOND);
+
+    assertThat(rig.at(0).validator().status().ageMs()).isBetween(0L, 2_500L);
+  }
+
+  @Test
+  void twoFastClocksMoveNoTimeThroughASlowOneThatRestarts() {
     Rig rig = Rig.worldwide(1, 4);
     rig.payFor(2);
     rig.kill(3);
     rig.kill(2);
-    rig.payFor(20);
+    rig.member(0).setClockSkewMicros(HOUR);
+    rig.member(1).setClockSkewMicros(HOUR);
     rig.member(2).setClockSkewMicros(-HOUR);
+    rig.payFor(20);
     rig.start(2);
     rig.payFor(30);
-    assertTimeGoesOn(rig);
+    assertThat(lagMs(rig, 0)).isBetween(0L, 2_500L);
+  }
+
+  /** The liar says that an hour has passed, and the fast clock seems to bear it out. */
+  @Test
+  void norDoALiarAndAFastClock() {
+    Rig rig = Rig.worldwide(1, 4);
+    rig.payFor(2);
+    rig.kill(3);
+    rig.kill(2);
+    rig.member(0).setClockSkewMicros(HOUR);
+    rig.member(1).setClockSkewMicros(HOUR);
+    rig.member(1)
+        .corrupt(
+            (_, frame) ->
+                List.of(
+                    frame[0] < Message.TAG_END
+                            && Message.fromFrame(frame) instanceof Message.Answer it
+                        ? new Message.Answer(
+                                it.nonce(),
+                                it.standing(),
+                                it.certificates(),
+                                rig.cluster.nowMs() + HOUR / 1_000)
+                            .toFrame()
+                        : frame));
+    rig.start(2);
+    rig.payFor(30);
+    assertThat(lagMs(rig, 2)).isBetween(0L, 2_500L);
+  }
+
+  /** To every validator, this is a stop of an hour after which one clock is slow. */
+  @Test
+  void norDoTwoFastClocksAfterAllHaveStopped() {
+    Rig rig = Rig.worldwide(1, 4);
+    rig.payFor(2);
+    rig.members().forEach(rig::kill);
+    rig.member(0).setClockSkewMicros(HOUR);
+    rig.member(1).setClockSkewMicros(HOUR);
+    IntStream.range(0, 3).forEach(rig::start);
+    rig.payFor(30);
+
+    assertThat(lagMs(rig, 2)).isBetween(0L, 2_500L);
+  }
+
+  private static long lagMs(Rig rig, int member) {
+    long wallMs = rig.member(member).loop().wallMicros() / 1_000;
+    return rig.cluster.nowMs() - (wallMs - rig.at(member).status().ageMs());
   }
 
   private static void assertTimeGoesOn(Rig rig) {
