@@ -96,7 +96,7 @@ final class Keeper {
         writer.write(source, pin.purpose() == Pin.Purpose.OFFER);
       }
     }
-    history.add(records, () -> {});
+    history.extend(records);
   }
 
   /** Those on a shorter branch can see the fork only by our certificate of a height of theirs. */

@@ -209,7 +209,10 @@ public final class Validator implements Network.Receiver {
       return;
     }
     if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
-      consensus.onFrame(peer, frame);
+      // One whose disk cannot keep up is as if cut off, and catches up in the same way.
+      if (keeper.history.ration().takesCuts()) {
+        consensus.onFrame(peer, frame);
+      }
     } else if (Announcement.isFrame(frame)) {
       switcher.onFrame(peer, frame);
     } else {
@@ -316,6 +319,7 @@ public final class Validator implements Network.Receiver {
       consensus.offer();
     }
     keeper.snapshots.tick();
+    keeper.history.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent());
     if (consensus.isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {

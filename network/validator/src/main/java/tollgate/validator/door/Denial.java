@@ -15,6 +15,10 @@ enum Denial {
       Count.DENIED_CROWDED,
       Reason.BUSY,
       "the name that it calls is not published yet, and too many calls wait for theirs"),
+  DISK(
+      Count.DENIED_DISK,
+      Reason.BUSY,
+      "receipts come faster than this validator's disk can keep them; try another"),
   QUEUE_FULL(Count.DENIED_QUEUE_FULL, Reason.BUSY, Unavailable.BUSY.message()),
   FAILING(
       Count.DENIED_FAILING,

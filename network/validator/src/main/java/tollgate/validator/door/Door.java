@@ -21,6 +21,7 @@ import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
 import tollgate.validator.history.History;
 import tollgate.validator.history.Lookups;
+import tollgate.validator.history.Ration;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
@@ -113,7 +114,10 @@ public final class Door {
   public static boolean isShut(Unavailable why) {
     return switch (why.reason()) {
       case STALE, BEHIND -> !why.equals(UNDECIDED);
-      default -> why.equals(Denial.BACKLOG.answer) || why.equals(Denial.CROWDED.answer);
+      default ->
+          why.equals(Denial.BACKLOG.answer)
+              || why.equals(Denial.CROWDED.answer)
+              || why.equals(Denial.DISK.answer);
     };
   }
 
@@ -144,9 +148,19 @@ public final class Door {
     if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
       return Optional.of(Denial.LAGGING);
     }
+    if (!hasDiskFor(submission, 0)) {
+      return Optional.of(Denial.DISK);
+    }
     return connections.grantsCheck(submission.source(), submission.checkCost())
         ? lane.denialOf(submission, 0, 0)
         : Optional.of(Denial.FAILING);
+  }
+
+  private boolean hasDiskFor(Submission submission, long bound) {
+    Ration ration = history.ration();
+    return ration.admitsDear()
+        || (ration.admitsOrdinary()
+            && !submission.claim(bound, !submission.isProgramKnown()).isDear());
   }
 
   private void queue(Submission submission) {
@@ -217,7 +231,10 @@ public final class Door {
       return new Admission.Admitted(pending.id(), false);
     }
     lane.gate().shares.onBalance(submission.payer(), balance);
-    Optional<Denial> denial = lane.admit(submission, pending);
+    Optional<Denial> denial =
+        hasDiskFor(submission, pending.fuel)
+            ? lane.admit(submission, pending)
+            : Optional.of(Denial.DISK);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       return new Admission.NotAdmitted(denial.get().answer);

@@ -168,7 +168,7 @@ public final class Backfill {
     // A peer that was away has denied nothing, so its return takes the gap up again.
     givenUp.removeIf(
         top -> !denialsByTop.containsKey(top) || !denialsOf(top).areComplete(peers.linked()));
-    if (mayAsk) {
+    if (mayAsk && history.ration().hasSpareSpace()) {
       sought().ifPresentOrElse(this::askUnder, this::probe);
     }
   }
@@ -300,7 +300,7 @@ public final class Backfill {
             return;
           }
           metrics.count(Count.HEIGHTS_BACKFILLED, checked.get().size());
-          history.add(checked.get(), this::resume);
+          history.fill(checked.get(), this::resume);
         });
   }
 

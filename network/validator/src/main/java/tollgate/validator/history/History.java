@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tollgate.codec.MalformedException;
+import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.answer.Answer;
@@ -15,24 +16,30 @@ import tollgate.validator.pace.Errands;
 public final class History {
   private static final System.Logger LOG = System.getLogger(History.class.getName());
   private static final long QUESTION_MICROS_PER_SECOND = 600_000;
+  private static final long MEASURE_MICROS = 1_000_000;
 
   private static final Unavailable DAMAGED =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is repairing its history");
 
   private final Loop loop;
+  private final Disk disk;
   private final Retention retention;
+  private final Ration ration;
   private final Shelf shelf;
   private final Lookups lookups;
   private final Errands questions;
   private Kept kept = new Kept(Coverage.NONE, 0);
   private long highestKept = Span.NONE.high();
+  private long nextMeasureMicros = Long.MIN_VALUE;
 
   /** What the shelf had after a job, and how many volumes it had lost to damage by then. */
   private record Kept(Coverage coverage, int losses) {}
 
   public History(Host host, Retention retention) {
     this.loop = host.loop();
+    this.disk = host.disk();
     this.retention = retention;
+    this.ration = new Ration(loop);
     this.shelf = new Shelf(host.disk(), retention, host.random().nextLong());
     this.lookups = new Lookups(shelf);
     this.questions = new Errands(loop, Loop.Worker.BULK, QUESTION_MICROS_PER_SECOND);
@@ -57,6 +64,18 @@ public final class History {
     return coverage().high() < highestKept;
   }
 
+  public Ration ration() {
+    return ration;
+  }
+
+  /** An operator may make room while no height comes. */
+  public void tick() {
+    if (!ration.admitsDear() && loop.nowMicros() >= nextMeasureMicros) {
+      nextMeasureMicros = loop.nowMicros() + MEASURE_MICROS;
+      extend(List.of());
+    }
+  }
+
   Retention retention() {
     return retention;
   }
@@ -77,9 +96,14 @@ public final class History {
     change(() -> shelf.settled.raiseTo(gap.toHeight()), () -> {});
   }
 
-  /** Adds certified records, of which the last to be added at the top has votes. */
-  public void add(List<CutRecord> records, Runnable done) {
-    change(() -> records.forEach(shelf::add), done);
+  /** Adds newly certified records, of which the last has votes. */
+  public void extend(List<CutRecord> records) {
+    add(records, /* isRationed= */ true, () -> {});
+  }
+
+  /** Adds checked records from a peer. */
+  void fill(List<CutRecord> records, Runnable done) {
+    add(records, /* isRationed= */ false, done);
   }
 
   /** Makes durable all that was added before the call. */
@@ -120,6 +144,23 @@ public final class History {
       LOG.log(System.Logger.Level.ERROR, "a read of history failed. This is a bug", bug);
       return new Answer.Withheld<>(DAMAGED);
     }
+  }
+
+  private void add(List<CutRecord> records, boolean isRationed, Runnable done) {
+    record Added(Kept kept, long grownBytes, long freeBytes) {}
+    loop.work(
+        Loop.Worker.BULK,
+        () -> {
+          long bytesBefore = shelf.coverage().bytes();
+          records.forEach(shelf::add);
+          return new Added(look(), shelf.coverage().bytes() - bytesBefore, disk.freeBytes());
+        },
+        added -> {
+          note(added.kept());
+          long grownBytes = isRationed ? added.grownBytes() : Math.min(0, added.grownBytes());
+          ration.onGrown(grownBytes, coverage().bytes(), added.freeBytes());
+          done.run();
+        });
   }
 
   private void change(Runnable job, Runnable done) {

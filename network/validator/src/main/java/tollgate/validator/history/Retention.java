@@ -2,11 +2,9 @@ package tollgate.validator.history;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
- * How much history to keep: all that fits the budget, and the newest for as long as the disk has
- * room.
+ * How much history to keep: all that fits the budget, and the newest whether it fits or not.
  *
  * @param keepMsMin measured in cut time, back from the newest cut
  * @param budgetBytes for checkpoints and receipts, without their indexes
@@ -14,9 +12,6 @@ import java.util.function.LongSupplier;
 public record Retention(long keepMsMin, long budgetBytes) {
   public static final Retention STANDARD = new Retention(60 * 60_000, 2L << 30);
   public static final Retention ARCHIVE = new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
-
-  /** History that is past its budget leaves this much of the disk to votes, cuts and the state. */
-  static final long FREE_BYTES_MIN = 1L << 30;
 
   private static final long VOLUME_BYTES_MAX = 16 << 20;
   private static final int VOLUMES_MIN = 8;
@@ -36,10 +31,8 @@ public record Retention(long keepMsMin, long budgetBytes) {
     return volume.bytes() >= volumeBytes();
   }
 
-  boolean mayPrune(Span oldestVolume, Coverage kept, LongSupplier freeBytes) {
-    return kept.bytes() > budgetBytes
-        && (ageMs(oldestVolume.untilMs(), kept) > keepMsMin
-            || freeBytes.getAsLong() < FREE_BYTES_MIN);
+  boolean mayPrune(Span oldestVolume, Coverage kept) {
+    return kept.bytes() > budgetBytes && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
   }
 
   /** The spans under which more would be kept if it were here, newest first. */

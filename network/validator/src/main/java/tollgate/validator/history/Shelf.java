@@ -169,7 +169,7 @@ final class Shelf {
   private void prune() {
     while (byLowHeight.size() > 1) {
       Volume oldest = byLowHeight.firstEntry().getValue();
-      if (!retention.mayPrune(oldest.span(), coverage, disk::freeBytes)) {
+      if (!retention.mayPrune(oldest.span(), coverage)) {
         return;
       }
       prunedHeight = Math.max(prunedHeight, oldest.span().high());

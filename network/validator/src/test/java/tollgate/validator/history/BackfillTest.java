@@ -167,7 +167,7 @@ class BackfillTest {
     // It has done its part, and is not waited for over a later gap that no one can fill.
     isUp[0] = false;
     IntStream.range(0, 5).forEach(_ -> records.add(List.of()));
-    histories.forEach(history -> history.add(records.all.subList(102, 105), () -> {}));
+    histories.forEach(history -> history.extend(records.all.subList(102, 105)));
     world.runFor(600_000_000);
     runSeconds(5);
     assertThat(backfills.getFirst().isDone()).isTrue();
@@ -334,7 +334,7 @@ class BackfillTest {
     History history = new History(host, retention);
     HistoryServer server = new HistoryServer(history, peers, _ -> lack);
     Backfill backfill = new Backfill(host, history, peers, new Metrics());
-    history.add(held, () -> {});
+    history.extend(held);
     histories.add(history);
     backfills.add(backfill);
     links.attach(

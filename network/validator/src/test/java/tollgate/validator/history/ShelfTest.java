@@ -147,15 +147,9 @@ class ShelfTest {
   }
 
   @Test
-  void historyPastItsBudgetLeavesRoomOnTheDisk() {
-    disk.setCapacityBytes(Retention.FREE_BYTES_MIN + 250_000);
-    Span kept = filled(disk, new Retention(3_600_000, 40_000)).coverage().newest();
-    assertThat(disk.freeBytes()).isGreaterThan(Retention.FREE_BYTES_MIN - 20_000);
-    assertThat(kept.bytes()).isGreaterThan(50_000);
-
-    MemoryDisk full = new MemoryDisk();
-    full.setCapacityBytes(0);
-    assertThat(filled(full, ROOMY).coverage().isWhole()).isTrue();
+  void aFullDiskPrunesNothingInsideTheHour() {
+    disk.setCapacityBytes(0);
+    assertThat(filled(disk, new Retention(3_600_000, 40_000)).coverage().isWhole()).isTrue();
   }
 
   @Test

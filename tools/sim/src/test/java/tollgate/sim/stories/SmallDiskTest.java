@@ -1,0 +1,104 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.Deployment;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
+import tollgate.validator.door.Admission;
+import tollgate.validator.history.Retention;
+import tollgate.validator.metrics.Count;
+
+/** A paid flood that prints meets disks that cannot hold an hour of it. */
+class SmallDiskTest {
+  private static final long ROOM_BYTES = 12 << 20;
+  private static final int FLOOD_SECONDS = 40;
+
+  /** About 250 KB for each run. */
+  private static final Bytes PRINTER =
+      prove(
+          """
+          new loop, stdout(`rho:io:stdout`) in {
+            contract loop(@n) = { if (n > 0) { stdout!("%s") | loop!(n - 1) } } | loop!(250)
+          }"""
+              .formatted("x".repeat(1000)));
+
+  private final Rig rig =
+      new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(3_600_000, 400_000)));
+
+  private static Bytes prove(String source) {
+    return Bytes.wrap(Prover.prove(source, Options.DEFAULT).orThrow().program().bytes());
+  }
+
+  @Test
+  void doorsTurnTheFloodAwayAndPaymentsGoOnWithNothingPruned() {
+    rig.payFor(1);
+    rig.members().forEach(this::shrinkDisk);
+    floodThrough(0, 1, 2, 3);
+
+    assertThat(rig.count(0, Count.DENIED_DISK)).isPositive();
+    rig.deploy(0, rig.payment());
+    rig.members().forEach(rig::assertHasAllSaved);
+  }
+
+  @Test
+  void aDoorWithALargeDiskCannotFillTheOthersAndTheyGoOnOnceThereIsRoom() {
+    rig.payFor(1);
+    IntStream.of(1, 2, 3).forEach(this::shrinkDisk);
+    floodThrough(0);
+
+    long height = rig.at(1).executedHeight();
+    rig.members().forEach(member -> rig.member(member).disk().setCapacityBytes(Long.MAX_VALUE));
+    rig.await("cuts go on", () -> rig.at(1).executedHeight() > height + 20);
+    rig.members().forEach(rig::assertHasAllSaved);
+  }
+
+  @Test
+  void oneSmallDiskHoldsUpNoOneElseAndGetsEverythingOnceThereIsRoom() {
+    rig.payFor(1);
+    shrinkDisk(3);
+    floodThrough(0);
+
+    rig.saved.add(rig.deploy(1, rig.payment()));
+    rig.member(3).disk().setCapacityBytes(Long.MAX_VALUE);
+    rig.world.runFor(10 * SECOND);
+    rig.assertHasAllSaved(3);
+  }
+
+  @Test
+  void theDoorOpensAgainByItself() {
+    rig.members().forEach(this::shrinkDisk);
+    floodThrough(0);
+    for (int second = 0; !isAdmitted(0, printing(0)); second++) {
+      assertThat(second).isLessThan(180);
+      rig.world.runFor(SECOND);
+    }
+  }
+
+  private void shrinkDisk(int member) {
+    MemoryDisk disk = rig.member(member).disk();
+    disk.setCapacityBytes(disk.sizeBytes() + ROOM_BYTES);
+  }
+
+  /** Offers 20 MB of receipts, and holds every disk to its size all the while. */
+  private void floodThrough(int... doors) {
+    for (int i = 0; i < 2 * FLOOD_SECONDS; i++) {
+      isAdmitted(doors[i % doors.length], printing(i));
+      rig.world.runFor(SECOND / 2);
+      assertThat(rig.members()).allMatch(member -> rig.member(member).disk().freeBytes() > 0);
+    }
+  }
+
+  private Deployment printing(int user) {
+    return rig.deployments.run(PRINTER, user, rig.window(30_000));
+  }
+
+  private boolean isAdmitted(int member, Deployment deployment) {
+    return rig.submit(member, deployment) instanceof Admission.Admitted;
+  }
+}
