@@ -319,8 +319,8 @@ public final class Validator implements Network.Receiver {
       consensus.offer();
     }
     keeper.snapshots.tick();
-    keeper.history.tick();
     // Old receipts can wait while the core is needed to reach the present.
+    keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent());
     if (consensus.isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
       prunedHeight = keeper.snapshots.prunableHeight();

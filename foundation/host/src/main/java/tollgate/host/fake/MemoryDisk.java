@@ -89,6 +89,11 @@ public final class MemoryDisk implements Disk {
     Objects.requireNonNull(files.get(name), name).bytes[offset] ^= 1;
   }
 
+  /** From now on a read fails if it includes this byte of a file, as over a bad sector. */
+  public void spoil(String name, int offset) {
+    Objects.requireNonNull(files.get(name), name).unreadable = offset;
+  }
+
   /** A backup, from which to bring a validator back with an old disk. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk();
@@ -108,6 +113,7 @@ public final class MemoryDisk implements Disk {
     private int syncedSize;
     private int unwrittenFrom;
     private int unwrittenTo;
+    private int unreadable = -1;
 
     @Override
     public long size() {
@@ -129,6 +135,9 @@ public final class MemoryDisk implements Disk {
     @Override
     public byte[] read(long offset, int length) {
       Objects.checkFromIndexSize(offset, length, size);
+      if (offset <= unreadable && unreadable < offset + length) {
+        throw new UncheckedIOException(new IOException("Input/output error"));
+      }
       return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
     }
 

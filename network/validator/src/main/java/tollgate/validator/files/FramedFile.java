@@ -1,5 +1,6 @@
 package tollgate.validator.files;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import tollgate.codec.MalformedException;
@@ -24,6 +25,8 @@ public final class FramedFile implements AutoCloseable {
   private final Disk.File file;
   private long size;
   private long unsyncedBytes;
+  private boolean isReplaceable;
+  private boolean hasFailedRead;
 
   /** Opens a file by its whole name, creating it if there is none. */
   public FramedFile(Disk disk, String name) {
@@ -31,6 +34,17 @@ public final class FramedFile implements AutoCloseable {
     this.name = name;
     this.file = disk.open(name);
     this.size = file.size();
+  }
+
+  /** Opens one whose contents can be had elsewhere, so that a bad sector is only damage. */
+  public static FramedFile replaceable(Disk disk, String name) {
+    FramedFile opened = new FramedFile(disk, name);
+    opened.isReplaceable = true;
+    return opened;
+  }
+
+  public boolean hasFailedRead() {
+    return hasFailedRead;
   }
 
   public long size() {
@@ -47,27 +61,29 @@ public final class FramedFile implements AutoCloseable {
 
   public byte[] read(long offset) {
     requireWhole(offset >= 0 && offset <= size - HEADER_BYTES);
-    ByteBuffer header = ByteBuffer.wrap(file.read(offset, HEADER_BYTES));
+    ByteBuffer header = ByteBuffer.wrap(bytesAt(offset, HEADER_BYTES));
     int length = header.getInt();
     requireWhole(length >= 0 && length <= size - offset - HEADER_BYTES);
-    byte[] content = file.read(offset + HEADER_BYTES, length);
+    byte[] content = bytesAt(offset + HEADER_BYTES, length);
     requireWhole(header.getInt() == checksum(offset, content));
     return content;
   }
 
   /** Where the frame at an offset ends by its own header, which may be wrong; or else the size. */
   public long endOf(long offset) {
-    int length =
-        offset > size - HEADER_BYTES
-            ? 0
-            : ByteBuffer.wrap(file.read(offset, Integer.BYTES)).getInt();
-    return length <= 0 ? size : Math.min(size, offset + HEADER_BYTES + length);
+    try {
+      requireWhole(offset <= size - HEADER_BYTES);
+      int length = ByteBuffer.wrap(bytesAt(offset, Integer.BYTES)).getInt();
+      return length <= 0 ? size : Math.min(size, offset + HEADER_BYTES + length);
+    } catch (MalformedException noHeader) {
+      return size;
+    }
   }
 
   /** The frame that the file was sealed with. */
   public byte[] directory() {
     requireWhole(size >= Long.BYTES);
-    return read(ByteBuffer.wrap(file.read(size - Long.BYTES, Long.BYTES)).getLong());
+    return read(ByteBuffer.wrap(bytesAt(size - Long.BYTES, Long.BYTES)).getLong());
   }
 
   public void truncate(long newSize) {
@@ -102,6 +118,15 @@ public final class FramedFile implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  private byte[] bytesAt(long offset, int length) {
+    try {
+      return file.read(offset, length);
+    } catch (UncheckedIOException failure) {
+      hasFailedRead = true;
+      throw isReplaceable ? new MalformedException(failure.toString()) : failure;
+    }
   }
 
   private void write(byte[] bytes) {

@@ -42,7 +42,7 @@ final class Catalog {
   Catalog(Disk disk, long number, LongFunction<@Nullable Volume> kept) {
     this.disk = disk;
     this.name = NAMES.of(number);
-    try (FramedFile file = new FramedFile(disk, name)) {
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
       Decoder in = new Decoder(file.directory());
       salt = in.fixed64();
       blocks = in.nat();
@@ -83,7 +83,7 @@ final class Catalog {
 
   /** A block's entries, less those of forgotten volumes. */
   long[] liveEntries(long block) {
-    try (FramedFile file = new FramedFile(disk, name)) {
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
       return LongStream.of(read(file, block))
           .filter(entry -> volumes.containsKey(entry & SERIAL_MAX))
           .toArray();
@@ -94,7 +94,7 @@ final class Catalog {
     long first = entry(Index.keyOf(Index.fingerprint(topic, salt)), 0);
     long last = first | SERIAL_MAX;
     List<Volume> found = new ArrayList<>();
-    try (FramedFile file = new FramedFile(disk, name)) {
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
       for (long block = blockOf(file, first); block < blocks; block++) {
         for (long entry : read(file, block)) {
           if (entry > last) {

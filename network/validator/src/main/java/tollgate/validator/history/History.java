@@ -2,8 +2,13 @@ package tollgate.validator.history;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.host.Host;
@@ -17,6 +22,8 @@ public final class History {
   private static final System.Logger LOG = System.getLogger(History.class.getName());
   private static final long QUESTION_MICROS_PER_SECOND = 600_000;
   private static final long MEASURE_MICROS = 1_000_000;
+  private static final long SCRUB_GAP_MICROS = 3_600_000_000L;
+  private static final long SCRUB_STEP_GAP_MICROS = 150_000;
 
   private static final Unavailable DAMAGED =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is repairing its history");
@@ -28,9 +35,13 @@ public final class History {
   private final Shelf shelf;
   private final Lookups lookups;
   private final Errands questions;
+  private final RandomGenerator scrubOrder;
   private Kept kept = new Kept(Coverage.NONE, 0);
   private long highestKept = Span.NONE.high();
   private long nextMeasureMicros = Long.MIN_VALUE;
+  private @Nullable Scrub scrub;
+  private long scrubBegunMicros;
+  private long nextScrubMicros = Long.MIN_VALUE;
 
   /** What the shelf had after a job, and how many volumes it had lost to damage by then. */
   private record Kept(Coverage coverage, int losses) {}
@@ -40,7 +51,9 @@ public final class History {
     this.disk = host.disk();
     this.retention = retention;
     this.ration = new Ration(loop);
-    this.shelf = new Shelf(host.disk(), retention, host.random().nextLong());
+    long salt = host.random().nextLong();
+    this.shelf = new Shelf(host.disk(), retention, salt);
+    this.scrubOrder = new SplittableRandom(salt);
     this.lookups = new Lookups(shelf);
     this.questions = new Errands(loop, Loop.Worker.BULK, QUESTION_MICROS_PER_SECOND);
   }
@@ -68,8 +81,11 @@ public final class History {
     return ration;
   }
 
-  /** An operator may make room while no height comes. */
-  public void tick() {
+  public void tick(boolean mayScrub) {
+    if (mayScrub && loop.nowMicros() >= nextScrubMicros) {
+      scrubOn();
+    }
+    // An operator may make room while no height comes.
     if (!ration.admitsDear() && loop.nowMicros() >= nextMeasureMicros) {
       nextMeasureMicros = loop.nowMicros() + MEASURE_MICROS;
       extend(List.of());
@@ -128,22 +144,54 @@ public final class History {
     return shelf;
   }
 
+  private record Scrubbed(@Nullable Scrub unfinished, Kept kept) {}
+
   private record Result<T>(Answer<T> answer, Kept kept) {}
 
   /** The asker takes what is missing to be pruned, unless it knew of the damage that took it. */
   private <T> Answer<T> answerNow(Function<Lookups, T> question, int knownLosses) {
+    Optional<Answer<T>> given =
+        shelf.losses() > knownLosses
+            ? Optional.empty()
+            : attempt(() -> new Answer.Given<>(question.apply(lookups)));
+    return given.orElse(new Answer.Withheld<>(DAMAGED));
+  }
+
+  /** Every read of the shelf goes through this. Only a disk that fails otherwise halts us. */
+  static <T> Optional<T> attempt(Supplier<T> read) {
     try {
-      return shelf.losses() > knownLosses
-          ? new Answer.Withheld<>(DAMAGED)
-          : new Answer.Given<>(question.apply(lookups));
+      return Optional.of(read.get());
     } catch (MalformedException damage) {
-      return new Answer.Withheld<>(DAMAGED);
+      return Optional.empty();
     } catch (UncheckedIOException failedDisk) {
       throw failedDisk;
-    } catch (RuntimeException bug) {
+    } catch (RuntimeException | StackOverflowError bug) {
       LOG.log(System.Logger.Level.ERROR, "a read of history failed. This is a bug", bug);
-      return new Answer.Withheld<>(DAMAGED);
+      return Optional.empty();
     }
+  }
+
+  private void scrubOn() {
+    nextScrubMicros = Long.MAX_VALUE;
+    Scrub begun = scrub;
+    if (begun == null) {
+      scrubBegunMicros = loop.nowMicros();
+    }
+    loop.work(
+        Loop.Worker.BULK,
+        () -> {
+          Scrub current = begun != null ? begun : new Scrub(shelf, scrubOrder);
+          boolean hasEnded = attempt(current::step).orElse(false);
+          return new Scrubbed(hasEnded ? null : current, look());
+        },
+        result -> {
+          note(result.kept());
+          scrub = result.unfinished();
+          nextScrubMicros =
+              scrub == null
+                  ? scrubBegunMicros + SCRUB_GAP_MICROS
+                  : loop.nowMicros() + SCRUB_STEP_GAP_MICROS;
+        });
   }
 
   private void add(List<CutRecord> records, boolean isRationed, Runnable done) {

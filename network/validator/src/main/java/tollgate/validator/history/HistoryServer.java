@@ -6,7 +6,6 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
-import tollgate.codec.MalformedException;
 import tollgate.crypto.Votes;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
@@ -45,15 +44,7 @@ public final class HistoryServer {
   }
 
   private void serve(int peer, Supplier<Optional<Message>> reply) {
-    peers.serve(
-        peer,
-        () -> {
-          try {
-            return reply.get();
-          } catch (MalformedException damage) {
-            return Optional.empty();
-          }
-        });
+    peers.serve(peer, () -> History.attempt(reply).flatMap(message -> message));
   }
 
   private Message slice(long top, int offset) {

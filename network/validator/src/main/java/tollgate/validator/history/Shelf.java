@@ -96,6 +96,14 @@ final class Shelf {
         .toList();
   }
 
+  List<Volume> volumes() {
+    return List.copyOf(byLowHeight.values());
+  }
+
+  boolean has(Volume volume) {
+    return volume.equals(byLowHeight.get(volume.span().low()));
+  }
+
   boolean holds(long height) {
     Map.Entry<Long, Volume> floor = byLowHeight.floorEntry(height);
     return floor != null && floor.getValue().span().holds(height);
@@ -211,17 +219,18 @@ final class Shelf {
   /** Each run of heights that we lack gets a volume, which is durable before the wreck goes. */
   private void salvage(Wreck wreck, boolean isKept) {
     List<Volume> runs = new ArrayList<>();
-    wreck.forEachRecord(
-        record -> {
-          if (!holds(record.height())) {
-            if (runs.isEmpty() || !runs.getLast().span().touches(record.height())) {
-              runs.add(Volume.openUnsealed(disk, nextSerial++, salt));
-            }
-            grow(runs.getLast(), record);
-          }
-        });
+    boolean isAllRead =
+        wreck.forEachRecord(
+            record -> {
+              if (!holds(record.height())) {
+                if (runs.isEmpty() || !runs.getLast().span().touches(record.height())) {
+                  runs.add(Volume.openUnsealed(disk, nextSerial++, salt));
+                }
+                grow(runs.getLast(), record);
+              }
+            });
     runs.forEach(this::seal);
-    if (isKept) {
+    if (isKept || !isAllRead) {
       wreck.setAside();
     } else {
       wreck.delete();

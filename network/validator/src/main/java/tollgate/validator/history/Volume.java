@@ -5,6 +5,7 @@ import java.nio.LongBuffer;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -54,7 +55,7 @@ final class Volume {
    */
   static Volume openUnsealed(Disk disk, long serial, long salt) {
     Volume volume = new Volume(disk, serial, salt);
-    FramedFile file = new FramedFile(disk, volume.name + FramedFile.UNSEALED);
+    FramedFile file = FramedFile.replaceable(disk, volume.name + FramedFile.UNSEALED);
     volume.unsealed = new Unsealed(file, new Index());
     if (file.size() > 0) {
       file.settle();
@@ -68,7 +69,8 @@ final class Volume {
       }
     } catch (MalformedException torn) {
       if (file.endOf(file.endOf(end)) < file.size()
-          || file.size() - end > FramedFile.UNSYNCED_BYTES_MAX) {
+          || file.size() - end > FramedFile.UNSYNCED_BYTES_MAX
+          || file.hasFailedRead()) {
         file.close();
         throw torn;
       }
@@ -84,7 +86,7 @@ final class Volume {
   }
 
   static Volume openSealed(Disk disk, long serial) {
-    try (FramedFile file = new FramedFile(disk, NAMES.of(serial))) {
+    try (FramedFile file = FramedFile.replaceable(disk, NAMES.of(serial))) {
       Decoder in = new Decoder(file.directory());
       Volume volume = new Volume(disk, serial, in.fixed64());
       volume.span = Span.decode(in);
@@ -146,6 +148,25 @@ final class Volume {
             }
           }
           throw new MalformedException(name + " has lost height " + height);
+        });
+  }
+
+  /** Checks about so many bytes of frames from an offset, and says where to go on, if anywhere. */
+  OptionalLong verify(long from, int bytes) {
+    return withFile(
+        file -> {
+          long end = file.size() - (isSealed() ? Long.BYTES : 0);
+          long offset = from;
+          while (offset < end && offset - from < bytes) {
+            offset = after(offset, file.read(offset));
+          }
+          if (offset < end) {
+            return OptionalLong.of(offset);
+          }
+          if (isSealed()) {
+            file.directory();
+          }
+          return OptionalLong.empty();
         });
   }
 
@@ -222,7 +243,7 @@ final class Volume {
     if (unsealed != null) {
       return read.apply(unsealed.file());
     }
-    try (FramedFile file = new FramedFile(disk, name)) {
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
       return read.apply(file);
     }
   }

@@ -23,15 +23,16 @@ record Wreck(Disk disk, String name, NavigableSet<Long> offsets) {
     this(disk, name, new TreeSet<>());
   }
 
-  /** Shows the whole records, rising. */
-  void forEachRecord(Consumer<CutRecord> saver) {
-    try (FramedFile file = new FramedFile(disk, name)) {
+  /** Shows the whole records, rising. Returns false if the disk failed a read, which may pass. */
+  boolean forEachRecord(Consumer<CutRecord> saver) {
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
       NavigableMap<Long, Long> offsetsByHeight = new TreeMap<>();
       for (long next = 0; next < file.size(); next = after(file, next)) {
         long offset = next;
         recordAt(file, offset).ifPresent(record -> offsetsByHeight.put(record.height(), offset));
       }
       offsetsByHeight.values().forEach(offset -> recordAt(file, offset).ifPresent(saver));
+      return !file.hasFailedRead();
     }
   }
 

@@ -31,6 +31,7 @@ class BackfillTest {
   private final FakeLinks links = new FakeLinks(world, 4);
   private final Records records = Records.upTo(99);
   private final List<History> histories = new ArrayList<>();
+  private final List<MemoryDisk> disks = new ArrayList<>();
   private final List<Backfill> backfills = new ArrayList<>();
   private Retention retention = Retention.ARCHIVE;
   private Lack lack = Lack.SETTLED;
@@ -47,6 +48,18 @@ class BackfillTest {
 
     assertThat(histories.getFirst().span().low()).isZero();
     assertThat(histories.getFirst().shelf().read(100, true)).isEqualTo(records.all.get(100));
+  }
+
+  @Test
+  void whatRotsAfterAScrubIsMendedByTheNext() {
+    joinAll(records, 0, 0);
+    History own = histories.getFirst();
+    runSeconds(10);
+    disks.getFirst().corrupt(disks.getFirst().names().getFirst(), 5_000);
+    runSeconds(3_600);
+
+    assertThat(own.shelf().losses()).isOne();
+    assertThat(own.coverage().isWhole()).isTrue();
   }
 
   @Test
@@ -301,6 +314,7 @@ class BackfillTest {
   private void runSeconds(int seconds) {
     for (int tick = 0; tick < 10 * seconds; tick++) {
       world.runFor(100_000);
+      histories.getFirst().tick(true);
       backfills.getFirst().tick(true);
     }
   }
@@ -329,7 +343,8 @@ class BackfillTest {
 
   private void join(int member, List<CutRecord> held) {
     FakeLoop loop = new FakeLoop(world);
-    Host host = new Host(loop, links.networkOf(member), new MemoryDisk(), world.random());
+    disks.add(new MemoryDisk());
+    Host host = new Host(loop, links.networkOf(member), disks.getLast(), world.random());
     Peers peers = new Peers(host, Records.COMMITTEE, member);
     History history = new History(host, retention);
     HistoryServer server = new HistoryServer(history, peers, _ -> lack);

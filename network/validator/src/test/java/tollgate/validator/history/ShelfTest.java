@@ -147,6 +147,30 @@ class ShelfTest {
   }
 
   @Test
+  void aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone() {
+    Shelf whole = filled(disk, ROOMY);
+    scrub(whole);
+    assertThat(whole.losses()).isZero();
+
+    SplittableRandom random = new SplittableRandom(1);
+    for (String name : disk.names().stream().filter(it -> it.startsWith("history")).toList()) {
+      int size = (int) disk.open(name).size();
+      for (int offset : List.of(0, random.nextInt(size), size - 9_000, size - 20, size - 1)) {
+        MemoryDisk copy = disk.copy();
+        Shelf shelf = open(copy, ROOMY);
+        copy.corrupt(name, Math.max(0, offset));
+        scrub(shelf);
+        assertThat(shelf.losses()).isOne();
+      }
+    }
+  }
+
+  private static void scrub(Shelf shelf) {
+    Scrub scrub = new Scrub(shelf, new SplittableRandom(1));
+    while (!History.attempt(scrub::step).orElse(false)) {}
+  }
+
+  @Test
   void aFullDiskPrunesNothingInsideTheHour() {
     disk.setCapacityBytes(0);
     assertThat(filled(disk, new Retention(3_600_000, 40_000)).coverage().isWhole()).isTrue();

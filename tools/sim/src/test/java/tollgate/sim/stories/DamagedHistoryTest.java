@@ -6,8 +6,11 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.CertifiedReceipt;
 import tollgate.validator.Trail;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.history.Retention;
@@ -40,6 +43,45 @@ class DamagedHistoryTest {
     assertThat(answers).hasSize(2).allMatch(Answer.Withheld.class::isInstance);
     List.of(2, 3).forEach(rig::start);
     rig.assertHasAllSaved(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBadSectorEndsNoProcessAndIsMendedFromPeers(boolean isRestarted) {
+    rig.payFor(15);
+    MemoryDisk disk = rig.member(0).disk();
+    for (String name : List.of(oldestFile(0), rig.files(0, "history-").getLast())) {
+      disk.spoil(name, (int) disk.open(name).size() / 4);
+    }
+    if (isRestarted) {
+      rig.start(0);
+      rig.awaitReady(0);
+    }
+    for (CertifiedReceipt known : rig.saved) {
+      Answer<Trail> answer = rig.result(it -> rig.at(0).receipts().find(known.receipt().id(), it));
+      assertThat(answer)
+          .matches(it -> !(it instanceof Answer.Given<Trail>(var trail)) || trail.hasFinal());
+    }
+    rig.assertHasAllSaved(0);
+    assertThat(rig.files(0, "damaged-")).hasSize(2);
+  }
+
+  @Test
+  void aHeightThatRotsOnEveryValidatorInTurnIsMendedThoughNoOneReadsIt() {
+    rig.payFor(15);
+    for (int member = 0; member < 4; member++) {
+      for (int at = 0; at < 30_000; at += 100) {
+        rig.member(member).disk().corrupt(oldestFile(member), at);
+      }
+      rig.start(member);
+      rig.awaitReady(member);
+      rig.world.runFor(5 * SECOND);
+    }
+    rig.members().forEach(rig::assertHasAllSaved);
+  }
+
+  private String oldestFile(int member) {
+    return rig.files(member, "history-").getFirst();
   }
 
   /** Returns a payment whose receipt is in it. */
