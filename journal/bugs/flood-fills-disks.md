@@ -3,11 +3,16 @@
 - Ids: N45
 - Status: fixed
 - Found by: a model developer, by reading
-- Test: [`ShelfTest.historyPastItsBudgetLeavesRoomOnTheDisk`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java)
+- Test: [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java)
 
 **How it showed.** By reasoning: the last hour was kept whatever its size, which can be 18 GB, and a full disk halts a validator. All would halt together.
 
-**Fix.** History that is past its budget is pruned, however young, while the disk has under 1 GiB free. What fits the budget is never pruned for room, and an archive has no budget.
-[What was pruned is not fetched again](small-budget-never-ready.md).
+**A wrong fix.** The first pruned inside the hour on a nearly full disk. That lost confirmed receipts, and weakened a promise of 0.4.0.
 
-**Cost.** Under such a flood, a small disk keeps less than the hour. It then answers `pruned`, and never that a deployment did not run. No validator can keep more than its disk holds, and closing its own door would not stop the others' lanes.
+**Fix.** Nothing is pruned early. History may grow by the disk's spare space in an hour, and growth past that pace is a debt ([the steps](../../docs/validator.md#a-small-disk)).
+As the debt grows the door turns dear deployments away, and then all. Other doors, liars, long runs and timers get past a closed door, so at last the validator stops hearing consensus.
+That is a partition, which the protocol already survives: a few fall behind, and over a third slow the cuts to what their disks can bear. The debt drains with time, so it needs no operator.
+
+**Not done.** Holding back only execution would let final cuts pile up, and roomy validators run ahead of the certificates without bound. History also ages only by the time of cuts that have run.
+
+**Cost.** Under such a flood, small disks make doors say `busy`, and receipts pause for seconds at a time. A network of one validator has only its door. A disk that something else fills still halts its validator.

@@ -12,5 +12,5 @@
 **Fix.** Every whole height is first copied to new volumes, and synced. Heights are found by the index and by the frames' lengths, and never by searching bytes that users chose.
 Only what is damaged becomes a gap. An archive also keeps the old file, as `damaged-history-…`.
 
-**Cost.** Finding damage rewrites up to 16 MiB. History is still not scrubbed, so a height is lost if it rots on every validator that has it.
+**Cost.** Finding damage rewrites up to 16 MiB. [A scrub](history-never-scrubbed.md) finds what no one reads.
 A bad length in the last 1 MiB of an open volume, found at a start, cannot be told from a torn tail.
