@@ -85,8 +85,5 @@ beside such a peer. With no liar nothing changed: a wiped validator of 13 was re
 
 ## What remains
 
-- A lone liar can still waste about 20 s, and eight near ones a minute. The return then takes longer than the minute that is promised.
-- A fetch of over 100 s can outlast the peers' cuts. Servers would have to keep the cuts above a snapshot while it is read.
-- Before a network's first snapshot there are no disks to fall back on, so near liars can slow a fetch until then.
-- After a drift on an idle network, a liar who holds pins apart can make the validator wait for the next snapshot, up to ten minutes.
+- What is left of slow liars is in [the bug's entry](bugs/slow-liars-hold-a-fetch.md).
 - A liar can hold up one batch of old receipts for about two minutes. The validator serves new deployments meanwhile.

@@ -96,6 +96,10 @@ public final class Fetcher<K> {
     return requests.size();
   }
 
+  public boolean isOwed(K key) {
+    return requests.containsKey(key);
+  }
+
   public boolean isOwed(int server, K key) {
     Request request = requests.get(key);
     return request != null && request.server == server;

@@ -56,12 +56,12 @@ final class Run implements Recovery.Progress {
     delivery.replayArchive();
     List<Ballot> votes = restore(OwnBranch.of(entries, chain.tip().cut(), context.terms()));
     resumesAfterFork = OwnBranch.hasNotVotedSinceFork(entries);
-    // If the archive no longer joins the snapshot, cuts that the vote log let go of are lost.
-    boolean isIntact = voteLog.wasIntact() && chain.tip().cut().view() >= archive.newestView();
     long nonce = host.random().nextLong(Long.MIN_VALUE, Message.Ask.POLL.nonce());
-    recovery = new Recovery(context, certificates, voteLog, isIntact, nonce);
+    recovery = new Recovery(context, certificates, voteLog, voteLog.wasIntact(), nonce);
     skimmer = new Skimmer(context, certificates);
-    VoteRecord record = new VoteRecord(context.self(), chain.tip().cut().view(), votes);
+    // Without its snapshot the chain ends below the archive, whose votes the log has let go.
+    long finalView = Math.max(chain.tip().cut().view(), archive.newestView());
+    VoteRecord record = new VoteRecord(context.self(), finalView, votes);
     safetyWatch = new SafetyWatch(context, application, order, archive, recovery, record);
     placement = new Placement(context);
     clockWatch = new ClockWatch(context, order, placement);

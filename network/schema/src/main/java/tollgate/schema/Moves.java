@@ -2,6 +2,7 @@ package tollgate.schema;
 
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ public record Moves(Map<Seat, Seat> targets) {
 
   static final String FIELD = "addresses";
 
+  /** For those who had moved when they left. They may hold history that no member has. */
+  static final String LEAVERS_FIELD = "leaversAddresses";
+
   /** Shows an edit of a founder's own entry, which a handover may have left behind. */
   private static final String FOUNDER_CHECK = "founderCheck";
 
@@ -42,8 +46,7 @@ public record Moves(Map<Seat, Seat> targets) {
       if (from == null) {
         throw entry.complaint("is listed twice, or is not in the last committee");
       }
-      Seat to =
-          new Seat(from.member(), entry.get("peer").text(), entry.get("api").textAs(URI::create));
+      Seat to = movedBy(entry, from);
       Seat founder = founding.get(identity);
       if (founder != null && isEdited(founder, entry)) {
         Seat edited = new Seat(from.member(), founder.peer(), founder.api());
@@ -78,8 +81,38 @@ public record Moves(Map<Seat, Seat> targets) {
     return entries;
   }
 
+  /** These moves, and those of a list of leavers. */
+  Moves withLeavers(JsonValue list, NetworkFile certified) {
+    Map<Seat, Seat> all = new HashMap<>(targets);
+    for (JsonValue entry : list.list(Function.identity())) {
+      Tenure.of(entry.get("identity").publicKey(), certified)
+          .filter(Tenure::hasLeft)
+          .ifPresent(last -> all.put(last.seat(), movedBy(entry, last.seat())));
+    }
+    return new Moves(all);
+  }
+
+  /** Null if none has moved. */
+  @Nullable Object leaversToJson(NetworkFile network) {
+    List<Seat> leavers =
+        targets.values().stream()
+            .filter(
+                seat ->
+                    Tenure.of(seat.member().identity(), network)
+                        .filter(last -> last.hasLeft() && last.seat().equals(seat))
+                        .isPresent())
+            .distinct()
+            .sorted(Comparator.comparing(seat -> seat.member().identity().toString()))
+            .toList();
+    return leavers.isEmpty() ? null : toJson(leavers, List.of());
+  }
+
   List<Seat> applyTo(List<Seat> certified) {
     return certified.stream().map(seat -> targets.getOrDefault(seat, seat)).toList();
+  }
+
+  private static Seat movedBy(JsonValue entry, Seat from) {
+    return new Seat(from.member(), entry.get("peer").text(), entry.get("api").textAs(URI::create));
   }
 
   private static boolean isEdited(Seat founder, JsonValue entry) {

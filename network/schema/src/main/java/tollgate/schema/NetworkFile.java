@@ -147,20 +147,27 @@ public record NetworkFile(
     List<Seat> founders = json.get("validators").list(Seat::fromJson);
     List<Handover> handovers =
         json.find("handovers").map(NetworkFile::handoversIn).orElse(List.of());
-    return new NetworkFile(
-        json.get("networkId").hash(),
-        json.get("epoch").nat(),
-        readFunding(json.get("funding")),
-        json.find("storage").map(NetworkFile::readTariff),
-        FirstRules.fromJson(json),
-        founders,
-        Set.copyOf(
-            json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())),
-        handovers,
+    NetworkFile certified =
+        new NetworkFile(
+            json.get("networkId").hash(),
+            json.get("epoch").nat(),
+            readFunding(json.get("funding")),
+            json.find("storage").map(NetworkFile::readTariff),
+            FirstRules.fromJson(json),
+            founders,
+            Set.copyOf(
+                json.find("remoteRegions").map(all -> all.list(JsonValue::text)).orElse(List.of())),
+            handovers,
+            Moves.NONE);
+    Moves members =
         json.find(Moves.FIELD)
             .filter(_ -> !handovers.isEmpty())
             .map(list -> Moves.fromJson(list, seatsOf(handovers.getLast().next()), founders))
-            .orElse(Moves.NONE));
+            .orElse(Moves.NONE);
+    return certified.withMoves(
+        json.find(Moves.LEAVERS_FIELD)
+            .map(list -> members.withLeavers(list, certified))
+            .orElse(members));
   }
 
   public Object toJson() {
@@ -187,6 +194,8 @@ public record NetworkFile(
             founders.stream().map(Seat::toJson).toList(),
             Moves.FIELD,
             handovers.isEmpty() ? null : Moves.toJson(validators(), founders),
+            Moves.LEAVERS_FIELD,
+            moves.leaversToJson(this),
             "handovers",
             handovers.isEmpty() ? null : toJson(handovers)));
     return json;
@@ -224,6 +233,11 @@ public record NetworkFile(
   public NetworkFile withHandovers(List<Handover> all) {
     return new NetworkFile(
         networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, all, moves);
+  }
+
+  private NetworkFile withMoves(Moves others) {
+    return new NetworkFile(
+        networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, handovers, others);
   }
 
   public NetworkFile atFounding() {

@@ -2,7 +2,9 @@ package tollgate.validator;
 
 import static java.lang.System.Logger.Level.INFO;
 
+import java.util.List;
 import tollgate.consensus.Consensus;
+import tollgate.host.Loop;
 import tollgate.protocol.Handover;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Executor;
@@ -11,7 +13,10 @@ import tollgate.validator.snapshot.Recovery;
 /** Derives a validator's {@link Phase} from its parts, and logs each change. */
 final class Readiness {
   private static final System.Logger LOG = System.getLogger(Validator.class.getName());
+  private static final long SYNC_PATIENCE_MICROS = 5_000_000;
+  private static final long BULK_PATIENCE_MICROS = 30_000_000;
 
+  private final List<DiskWatch> diskWatches;
   private final Consensus consensus;
   private final Executor executor;
   private final Recovery recovery;
@@ -22,12 +27,17 @@ final class Readiness {
   private Phase logged = Phase.STARTING;
 
   Readiness(
+      Loop loop,
       Consensus consensus,
       Executor executor,
       Recovery recovery,
       Keeper keeper,
       Freshness freshness,
       Succession succession) {
+    this.diskWatches =
+        List.of(
+            new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS),
+            new DiskWatch(loop, Loop.Worker.BULK, BULK_PATIENCE_MICROS));
     this.consensus = consensus;
     this.executor = executor;
     this.recovery = recovery;
@@ -69,6 +79,7 @@ final class Readiness {
   }
 
   void tick() {
+    diskWatches.forEach(DiskWatch::tick);
     if (phase() != logged) {
       logged = phase();
       LOG.log(INFO, logged.meaning() + ", at height " + executor.executedHeight());
@@ -79,7 +90,7 @@ final class Readiness {
     if (executor.ledger().isPresent()) {
       // A cut past the ledger's start, unless the present is that very start, as after a handover.
       long neededHeight = executor.startHeight() + (freshness.isAtHandover() ? 0 : 1);
-      return consensus.isReady()
+      return consensus.isReady() && diskWatches.stream().noneMatch(DiskWatch::isStuck)
           ? keeper.qualify(freshness.phase(), neededHeight)
           : Phase.CATCHING_UP;
     }

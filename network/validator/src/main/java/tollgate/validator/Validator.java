@@ -125,7 +125,7 @@ public final class Validator implements Network.Receiver {
     door =
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
-    readiness = new Readiness(consensus, executor, recovery, keeper, freshness, succession);
+    readiness = new Readiness(loop, consensus, executor, recovery, keeper, freshness, succession);
     var inquiries =
         new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::hasLeft);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
@@ -321,7 +321,9 @@ public final class Validator implements Network.Receiver {
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
-    keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent());
+    keeper.backfill.tick(
+        /* mayAsk= */ freshness.isNearPresent(),
+        /* mayHurry= */ executor.waitedMicros() < TICK_MICROS);
     if (consensus.isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
       prunedHeight = keeper.snapshots.prunableHeight();
       consensus.pruneBelow(prunedHeight);

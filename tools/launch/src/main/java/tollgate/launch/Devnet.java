@@ -29,6 +29,7 @@ import tollgate.node.link.PartitionedNetwork;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.Tenure;
 import tollgate.schema.TextFile;
 
 /** A whole network on this machine's loopback, in one folder, and the faults one can do to it. */

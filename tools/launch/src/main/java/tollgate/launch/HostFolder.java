@@ -24,6 +24,7 @@ import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Tenure;
 import tollgate.schema.TextFile;
 import tollgate.validator.history.Retention;
 

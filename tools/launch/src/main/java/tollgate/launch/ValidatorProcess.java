@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import tollgate.node.NodeMain;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
+import tollgate.schema.Tenure;
 
 /**
  * One validator on this machine, running or not.

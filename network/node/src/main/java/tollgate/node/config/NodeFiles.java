@@ -12,11 +12,18 @@ import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
+import tollgate.schema.Tenure;
 import tollgate.state.Rulebook;
 import tollgate.validator.Validator;
 
-/** A config with the files that it names, read and checked against each other. */
-public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key, int index) {
+/**
+ * A config with the files that it names, read and checked against each other.
+ *
+ * @param network in the data folder's epoch
+ * @param seat with the newest addresses that are known, since the old ones may be another machine's
+ */
+public record NodeFiles(
+    NodeConfig config, NetworkFile network, ValidatorKey key, int index, Seat seat) {
   public static NodeFiles read(NodeConfig config) throws IOException {
     return read(config, NetworkFile.read(config.network()));
   }
@@ -28,16 +35,17 @@ public record NodeFiles(NodeConfig config, NetworkFile network, ValidatorKey key
     NetworkFile network = EnteredEpoch.of(config.data(), file);
     OptionalInt index = network.indexOf(identity);
     if (index.isPresent()) {
-      return new NodeFiles(config, network, key, index.getAsInt());
+      Seat own = network.validators().get(index.getAsInt());
+      Seat seat =
+          Tenure.of(identity, file.currentEpoch() > network.currentEpoch() ? file : network)
+              .map(last -> new Seat(own.member(), last.seat().peer(), last.seat().api()))
+              .orElse(own);
+      return new NodeFiles(config, network, key, index.getAsInt(), seat);
     }
     throw new SetupException(
         "not-a-member",
         "the key in %s (%s) is not a validator's in %s. If it joined later, run: committee follow"
             .formatted(config.key(), identity, config.network()));
-  }
-
-  public Seat seat() {
-    return network.validators().get(index);
   }
 
   /** Refuses a network whose rules this release does not have. */

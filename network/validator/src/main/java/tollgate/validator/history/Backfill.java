@@ -3,7 +3,6 @@ package tollgate.validator.history;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,12 +15,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.MalformedException;
-import tollgate.crypto.Committee;
-import tollgate.crypto.Votes;
 import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
@@ -31,10 +26,10 @@ import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Fills history's gaps from peers, newest first and each from its top, one checked batch at a time.
- * A gap is given up once the {@link Denials} of its top are complete, and no leaver has it. Even
- * then it is asked for, slowly, at the top and at heights inside, since a peer may have only a
- * part.
+ * Fills history's gaps from peers, newest first and each from its top, one checked batch at a time,
+ * while a {@link Prefetch} brings the next. A gap is given up once the {@link Denials} of its top
+ * are complete, and no leaver has it. Even then it is asked for, slowly, at the top and at heights
+ * inside, since a peer may have only a part.
  */
 public final class Backfill {
   private static final System.Logger LOG = System.getLogger(Backfill.class.getName());
@@ -47,10 +42,11 @@ public final class Backfill {
   /** A batch is decoded before it can be checked, and a liar's must not fill the heap. */
   public static final int BATCH_ITEMS_MAX = 2 << 20;
 
-  private static final long TIMEOUT_MICROS = 2_000_000;
+  static final long TIMEOUT_MICROS = 2_000_000;
+  private static final long TIMEOUT_MICROS_MAX = 24_000_000;
   private static final long LIAR_REST_MICROS = 600_000_000;
 
-  private static final long LACKER_REST_MICROS = 10_000_000;
+  static final long LACKER_REST_MICROS = 10_000_000;
   private static final long PROBE_GAP_MICROS = 500_000;
 
   private static final long ROUND_GAP_MICROS = 500_000;
@@ -62,10 +58,21 @@ public final class Backfill {
   /**
    * A batch from a height down. Its top record has the hash {@code wanted}, if we know the one
    * above.
-   *
-   * @param isProbe whether it is asked of anyone, and only once
    */
-  private record Batch(long top, @Nullable Hash wanted, boolean isProbe) {}
+  private record Batch(long top, @Nullable Hash wanted, Aim aim) {
+    boolean isProbe() {
+      return aim == Aim.PROBE;
+    }
+  }
+
+  private enum Aim {
+    /** It must have the top of a gap. */
+    TOP,
+    /** It was asked for earlier and higher up, and may end above that. */
+    GUESS,
+    /** It is asked of anyone, and only once. */
+    PROBE
+  }
 
   private final Loop loop;
   private final History history;
@@ -78,6 +85,9 @@ public final class Backfill {
 
   private final Map<Long, Denials> denialsByTop = new HashMap<>();
   private final Fetcher<Batch> fetcher;
+  private final Prefetch prefetch;
+  private long timeoutMicros = TIMEOUT_MICROS;
+  private int silencesInARow;
   private Leavers leavers = Leavers.NONE;
   private Encoder received = new Encoder();
   private long nextRoundMicros = Long.MIN_VALUE;
@@ -90,6 +100,7 @@ public final class Backfill {
   private int testator = -1;
 
   private boolean mayAsk;
+  private boolean mayHurry;
 
   /** Whether a batch is with a leaver, or is being checked and stored. */
   private boolean isBusy;
@@ -101,6 +112,7 @@ public final class Backfill {
     this.peers = peers;
     this.metrics = metrics;
     this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
+    this.prefetch = new Prefetch(loop, peers);
   }
 
   /** Before the first tick: says who else may be asked. */
@@ -121,14 +133,23 @@ public final class Backfill {
     return !history.span().isEmpty() && sought().isEmpty();
   }
 
-  /** Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. */
-  public void tick(boolean mayAsk) {
+  /**
+   * Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. Unless
+   * {@code mayHurry}, it asks for one at a time, which leaves the core to cuts.
+   */
+  public void tick(boolean mayAsk, boolean mayHurry) {
     this.mayAsk = mayAsk;
+    this.mayHurry = mayAsk && mayHurry;
+    prefetch.tick();
     fetcher.advance(0, 0);
     askIfIdle();
   }
 
   public void onSlice(int peer, Message.HistorySlice slice) {
+    if (prefetch.onSlice(peer, slice)) {
+      askIfIdle();
+      return;
+    }
     Batch batch = fetcher.oldestOwedBy(peer).orElse(null);
     if (batch == null || batch.top() != slice.top() || received.size() != slice.offset()) {
       return;
@@ -136,11 +157,11 @@ public final class Backfill {
     int size = received.raw(slice.bytes().array()).size();
     if (slice.length() == 0) {
       note(batch, denials -> denials.onLack(peer, Lack.of(slice.bytes())));
-      fetcher.onAnswer(batch, 0);
+      onAnswer(batch, 0);
       fetcher.rest(peer, LACKER_REST_MICROS);
       askIfIdle();
     } else if (size >= slice.length()) {
-      fetcher.onAnswer(batch, size);
+      onAnswer(batch, size);
       byte[] bytes = received.toArray();
       store(batch, () -> bytes, () -> onLie(peer, batch));
     } else if (slice.length() <= BATCH_BYTES_MAX
@@ -150,6 +171,13 @@ public final class Backfill {
     } else {
       fetcher.onAnswer(batch, 0);
       onLie(peer, batch);
+    }
+  }
+
+  private void onAnswer(Batch batch, int usefulBytes) {
+    silencesInARow = 0;
+    if (fetcher.onAnswer(batch, usefulBytes) < TIMEOUT_MICROS) {
+      timeoutMicros = TIMEOUT_MICROS;
     }
   }
 
@@ -174,7 +202,18 @@ public final class Backfill {
   }
 
   private void askUnder(Span span) {
-    Batch batch = new Batch(span.low() - 1, span.below(), false);
+    Batch batch = new Batch(span.low() - 1, span.below(), Aim.TOP);
+    if (!prefetch.awaits(batch.top())) {
+      Batch guess = new Batch(batch.top(), batch.wanted(), Aim.GUESS);
+      prefetch
+          .take(batch.top())
+          .ifPresentOrElse(
+              served -> store(guess, served.bytes()::array, () -> onLie(served.server(), batch)),
+              () -> askInTurn(span, batch));
+    }
+  }
+
+  private void askInTurn(Span span, Batch batch) {
     Denials denials = denialsOf(batch.top());
     int leaver = leaversWhere(it -> !denials.hasAskedLeaver(it)).findFirst().orElse(-1);
     if (testator >= 0 && !denials.hasAskedLeaver(testator)) {
@@ -230,6 +269,7 @@ public final class Backfill {
   /** Heights near a gap's bottom are tried most, since a peer that has a part mostly has those. */
   private void probe() {
     testator = -1;
+    prefetch.clear();
     List<Span> spans = history.unfinished();
     if (spans.isEmpty() || loop.nowMicros() < nextProbeMicros) {
       return;
@@ -237,11 +277,11 @@ public final class Backfill {
     nextProbeMicros = loop.nowMicros() + PROBE_GAP_MICROS;
     Span above = anyOf(spans);
     Gap gap = history.coverage().gapUnder(above);
-    Batch batch = new Batch(gap.toHeight(), above.below(), true);
+    Batch batch = new Batch(gap.toHeight(), above.below(), Aim.PROBE);
     if (random.nextBoolean()) {
       double length = gap.toHeight() - gap.fromHeight() + 1.0;
       long offset = (long) StrictMath.pow(length, random.nextDouble()) - 1;
-      batch = new Batch(gap.fromHeight() + offset, null, true);
+      batch = new Batch(gap.fromHeight() + offset, null, Aim.PROBE);
     }
     if (leavers.count() > 0 && loop.nowMicros() >= nextLeaverProbeMicros) {
       nextLeaverProbeMicros = loop.nowMicros() + LEAVER_PROBE_GAP_MICROS;
@@ -292,16 +332,29 @@ public final class Backfill {
     isBusy = true;
     loop.work(
         Loop.Worker.BULK,
-        () -> check(bytes.get(), batch.wanted(), peers.committee()),
+        () -> CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), peers.committee()),
         checked -> {
-          if (checked.isEmpty()) {
+          if (checked.isEmpty() || (batch.aim() == Aim.TOP && checked.get().records().isEmpty())) {
             isBusy = false;
             onLie.run();
             return;
           }
-          metrics.count(Count.HEIGHTS_BACKFILLED, checked.get().size());
-          history.fill(checked.get(), this::resume);
+          List<CutRecord> records = checked.get().records();
+          if (!records.isEmpty() && !batch.isProbe()) {
+            prefetchUnder(records.getLast().height(), checked.get().bytesPerHeight());
+          }
+          metrics.count(Count.HEIGHTS_BACKFILLED, records.size());
+          history.fill(records, this::resume);
         });
+  }
+
+  private void prefetchUnder(long height, int bytesPerHeight) {
+    if (mayHurry && testator < 0 && timeoutMicros == TIMEOUT_MICROS) {
+      history
+          .coverage()
+          .gapAt(height - 1)
+          .ifPresent(gap -> prefetch.plan(new Gap(gap.fromHeight(), height - 1), bytesPerHeight));
+    }
   }
 
   private void resume() {
@@ -314,42 +367,7 @@ public final class Backfill {
     metrics.count(Count.BAD_SERVERS);
     note(batch, denials -> denials.onFailure(server));
     fetcher.rest(server, LIAR_REST_MICROS);
-  }
-
-  /**
-   * The batch's records with only checked votes left on them, or empty if any part is false. With
-   * no hash for its top, it is believed from its first certificate down.
-   */
-  static Optional<List<CutRecord>> check(
-      byte[] batch, @Nullable Hash topHash, Committee committee) {
-    List<CutRecord> records = new ArrayList<>();
-    Hash wanted = topHash;
-    long lastCertified = Long.MAX_VALUE;
-    try {
-      for (Decoder in = new Decoder(batch).withItemsMax(BATCH_ITEMS_MAX); in.remaining() > 0; ) {
-        CutRecord record = CutRecord.decode(in);
-        Votes votes =
-            lastCertified - record.height() >= HEIGHTS_PER_CERTIFICATE ? record.votes() : null;
-        if (wanted == null && votes == null) {
-          continue;
-        }
-        wanted = wanted == null ? record.checkpoint().hash() : wanted;
-        if (!record.matches(wanted) || (votes != null && !certifies(votes, record, committee))) {
-          return Optional.empty();
-        }
-        records.add(record.withVotes(votes));
-        lastCertified = votes == null ? lastCertified : record.height();
-        wanted = record.checkpoint().parent();
-      }
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
-    return Optional.of(records);
-  }
-
-  private static boolean certifies(Votes votes, CutRecord record, Committee committee) {
-    return votes.ballot().equals(record.checkpoint().ballot())
-        && committee.certify(votes).isPresent();
+    prefetch.rest(server, LIAR_REST_MICROS);
   }
 
   private final class Requests implements Fetcher.Kind<Batch> {
@@ -364,7 +382,7 @@ public final class Backfill {
 
     @Override
     public long timeoutMicros(Batch batch, int attempt) {
-      return TIMEOUT_MICROS;
+      return timeoutMicros;
     }
 
     @Override
@@ -375,6 +393,11 @@ public final class Backfill {
 
     @Override
     public void onSilence(int server, Batch batch) {
+      // So many cannot all be liars, so our links may be slow.
+      if (++silencesInARow > peers.committee().faultsMax()) {
+        silencesInARow = 0;
+        timeoutMicros = Math.min(TIMEOUT_MICROS_MAX, 2 * timeoutMicros);
+      }
       note(batch, denials -> denials.onFailure(server));
     }
   }

@@ -6,12 +6,12 @@ import tollgate.crypto.Committee;
 
 /**
  * What peers have said of one height. They are asked in rounds, each once a round, until one serves
- * it or the denials are <i>complete</i>: all have denied it in one round, or a quorum has pruned it
- * and no linked peer is left to ask. An archive may be the only one to have what a quorum has
- * pruned, so another archive waits for all.
+ * it or the denials are <i>complete</i>: all have denied it in one round, or a quorum lacks it,
+ * more have pruned it than can lie, and no linked peer is left to ask. An archive may be the only
+ * one to have what they have pruned, so another archive waits for all.
  */
 final class Denials {
-  /** Once a quorum has pruned the height, a peer that fails so often is passed over. */
+  /** Once the height counts as pruned, a peer that fails so often is passed over. */
   private static final int FAILURES_MAX = 2;
 
   private final Committee committee;
@@ -80,6 +80,8 @@ final class Denials {
   }
 
   private boolean isPruned() {
-    return !needsAll && settled.cardinality() >= committee.quorum() - 1;
+    return !needsAll
+        && settled.cardinality() >= Math.min(committee.faultsMax() + 1, committee.quorum() - 1)
+        && denied.cardinality() >= committee.quorum() - 1;
   }
 }

@@ -2,6 +2,7 @@ package tollgate.validator.snapshot;
 
 import static java.lang.System.Logger.Level.INFO;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -273,11 +274,13 @@ public final class Recovery {
             snapshots,
             metrics,
             height,
+            search,
             isFetched -> onFetched(isFetched, begunMicros));
     transfer.tick(areDisksUseful());
   }
 
   private void onFetched(boolean isFetched, long begunMicros) {
+    boolean wasTooHasty = Objects.requireNonNull(transfer).seemsTooHasty();
     transfer = null;
     snapshots.forgetLiveOffers();
     if (isFetched) {
@@ -290,7 +293,7 @@ public final class Recovery {
       open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));
     } else {
       LOG.log(INFO, "the fetch ended unfinished, as no peer served the rest in time");
-      search.onFailure();
+      search.onFailure(wasTooHasty);
       snapshots
           .saved()
           .newestToOpen()

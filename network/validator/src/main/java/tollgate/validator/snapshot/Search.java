@@ -23,6 +23,8 @@ final class Search {
   /** More than the network makes while a live snapshot is on offer. */
   private static final long PRESENT_HEIGHTS = 200;
 
+  private static final int STRETCH_MAX = 27;
+
   private final Host host;
   private final Peers peers;
   private final Snapshots snapshots;
@@ -33,6 +35,7 @@ final class Search {
   private int asks;
 
   private int failures;
+  private int stretch = 1;
 
   Search(Host host, Peers peers, Snapshots snapshots) {
     this.host = host;
@@ -85,7 +88,8 @@ final class Search {
   }
 
   /** What is on disks then goes first: it stays for as long as it is being read. */
-  void onFailure() {
+  void onFailure(boolean wasTooHasty) {
+    stretch = wasTooHasty ? Math.min(STRETCH_MAX, 3 * stretch) : stretch;
     round = 0;
     asks = ASKS_FOR_LIVE + 1;
     failures++;
@@ -93,6 +97,16 @@ final class Search {
 
   void forgetFailures() {
     failures = 0;
+    stretch = 1;
+  }
+
+  int failures() {
+    return failures;
+  }
+
+  /** The factor on the next fetch's timeouts. */
+  int stretch() {
+    return stretch;
   }
 
   private int fewPeers() {

@@ -31,11 +31,12 @@ import tollgate.validator.peers.Peers;
  * most. One that lies or falls silent is dropped. A live snapshot is given up when it seems that
  * only liars still serve it. The next transfer goes on from what a failed one had got.
  */
-public final class Transfer {
+final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
 
   private static final long HEAD_TIMEOUT_MICROS = 1_000_000;
   private static final long CHUNK_TIMEOUT_MICROS = 4_000_000;
+  private static final long TIMEOUT_MICROS_MAX = 24_000_000;
 
   /** The pace: about 5 MB a second, counting only the time in which we have nothing to check. */
   private static final long IDLE_MICROS_PER_PIECE = 60_000;
@@ -53,6 +54,7 @@ public final class Transfer {
   private final Snapshots snapshots;
   private final Metrics metrics;
   private final long height;
+  private final int stretch;
   private final Consumer<Boolean> done;
   private final Fetcher<Integer> fetcher;
 
@@ -67,27 +69,32 @@ public final class Transfer {
 
   private final boolean isLive;
   private final long begunMicros;
-  private long patienceMicros = CHUNK_TIMEOUT_MICROS;
+  private long patienceMicros;
   private long tickedMicros;
   private @Nullable Target target;
   private int piecesInHand;
+  private int silentServers;
   private long receivedBytes;
   private boolean isGivenUp;
   private boolean isOver;
 
   /** {@code done} hears whether the snapshot is saved. If not, it was given up or had no server. */
-  public Transfer(
+  Transfer(
       Host host,
       Peers peers,
       Snapshots snapshots,
       Metrics metrics,
       long height,
+      Search search,
       Consumer<Boolean> done) {
     this.host = host;
     this.peers = peers;
     this.snapshots = snapshots;
     this.metrics = metrics;
     this.height = height;
+    this.stretch = search.stretch();
+    // It grows, so that a slow link to a lone honest server gets through in the end.
+    this.patienceMicros = CHUNK_TIMEOUT_MICROS * (1 + search.failures());
     this.done = done;
     this.fetcher = new Fetcher<>(host.loop(), peers.committee().size(), new Requests());
     this.isLive = height != snapshots.newestOffered();
@@ -101,13 +108,18 @@ public final class Transfer {
    *
    * @param hasFallback whether a snapshot on peers' disks would do
    */
-  public void tick(boolean hasFallback) {
+  void tick(boolean hasFallback) {
     long now = host.loop().nowMicros();
     patienceMicros -= piecesInHand == 0 ? now - tickedMicros : 0;
     tickedMicros = now;
     snapshots.serversOf(height).stream().filter(it -> !dropped.get(it)).forEach(servers::add);
-    isGivenUp |= isLive && hasFallback && seemsLeftToLiars(now);
+    isGivenUp |= isLive && seemsLeftToLiars(now, hasFallback);
     advance();
+  }
+
+  /** Whether more servers were too late than can lie, so that our links may be slow. */
+  boolean seemsTooHasty() {
+    return silentServers > peers.committee().faultsMax();
   }
 
   /** It ends at a later tick, once the pieces in hand are checked. */
@@ -115,7 +127,7 @@ public final class Transfer {
     isGivenUp = true;
   }
 
-  public void onPiece(int peer, Message.Piece piece) {
+  void onPiece(int peer, Message.Piece piece) {
     if (piece.height() != height || !fetcher.isOwed(peer, piece.piece())) {
       return;
     }
@@ -229,10 +241,10 @@ public final class Transfer {
     isGivenUp = true;
   }
 
-  private boolean seemsLeftToLiars(long nowMicros) {
+  private boolean seemsLeftToLiars(long nowMicros, boolean hasFallback) {
     boolean mayLackHonest =
         servers.size() <= peers.committee().faultsMax()
-            || nowMicros - begunMicros > UNASKED_MICROS_MAX;
+            || (hasFallback && nowMicros - begunMicros > UNASKED_MICROS_MAX);
     return mayLackHonest && patienceMicros < 0 && piecesInHand == 0;
   }
 
@@ -295,7 +307,8 @@ public final class Transfer {
 
     @Override
     public long timeoutMicros(Integer piece, int attempt) {
-      return piece == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
+      long usualMicros = piece == 0 ? HEAD_TIMEOUT_MICROS : CHUNK_TIMEOUT_MICROS;
+      return Math.min(TIMEOUT_MICROS_MAX, stretch * usualMicros);
     }
 
     @Override
@@ -307,6 +320,7 @@ public final class Transfer {
 
     @Override
     public void onSilence(int server, Integer piece) {
+      silentServers++;
       drop(server);
     }
   }

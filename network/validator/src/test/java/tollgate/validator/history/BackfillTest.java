@@ -10,9 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLinks;
@@ -217,13 +219,13 @@ class BackfillTest {
   void aBatchWithNoKnownTopIsBelievedOnlyFromItsFirstCertificateDown() {
     Encoder out = new Encoder();
     records.all.subList(0, 9).reversed().forEach(record -> record.encode(out));
-    assertThat(Backfill.check(out.toArray(), null, Records.COMMITTEE).orElseThrow())
+    assertThat(check(out.toArray(), null).orElseThrow())
         .extracting(CutRecord::height)
         .containsExactly(6L, 5L, 4L, 3L, 2L, 1L, 0L);
 
     byte[] forged =
         records.all.get(7).withVotes(records.all.get(6).votes()).encode(new Encoder()).toArray();
-    assertThat(Backfill.check(forged, null, Records.COMMITTEE)).isEmpty();
+    assertThat(check(forged, null)).isEmpty();
   }
 
   @Test
@@ -264,6 +266,29 @@ class BackfillTest {
   }
 
   @Test
+  void aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches() {
+    int batches = 60;
+    int top = batches * HistoryServer.BATCH_RECORDS_MAX;
+    joinAll(Records.upTo(top), top, 0);
+    links.setConditions((_, _, _) -> 100_000);
+
+    runSeconds(batches / 4 / 5);
+
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void aGapIsFilledOverTheSlowestLinks(int journeySeconds) {
+    joinAll(Records.upTo(5_000), 5_000, 0);
+    links.setConditions((_, _, _) -> journeySeconds * 1_000_000L);
+
+    runSeconds(40 * journeySeconds);
+
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @Test
   void peersThatWereOnceSilentAreAskedAgainWhileAnotherTrickles() {
     joinAll(records, 99, 0);
     trickle(3, records);
@@ -281,8 +306,8 @@ class BackfillTest {
   void nothingMoreIsAskedForWhileItIsPutOff() {
     joinAll(Records.upTo(2_000), 2_000, 0);
     world.runFor(5_000_000);
-    backfills.getFirst().tick(true);
-    backfills.getFirst().tick(false);
+    backfills.getFirst().tick(true, true);
+    backfills.getFirst().tick(false, true);
 
     world.runFor(5_000_000);
     assertThat(histories.getFirst().span().low())
@@ -295,8 +320,11 @@ class BackfillTest {
   private Optional<List<CutRecord>> check(List<CutRecord> batch) {
     Encoder out = new Encoder();
     batch.forEach(record -> record.encode(out));
-    return Backfill.check(
-        out.toArray(), records.all.getLast().checkpoint().hash(), Records.COMMITTEE);
+    return check(out.toArray(), records.all.getLast().checkpoint().hash());
+  }
+
+  private static Optional<List<CutRecord>> check(byte[] batch, Hash topHash) {
+    return CheckedBatch.of(batch, 99, topHash, Records.COMMITTEE).map(CheckedBatch::records);
   }
 
   private static List<CutRecord> without(List<CutRecord> all, int from, int until) {
@@ -315,7 +343,7 @@ class BackfillTest {
     for (int tick = 0; tick < 10 * seconds; tick++) {
       world.runFor(100_000);
       histories.getFirst().tick(true);
-      backfills.getFirst().tick(true);
+      backfills.getFirst().tick(true, true);
     }
   }
 

@@ -22,7 +22,9 @@ class HostileBatchTest {
     for (int i = 0; i < 5_000; i++) {
       Hash top = i % 2 == 0 ? records.all.getLast().checkpoint().hash() : null;
       for (CutRecord record :
-          Backfill.check(mangler.mangle(out.toArray()), top, Records.COMMITTEE).orElse(List.of())) {
+          CheckedBatch.of(mangler.mangle(out.toArray()), 6, top, Records.COMMITTEE)
+              .map(CheckedBatch::records)
+              .orElse(List.of())) {
         assertThat(record.withVotes(null))
             .isEqualTo(records.all.get((int) record.height()).withVotes(null));
       }

@@ -159,6 +159,11 @@ class ShortReceiptsTest {
   void aSplitThatIsHealedByRestartsIsAForkOnlyIfTheWrongSideServed(boolean hasWrongSideServed) {
     Rig rig = Rig.worldwide(7, 7);
     List<Integer> drifted = List.of(0, 1, 2);
+    // They drift alike only if they do so between the same two cuts.
+    long next = rig.members().mapToLong(it -> rig.at(it).executedHeight()).max().orElseThrow() + 1;
+    rig.await(
+        "they have run one cut",
+        () -> drifted.stream().allMatch(member -> rig.at(member).executedHeight() == next));
     drifted.forEach(member -> rig.member(member).tamper());
     assertThat(pay(rig, 4, hasWrongSideServed ? drifted : List.of(3, 4))).allMatch(Wait::wasShort);
     rig.members().forEach(member -> rig.member(member).losePower());

@@ -5,7 +5,11 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Decoder;
 import tollgate.host.Loop.Worker;
 import tollgate.host.Network;
@@ -46,6 +50,42 @@ class SlowFetchTest {
 
     rig.world.runUntil(() -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0, 8 * SECOND);
     assertIsBackAfterOneFetch(rig);
+  }
+
+  /**
+   * No disk has a snapshot from after the drift, and the liars offer a true one that no one else
+   * has. The state is a quarter of the reference's in chunks, and so is the bound of 60 s.
+   */
+  @Test
+  void liarsWhoDripAreGivenUpEvenWithNoDisksToFallBackOn() {
+    Rig rig = new Rig(1, 13, Settings.STANDARD, LARGE);
+    rig.payFor(1);
+    IntStream.rangeClosed(1, 4).forEach(member -> drip(rig, member));
+    long[] first = {0};
+    LongUnaryOperator hideTheFirst =
+        height -> {
+          first[0] = first[0] == 0 ? height : first[0];
+          return height == first[0] ? 0 : height;
+        };
+    rig.members().skip(5).forEach(member -> rig.offerLive(member, hideTheFirst));
+    rig.member(0).tamper();
+    rig.await("the drift is seen", () -> rig.at(0).phase() == Phase.DRIFTED);
+
+    rig.world.runUntil(rig.at(0)::isReady, 15 * SECOND);
+    assertThat(rig.at(0).isReady()).isTrue();
+    assertIsBackAfterOneFetch(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void aWipedValidatorComesBackOverLinksOfSeconds(int journeySeconds) {
+    Rig rig = new Rig(1);
+    rig.payFor(15);
+    rig.cluster.conditions().add((from, to, _) -> from * to == 0 ? journeySeconds * SECOND : 0);
+    rig.wipe(0);
+    rig.world.runUntil(rig.at(0)::isReady, 60 * SECOND * journeySeconds);
+
+    assertThat(rig.at(0).isReady()).isTrue();
   }
 
   @Test

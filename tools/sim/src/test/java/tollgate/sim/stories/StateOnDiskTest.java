@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
@@ -61,6 +62,38 @@ class StateOnDiskTest {
     rig.assertHasAllSaved(1);
     rig.kill(2);
     rig.deploy(1, rig.payment());
+  }
+
+  /** Its archive begins after the fetch, as a pruned one does, and joins no anchor that is left. */
+  @Test
+  void oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded() {
+    Rig rig = new Rig(1);
+    rig.payFor(15);
+    rig.wipe(2);
+    rig.payFor(10);
+    rig.awaitReady(2);
+    rig.kill(3);
+    rig.kill(2);
+    rig.files(2, "state-").forEach(rig.member(2).disk()::delete);
+    rig.start(2);
+
+    rig.awaitReady(2);
+    rig.deploy(2, rig.payment());
+    rig.assertHasAllSaved(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SYNC, 7", "BULK, 32"})
+  void oneWhoseDiskHangsIsNotReadyUntilItAnswers(Worker stuck, int seconds) {
+    Rig rig = new Rig(1);
+    rig.member(1).loop().setJobMicros(worker -> worker == stuck ? 40 * SECOND : 100);
+    rig.member(1).loop().work(stuck, () -> {}, () -> {});
+    rig.member(1).loop().setJobMicros(_ -> 100);
+    rig.payFor(seconds);
+    assertThat(rig.at(1).isReady()).isFalse();
+
+    rig.payFor(41 - seconds);
+    rig.assertHasAllSaved(1);
   }
 
   @Test

@@ -1,15 +1,14 @@
-package tollgate.launch;
+package tollgate.schema;
 
 import java.util.Optional;
 import java.util.OptionalInt;
 import tollgate.crypto.PublicKey;
-import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 
 /** A key's place in the last committee that held it, which is an earlier one if it has left. */
 public record Tenure(int index, Seat seat, boolean hasLeft) {
   /** Empty if the file knows of no committee that held the key. */
-  static Optional<Tenure> of(PublicKey identity, NetworkFile network) {
+  public static Optional<Tenure> of(PublicKey identity, NetworkFile network) {
     for (int epochs = network.handovers().size(); epochs >= 0; epochs--) {
       NetworkFile then = network.withHandovers(network.handovers().subList(0, epochs));
       OptionalInt index = then.indexOf(identity);

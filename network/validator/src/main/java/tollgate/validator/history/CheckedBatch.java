@@ -1,0 +1,57 @@
+package tollgate.validator.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Votes;
+
+/**
+ * What is true and needed in a peer's batch.
+ *
+ * @param records falling, with only checked votes left on them
+ */
+record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
+
+  /**
+   * Passes over what lies above {@code top}, and is empty if any of the rest is false. With no hash
+   * for the top, the batch is believed from its first certificate down.
+   */
+  static Optional<CheckedBatch> of(
+      byte[] batch, long top, @Nullable Hash topHash, Committee committee) {
+    List<CutRecord> records = new ArrayList<>();
+    Hash wanted = topHash;
+    long lastCertified = Long.MAX_VALUE;
+    int decoded = 0;
+    try {
+      Decoder in = new Decoder(batch).withItemsMax(Backfill.BATCH_ITEMS_MAX);
+      for (; in.remaining() > 0; decoded++) {
+        CutRecord record = CutRecord.decode(in);
+        boolean isDue = lastCertified - record.height() >= Backfill.HEIGHTS_PER_CERTIFICATE;
+        Votes votes = isDue ? record.votes() : null;
+        if ((records.isEmpty() && record.height() > top) || (wanted == null && votes == null)) {
+          continue;
+        }
+        wanted = wanted == null ? record.checkpoint().hash() : wanted;
+        if (!record.matches(wanted) || (votes != null && !certifies(votes, record, committee))) {
+          return Optional.empty();
+        }
+        records.add(record.withVotes(votes));
+        lastCertified = votes == null ? lastCertified : record.height();
+        wanted = record.checkpoint().parent();
+      }
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
+    return Optional.of(new CheckedBatch(records, batch.length / Math.max(1, decoded)));
+  }
+
+  private static boolean certifies(Votes votes, CutRecord record, Committee committee) {
+    return votes.ballot().equals(record.checkpoint().ballot())
+        && committee.certify(votes).isPresent();
+  }
+}
