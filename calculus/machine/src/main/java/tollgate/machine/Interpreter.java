@@ -10,6 +10,7 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.kernel.Steps;
 import tollgate.machine.primitive.Meter;
@@ -146,7 +147,12 @@ final class Interpreter {
       Sort real = port.shape().fields().get(i);
       Sorts.check(assumed, fields[i], i);
       if (real != Sort.Basic.ANY && !real.equals(assumed)) {
-        Sorts.check(real, fields[i], i);
+        String mismatch = Sorts.mismatch(real, fields[i], i);
+        if (mismatch != null && Ports.isAnyones(port, activation)) {
+          decline(send, send.at(), mismatch, Rope.of(fields));
+          return;
+        }
+        Sorts.refuse(mismatch);
       }
       if (fields[i] instanceof Stack payment && goesToAnothersPool(port)) {
         fields[i] = Lots.ownedBy(Caller.of(author).address(), payment, cut.meter());
@@ -178,7 +184,11 @@ final class Interpreter {
     }
     Rope captures = activation.withServed(activation.capture(receive.body().captures()));
     for (int i = 0; i < ports.length; i++) {
-      String shortfall = Prices.ofReceive(binds.get(i).shape(), ports[i].shape());
+      Shape assumed = binds.get(i).shape();
+      String shortfall =
+          ports[i].open() != null && Ports.bringsOtherFields(ports[i], assumed)
+              ? Ports.OTHER_FIELDS
+              : Prices.ofReceive(assumed, ports[i].shape());
       if (shortfall != null) {
         decline(receive, receive.at(), shortfall, captures);
         return;
@@ -188,7 +198,10 @@ final class Interpreter {
     activation.add(new Effect.Park(receive, List.of(ports), captures, reserve, timeOf(time)));
   }
 
-  /** Leaves out a term whose price is not met. Under {@code try} the author has said what to do. */
+  /**
+   * Leaves out a term whose price or sorts are not met. Under {@code try} the author has said what
+   * to do.
+   */
   private void decline(Proc term, int at, String shortfall, Rope values) {
     Fault why = new Fault(Fault.Reason.WRONG_TYPE, shortfall);
     if (openAttempts > 0) {

@@ -4,6 +4,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Port;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Fault;
@@ -17,6 +18,10 @@ import tollgate.machine.value.Value;
  * toll in {@link Prices}.
  */
 final class Ports {
+  static final String OTHER_FIELDS = "this name brings other fields";
+
+  private static final Gate SQUATTERS_FAULT_NO_ONE = Gate.since(5);
+
   /** Hashing an open name, before its bytes. */
   private static final int OPEN_NAME_TICKS = 32;
 
@@ -46,10 +51,19 @@ final class Ports {
     }
     Port port = find(Bundle.open(channel), assumed, activation);
     Extras.charge(Extras.ticksOf(assumed), activation.cut());
-    if (!port.shape().allowsReceive(new Shape(assumed.fields(), Linear.ZERO))) {
-      throw new Fault(Fault.Reason.WRONG_TYPE, "this name brings other fields");
+    if (bringsOtherFields(port, assumed) && !isAnyones(port, activation)) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, OTHER_FIELDS);
     }
     return port;
+  }
+
+  static boolean bringsOtherFields(Port port, Shape assumed) {
+    return !port.shape().allowsReceive(new Shape(assumed.fields(), Linear.ZERO));
+  }
+
+  /** Whether a stranger may have chosen its sorts, so that a mismatch must not fault the body. */
+  static boolean isAnyones(Port port, Activation activation) {
+    return port.open() != null && activation.cut().has(SQUATTERS_FAULT_NO_ONE);
   }
 
   private static Port find(Value name, Shape assumed, Activation activation) {

@@ -1,6 +1,7 @@
 package tollgate.machine.primitive;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Sort;
 import tollgate.machine.value.Bundle;
@@ -17,9 +18,19 @@ public final class Sorts {
 
   /** Faults unless a field, counted from 0, holds what its sort allows. */
   public static void check(Sort sort, Value value, int field) {
-    if (!admits(sort, value)) {
-      String detail = "field " + (field + 1) + " must be " + describe(sort);
-      throw new Fault(Fault.Reason.WRONG_TYPE, detail + ", but is " + value.kind().noun());
+    refuse(mismatch(sort, value, field));
+  }
+
+  /** What is wrong with a field, or null. */
+  public static @Nullable String mismatch(Sort sort, Value value, int field) {
+    return admits(sort, value)
+        ? null
+        : "field " + (field + 1) + " must be " + describe(sort) + ", but is " + value.kind().noun();
+  }
+
+  public static void refuse(@Nullable String mismatch) {
+    if (mismatch != null) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, mismatch);
     }
   }
 
