@@ -14,4 +14,4 @@ The generated escrows then found a literal index past the end, which is now `alw
 
 **Cost.** Some safe programs are refused, with advice. No example and no pattern of the manual is, and all keep their bytes.
 
-**What remains.** A sum in the state that each call adds a count or a literal to is taken never to reach 2^63. What an import answers is trusted.
+**What remains.** A sum in the state that each call adds a count or a literal to is taken never to reach 2^63.

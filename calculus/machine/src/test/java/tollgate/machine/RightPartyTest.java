@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,42 @@ class RightPartyTest {
     assertThat(world.outputOf(run(world, "bob", later))).hasSize(4);
     assertThat(world.outputOf(run(world, "bob", "import take\ntake!(\"a\") | take!(1)"))).isEmpty();
     assertThat(world.machine.census().messages()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "for (@x: Nat <- @\"sold\") { Nil }# @\"sold\"!(\"lot\")",
+        "@\"sold\"!(\"lot\")# for (@x: Nat <- @\"sold\") { Nil }"
+      })
+  void aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater(String squat, String use) {
+    String closing =
+        "new out(`rho:io:stdout`), close in { close!() at %d | for (<- close) { %s | out!(1) } }"
+            .formatted(9_000_000_000_000L, use);
+    List<List<String>> outputs = new ArrayList<>();
+    for (World world : List.of(underRules4(), new World())) {
+      Hash seller = run(world, "ada", closing);
+      run(world, "eve", squat);
+      world.cutAt(9_000_000_000_000L);
+      world.settle();
+      outputs.add(world.outputOf(seller));
+      assertThat(world.noticesOf(seller)).hasSize(1);
+    }
+    assertThat(outputs).containsExactly(List.of(), List.of("1"));
+  }
+
+  @Test
+  void aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection() {
+    World world = new World();
+    String escrow =
+        """
+        new out(`rho:io:stdout`), claim, state in { publish claim | state!({0: draw(payer, 50)}) |
+          contract claim(@n: Nat) = { for (@all <- state) {
+            let @s <- all.get(0) in split s at n into a, b { out!(count(a)) | state!({0: b}) } else { state!(all) } } } }""";
+    run(world, "ada", escrow);
+    assertThat(world.outputOf(run(world, "eve", "import claim\nclaim!(51)"))).isEmpty();
+    assertThat(world.outputOf(run(world, "bob", "import claim\nclaim!(50)"))).containsExactly("50");
   }
 
   @Test

@@ -3,6 +3,7 @@ package tollgate.prover;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -31,9 +32,10 @@ public final class Inspection {
     return objection(() -> Audit.checkBuilt(program));
   }
 
-  /** Why a program should not be deployed with these arguments: some of it would always fault. */
-  public static Optional<Unproved> objectionToArguments(Instance deployment) {
-    return objection(() -> Audit.checkArguments(deployment.program(), deployment.arguments()));
+  /** Why a program should not be deployed with these arguments, where there are so many tokens. */
+  public static Optional<Unproved> objectionToArguments(Instance deployment, LongSupplier supply) {
+    return objection(
+        () -> Audit.checkArguments(deployment.program(), deployment.arguments(), supply));
   }
 
   private static Optional<Unproved> objection(Runnable check) {

@@ -50,8 +50,8 @@ class FuzzTest {
             .map(source -> TOKEN.matcher(source).results().map(MatchResult::group).toList())
             .toList();
 
-    assertThat(proved(2 * SEEDS, seed -> mutant(corpus, new Random(new Random(seed).nextLong()))))
-        .isGreaterThan(SEEDS / 8);
+    assertThat(proved(4 * SEEDS, seed -> mutant(corpus, new Random(new Random(seed).nextLong()))))
+        .isGreaterThan(SEEDS / 6);
   }
 
   /** Counts the proofs. Each must be one that a signer can be told about. */

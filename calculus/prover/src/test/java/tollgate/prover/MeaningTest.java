@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
@@ -40,14 +41,18 @@ class MeaningTest {
           """
           new save in { publish save | contract save(@money: Stack) = {
             split money at 5 into fee, change { deposit(fee, deployer()) } else { Nil } } }""",
+          "notes",
+          """
+          new note in { publish note | contract note(@who: Address) = { Nil } |
+            contract note(@who: Address, ret) = { ret!("none") } }""",
           "keeps",
           "new save in { publish save | contract save(@money: Stack) = { deposit(money, deployer()) } }");
 
+  private static final Imports SOURCES =
+      Imports.NONE.withSources(it -> Optional.ofNullable(FILES.get(it.replace("./", ""))));
+
   private static Attempt prove(String source) {
-    return Prover.prove(
-        source,
-        Options.DEFAULT.withImports(
-            Imports.NONE.withSources(it -> Optional.ofNullable(FILES.get(it)))));
+    return Prover.prove(source, Options.DEFAULT.withImports(SOURCES));
   }
 
   private static String verdict(String source) {
@@ -90,6 +95,63 @@ class MeaningTest {
     assertThat(verdict(upgrade.formatted("withdraw!(caller())"))).isEqualTo("caller-lost");
     assertThat(verdict(upgrade.formatted("if (caller() == deployer()) withdraw!(caller())")))
         .isEqualTo("proves");
+  }
+
+  @Test
+  void anImportIsTheFirstVersionsUnlessItsSourceIsAnother() {
+    String upgrade =
+        """
+        import save from "first"
+        import %s
+        upgrade contract save(@parts, @money: Stack) keeps pot = { other!(caller()) }""";
+    assertThat(verdict(upgrade.formatted("other = \"withdraw\" from \"./first\"")))
+        .isEqualTo("caller-lost");
+    ChannelType inLedger =
+        prove(FILES.get("first"))
+            .orThrow()
+            .program()
+            .program()
+            .header()
+            .publications()
+            .get(1)
+            .type();
+    Imports withLedger =
+        SOURCES.orLookup(it -> Optional.of(inLedger).filter(_ -> it.file() == null));
+    assertThat(
+            Prover.prove(
+                upgrade.formatted("other = \"withdraw\""), Options.DEFAULT.withImports(withLedger)))
+        .isInstanceOfSatisfying(
+            Unproved.class, it -> assertThat(it.code()).isEqualTo("caller-lost"));
+    assertThat(verdict(upgrade.formatted("other = \"note\" from \"notes\""))).isEqualTo("proves");
+  }
+
+  @Test
+  void whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers() {
+    String escrow =
+        """
+        param carrier: Address, due: Int
+        import note from "notes"
+        new ring, ret in let @pay <- draw(payer, 100) in {
+          ring!() at due |
+          for (<- ring) {
+            note!(carrier, *ret) |
+            for (@text <- ret) { %s | deposit(pay, carrier) | retire() }
+          }
+        }""";
+    assertThat(verdict(escrow.formatted("emit((\"paid\", text))"))).isEqualTo("caller-can-fault");
+    assertThat(verdict(escrow.formatted("try { emit((\"paid\", text)) } else { Nil }")))
+        .isEqualTo("proves");
+    String upgrade =
+        """
+        import save from "first"
+        new payOut in {
+          contract payOut(@note: String, @all) = { emit(%s) | deposit(all, deployer()) } |
+          upgrade contract save(@parts, @money: Stack) keeps pot = {
+            for (@note: String, @all: Stack <- pot) { payOut!(note, all) | pot!("", money) }
+          }
+        }""";
+    assertThat(verdict(upgrade.formatted("(\"paid\", note)"))).isEqualTo("caller-can-fault");
+    assertThat(verdict(upgrade.formatted("note"))).isEqualTo("proves");
   }
 
   @Test
@@ -167,7 +229,32 @@ class MeaningTest {
             .program()
             .instantiate(List.of(new Data.Int(argument)), List.of(Hash.ZERO))
             .instanceOrThrow();
-    assertThat(Inspection.objectionToArguments(call).isPresent()).isEqualTo(isRefused);
+    assertThat(Inspection.objectionToArguments(call, () -> 1).isPresent()).isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "count(best) * rate / 1000, 25, false",
+    "count(best) * rate / 1000, 25000000, true",
+    "count(best) * 5000 * rate, 5000, true",
+    "count(best) / 1000000 * rate, 25000000, false"
+  })
+  void aFeeThatARichBidderCouldOverflowIsRefused(String fee, long rate, boolean isRefused) {
+    String source =
+        """
+        param rate: Nat
+        new bid, close, leading in { publish bid | leading!(()) | close!() at 1000 |
+          contract bid(@offer: Stack) = { for (_ <- leading) { leading!(offer) } } |
+          for (<- close; @best <- leading) { emit(%s) | deposit(best, deployer()) | retire() } }"""
+            .formatted(fee);
+    Instance call =
+        prove(source)
+            .orThrow()
+            .program()
+            .instantiate(List.of(new Data.Int(rate)), List.of(Hash.ZERO))
+            .instanceOrThrow();
+    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000_000_000L).isPresent())
+        .isEqualTo(isRefused);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
@@ -48,20 +49,24 @@ public final class Audit {
     CallerFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
   }
 
-  /** Objects to arguments with which some of the program faults whenever it runs. */
-  public static void checkArguments(VerifiedProgram program, List<Data> arguments) {
-    boolean hasCode = program.sites().size() > 1;
-    if (hasCode && !arguments.isEmpty()) {
-      new Audit(program, arguments).checkArguments(arguments);
+  /**
+   * Objects to arguments with which some of the program faults whenever it runs, or with which a
+   * caller has tokens enough to make it. The supply is asked for only if that matters.
+   */
+  public static void checkArguments(
+      VerifiedProgram program, List<Data> arguments, LongSupplier supply) {
+    if (program.sites().size() > 1) {
+      Audit audit = new Audit(program, arguments);
+      Entries entries = new Entries(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
+      audit.checkArguments(arguments, entries);
+      CallerFaults.checkProducts(audit.flow, audit.routes, Audit::shapeOf, entries, supply);
     }
   }
 
-  private void checkArguments(List<Data> arguments) {
+  private void checkArguments(List<Data> arguments, Entries entries) {
     Set<Value> given = arguments.stream().map(Value.Constant::new).collect(Collectors.toSet());
     Set<Proc> running = flow.running(false);
-    Hazards hazards =
-        new Hazards(
-            flow, routes, Audit::shapeOf, new Entries(flow, routes, Audit::shapeOf, parts::type));
+    Hazards hazards = new Hazards(flow, routes, Audit::shapeOf, entries);
     boolean handlesTokens = routes.handleTokens();
     for (Proc proc : flow.procs) {
       if (!running.contains(proc) || flow.isTried(proc) || !mentions(Terms.parts(proc), given)) {

@@ -152,13 +152,28 @@ public final class Balances {
                         && nesting.resolve(it.right()) == balance);
   }
 
-  /** The machine gives away the rest, and not the part, if it sees only the rest paid out. */
-  private boolean paysOutRest(Proc.Split split) {
-    return flow.procs.stream()
-        .anyMatch(
-            it ->
-                it instanceof Proc.Deposit paid
-                    && new Expr.Var(split.slot() + 1).equals(variableOf(paid.stack())));
+  /** The machine gives away the rest, and not the part, if it sees only the part kept. */
+  private boolean mayGiveRest(Proc.Split split) {
+    Expr part = new Expr.Var(split.slot());
+    Expr rest = new Expr.Var(split.slot() + 1);
+    List<Proc> inside = new ArrayList<>();
+    Terms.forEachProc(split.enough(), inside::add);
+    List<Expr> paid = new ArrayList<>();
+    List<Expr> passedOn = new ArrayList<>();
+    for (Proc proc : inside) {
+      if (proc instanceof Proc.Deposit deposit) {
+        paid.add(resolve(deposit.stack()));
+      } else if (proc instanceof Proc.Send send) {
+        send.arguments().forEach(it -> passedOn.add(resolve(it)));
+      }
+      for (Expr each : Terms.parts(proc)) {
+        if (each instanceof Expr.Apply apply && apply.op() != Op.STACK_COUNT) {
+          apply.operands().forEach(it -> passedOn.add(resolve(it)));
+        }
+      }
+    }
+    boolean isPartUsed = inside.stream().anyMatch(it -> Terms.uses(it).contains(split.slot()));
+    return paid.contains(rest) || !(passedOn.contains(rest) || paid.contains(part) || !isPartUsed);
   }
 
   private boolean isKeptInStep(Proc.Split split) {
@@ -170,7 +185,7 @@ public final class Balances {
     }
     Route route = routes.of(pool.bind());
     return routes.isClosed(route)
-        && !paysOutRest(split)
+        && !mayGiveRest(split)
         && route.sends.stream()
             .allMatch(
                 send ->

@@ -1,6 +1,7 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -130,6 +131,9 @@ public final class Boxes {
         && countsItem(count)) {
       return counted(proc, let, count);
     }
+    if (inner instanceof Proc.Split split && leavesItem(split)) {
+      return splitInPlace(proc, split);
+    }
     Operands operands = new Operands(proc);
     return operands.around(
         switch (inner) {
@@ -162,6 +166,40 @@ public final class Boxes {
                   it.tooFew());
           default -> inner;
         });
+  }
+
+  /** Whether it splits an item, and at most counts that where it has too few tokens. */
+  private boolean leavesItem(Proc.Split split) {
+    Expr whole = new Expr.Var(split.slot());
+    List<Expr> parts = new ArrayList<>();
+    Terms.forEachProc(split.tooFew(), it -> parts.addAll(Terms.parts(it)));
+    long counts =
+        parts.stream()
+            .filter(
+                it ->
+                    it instanceof Expr.Apply apply
+                        && apply.op() == Op.STACK_COUNT
+                        && apply.operands().contains(whole))
+            .count();
+    return !isStack.test(split.stack()) && Collections.frequency(parts, whole) == counts;
+  }
+
+  /** Such an item stays in its box. */
+  private Proc splitInPlace(Proc original, Proc.Split split) {
+    int at = split.at();
+    Expr empty = new Expr.Apply(at, Op.STACK_EMPTY, List.of());
+    return opened(
+        original,
+        at,
+        split.stack(),
+        (box, stack) ->
+            new Proc.Split(
+                at,
+                stack,
+                split.amount(),
+                split.slot(),
+                new Proc.Par(List.of(send(at, box, empty), split.enough())),
+                new Proc.Par(List.of(split.tooFew(), send(at, box, new Expr.Var(split.slot()))))));
   }
 
   /** Counting a box's tokens puts them back, unless the same activation goes on to take them. */

@@ -1,13 +1,16 @@
 package tollgate.prover.flow;
 
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
@@ -19,30 +22,38 @@ import tollgate.prover.draft.Terms;
  * Objects to code that a caller's input can make fault while it holds state or a stack. A fault
  * costs no tokens that were not prepaid, but it may drop the state or send someone's stack home.
  *
- * <p>A fault puts back the messages of its own activation. Where that is all that is in hand, only
- * the {@link Hazards} of a caller's own values count. Where more is <b>at stake</b> in a program
- * that handles tokens, so do sizes and every one of the {@link Doubts}.
+ * <p>A fault puts back the messages of its own activation. Where that is all that is in hand, the
+ * {@link Hazards} of a caller's own values count. Where more is <b>at stake</b> in a program that
+ * handles tokens, so do those of any other deployment's values, the {@link Sizes} and the {@link
+ * Doubts}. Those two also count where state with tokens goes back, if the state alone causes the
+ * fault: it would come again on every call.
  */
 public final class CallerFaults {
   private static final String ADVICE =
-      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender; or do this before taking the state, or under `try { ... } else { ... }`. For a count, a length, a key or a value in the state, a test with `if` will do. To accept the risk, prove with --allow-faults.";
+      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender; or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do, and for the size of a text a test such as `note.length() <= 1000`. Emit a long list by itself. To accept the risk, prove with --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
   private final Triggers triggers;
-  private final Hazards hazards;
+  private final Chances chances;
+  private final Hazards callers;
+  private final Hazards others;
   private final Doubts doubts;
+  private final Sizes sizes;
   private final boolean handlesTokens;
   private final IdentityHashMap<Proc, Optional<String>> captured = new IdentityHashMap<>();
 
-  private CallerFaults(Flow flow, Routes routes, Hazards hazards) {
+  private CallerFaults(Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries) {
     this.flow = flow;
     this.routes = routes;
     this.custody = new Custody(flow, routes);
     this.triggers = new Triggers(flow, routes, _ -> false);
-    this.hazards = hazards;
-    this.doubts = new Doubts(flow, routes, hazards, triggers);
+    this.chances = new Chances(flow, routes, shapes, triggers);
+    this.callers = new Hazards(flow, routes, shapes, entries);
+    this.others = new Hazards(flow, routes, shapes, entries, entries::isOthers);
+    this.doubts = new Doubts(flow, routes, others, triggers);
+    this.sizes = new Sizes(flow, routes, entries, others, doubts::addsWithCalls);
     this.handlesTokens = routes.handleTokens();
   }
 
@@ -50,35 +61,94 @@ public final class CallerFaults {
   public static void check(
       Flow flow, Routes routes, Function<Route, Shape> shapes, IntFunction<ChannelType> imports) {
     Entries entries = new Entries(flow, routes, shapes, imports);
-    if (entries.exist()) {
-      CallerFaults faults =
-          new CallerFaults(flow, routes, new Hazards(flow, routes, shapes, entries));
+    if (entries.exist()
+        || (routes.handleTokens() && entries.hasAnswers() && Chances.hasLaterWork(flow, routes))) {
+      CallerFaults faults = new CallerFaults(flow, routes, shapes, entries);
       flow.procs.stream()
           .filter(it -> !flow.isTried(it) && !Terms.isUnreachable(it))
           .forEach(faults::check);
     }
   }
 
+  /** Checks the products in a program whose flow knows its arguments. */
+  static void checkProducts(
+      Flow flow,
+      Routes routes,
+      Function<Route, Shape> shapes,
+      Entries entries,
+      LongSupplier supply) {
+    if (entries.exist() && routes.handleTokens() && flow.uses(Op.MULTIPLY)) {
+      CallerFaults faults = new CallerFaults(flow, routes, shapes, entries);
+      Products products = new Products(flow, routes, supply);
+      for (Proc proc : flow.procs) {
+        if (!flow.isTried(proc)) {
+          faults.stakeAt(proc).ifPresent(what -> object(products.of(proc), what));
+        }
+      }
+    }
+  }
+
   private void check(Proc proc) {
-    Custody.Place place = custody.at(proc);
-    place.held().stream().findFirst().ifPresent(it -> object(hazards.of(proc), taken(it)));
+    Set<Route> held = custody.at(proc).held();
+    held.stream().findFirst().ifPresent(it -> object(callers.of(proc).stream(), taken(it)));
     if (!handlesTokens) {
       return;
     }
-    Set<Route> lost = isOnlyChance(proc) ? place.held() : place.earlier();
-    Optional<Route> tokens =
-        lost.stream().filter(it -> custody.isState(it) && holdsTokens(it)).findFirst();
-    Optional<String> stake =
-        tokens
-            .or(() -> lost.stream().findFirst())
-            .map(CallerFaults::taken)
-            .or(() -> othersStack(proc));
-    stake.ifPresent(
-        what -> {
-          object(hazards.of(proc), what);
-          object(hazards.ofSize(proc, tokens.isPresent(), doubts::addsWithCalls), what);
-          object(doubts.of(proc), what);
-        });
+    stakeAt(proc)
+        .ifPresent(
+            what -> {
+              object(others.of(proc).stream(), what);
+              object(sizes.of(proc, withTokens(lostAt(proc)).isPresent()).stream(), what);
+              object(doubts.of(proc), what);
+            });
+    withTokens(held)
+        .ifPresent(
+            state ->
+                object(
+                    Stream.concat(sizes.of(proc, false).stream(), doubts.of(proc))
+                        .filter(it -> chances.isOfTheStateAlone(it.cause(), proc)),
+                    taken(state)));
+  }
+
+  /** What a fault would lose. */
+  private Optional<String> stakeAt(Proc proc) {
+    Set<Route> lost = lostAt(proc);
+    return withTokens(lost)
+        .or(() -> lost.stream().findFirst())
+        .map(CallerFaults::taken)
+        .or(() -> othersStack(proc));
+  }
+
+  private Set<Route> lostAt(Proc proc) {
+    Custody.Place place = custody.at(proc);
+    if (chances.isOnlyChance(proc)) {
+      return place.held();
+    }
+    Set<Route> lost = new LinkedHashSet<>(place.earlier());
+    for (Route route : place.held()) {
+      if (custody.isState(route)
+          ? !chances.goesBack(route, proc)
+          : bringsOthersTokens(route, new HashSet<>())) {
+        lost.add(route);
+      }
+    }
+    return lost;
+  }
+
+  /** Whether a private call may carry tokens that are not its caller's own. They would bounce. */
+  private boolean bringsOthersTokens(Route call, Set<Route> seen) {
+    return seen.add(call)
+        && call.sends.stream()
+            .anyMatch(
+                send ->
+                    othersStack(send).isPresent()
+                        || withTokens(custody.at(send).held()).isPresent()
+                        || custody.at(send).held().stream()
+                            .anyMatch(it -> !custody.isState(it) && bringsOthersTokens(it, seen)));
+  }
+
+  private Optional<Route> withTokens(Set<Route> held) {
+    return held.stream().filter(it -> custody.isState(it) && holdsTokens(it)).findFirst();
   }
 
   private boolean holdsTokens(Route route) {
@@ -86,29 +156,6 @@ public final class CallerFaults {
         || route.sends.stream()
             .flatMap(it -> flow.within(it.arguments()).stream())
             .anyMatch(flow::isBox);
-  }
-
-  /**
-   * Whether no call can set it off again once a fault has put the state back. A timer rings once.
-   */
-  private boolean isOnlyChance(Proc proc) {
-    for (Proc.Receive taker : flow.nesting().takers(proc)) {
-      List<Route> taken = taker.binds().stream().map(routes::of).toList();
-      if (taker.persistent()) {
-        return triggers.outsideCalls(taker).isEmpty()
-            && triggers.privateCalls(taker).stream()
-                .flatMap(it -> routes.of(it).sends.stream())
-                .noneMatch(it -> it.timeMs() == null && triggers.isForOthers(it));
-      }
-      if (taken.stream()
-          .anyMatch(
-              it ->
-                  !it.sends.isEmpty()
-                      && it.sends.stream().allMatch(send -> send.timeMs() != null))) {
-        return true;
-      }
-    }
-    return true;
   }
 
   /** A stack that the activation captured, unless it can only be the present caller's own. */
@@ -144,7 +191,8 @@ public final class CallerFaults {
     return "what it took from `" + route.name() + "`";
   }
 
-  private static void object(Optional<Hazards.Hazard> hazard, String held) {
+  private static void object(Stream<Hazards.Hazard> found, String held) {
+    Optional<Hazards.Hazard> hazard = found.findFirst();
     if (hazard.isPresent()) {
       throw new Objection(
           "caller-can-fault",

@@ -3,8 +3,10 @@ package tollgate.prover.flow;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Terms;
@@ -112,11 +114,28 @@ final class Custody {
   }
 
   void addSent(Proc proc, Set<Route> sent) {
-    if (proc instanceof Proc.Send send) {
+    if (proc instanceof Proc.Send send && !isAnotherEntry(send)) {
       sent.add(routes.of(send));
     } else if (proc instanceof Proc.Par || proc instanceof Proc.New) {
       Terms.children(proc).forEach(child -> addSent(child, sent));
     }
+  }
+
+  /** Whether the entry in hand was taken by its key, and this message has another. */
+  private boolean isAnotherEntry(Proc.Send send) {
+    List<Proc.Bind> taken =
+        flow.nesting().takers(send).stream()
+            .flatMap(it -> it.binds().stream())
+            .filter(
+                it -> !it.peek() && routes.of(it) == routes.of(send) && !it.patterns().isEmpty())
+            .toList();
+    return !taken.isEmpty()
+        && taken.stream()
+            .allMatch(
+                it ->
+                    it.patterns().getFirst() instanceof Pattern.Same key
+                        && !flow.nesting()
+                            .isSame(new Expr.Var(key.slot()), send.arguments().getFirst()));
   }
 
   private Set<Route> handedOn(Object routeOrQuote) {

@@ -166,11 +166,12 @@ public final class Declines {
     for (Route route : putBack) {
       if (!allowances.contains(route)
           && isTakenAround(draw, route)
-          && maySend(beside(draw, route), route, draw)) {
+          && (maySend(beside(draw, route), route, draw)
+              || beside(draw, route).stream().anyMatch(this::acts))) {
         throw new Objection(
             "unsupported",
             draw.at(),
-            "if this allowance is used up, the message on `%s` goes back, and code beside the draw may send it a second time"
+            "if this allowance is used up, the message on `%s` goes back, and code beside the draw may send it a second time, or has already acted on it"
                 .formatted(route.name()),
             ADVICE);
       }
@@ -194,6 +195,26 @@ public final class Declines {
               .formatted(flow.draft.variables().name(stack.get())),
           ADVICE);
     }
+  }
+
+  /** Whether code may do more than tell of what it sees, or answer its caller with data. */
+  private boolean acts(Proc code) {
+    List<Proc> inside = new ArrayList<>();
+    Terms.forEachProc(code, inside::add);
+    return inside.stream()
+        .anyMatch(
+            proc ->
+                switch (proc) {
+                  case Proc.Send send -> !allowances.contains(routes.of(send)) && !onlyTells(send);
+                  case Proc.Deposit _, Proc.Eval _, Proc.Fund _ -> true;
+                  default -> false;
+                });
+  }
+
+  private boolean onlyTells(Proc.Send send) {
+    return !routes.of(send).sorts.contains(Sort.Basic.STACK)
+        && flow.values(send.channel()).stream()
+            .allMatch(it -> it == Value.Given.PRINTER || Flow.isFromCaller(it));
   }
 
   private boolean isTakenAround(Proc.Split draw, Route route) {

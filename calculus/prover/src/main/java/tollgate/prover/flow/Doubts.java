@@ -27,8 +27,7 @@ import tollgate.prover.flow.Origins.Site;
  * what is in the state. Each such operation is in doubt until it is shown to succeed.
  */
 final class Doubts {
-  private static final Set<Op> ARITHMETIC =
-      Set.of(Op.ADD, Op.SUBTRACT, Op.MULTIPLY, Op.DIVIDE, Op.NEGATE);
+  static final Set<Op> ARITHMETIC = Set.of(Op.ADD, Op.SUBTRACT, Op.MULTIPLY, Op.DIVIDE, Op.NEGATE);
   private static final Expr NIL = new Expr.Const(Data.NIL);
 
   private final Flow flow;
@@ -50,28 +49,42 @@ final class Doubts {
     this.numbers = new Numbers(flow, origins);
   }
 
-  /** The first doubt about what a process does itself. */
-  Optional<Hazard> of(Proc proc) {
-    for (Hazards.Need need : hazards.needsOf(proc)) {
-      Site operand = new Site(need.operand(), proc);
-      if (mayBeMissing(operand)) {
-        return doubt(need.at(), operand, "may be Nil, for a key that is not in its map");
-      }
-      if (mayBeOtherThan(need.kinds(), operand, false)
-          || mayBeOtherThan(need.kinds(), operand, true)) {
-        return doubt(need.at(), operand, "may be of the wrong type");
-      }
-      if (need.kinds().equals(List.of(Kind.NAT)) && !numbers.isNatural(operand)) {
-        return doubt(need.at(), operand, "may be negative");
-      }
+  /** The doubts about what a process does itself. */
+  Stream<Hazard> of(Proc proc) {
+    if (proc instanceof Proc.Emit emit
+        && flow.within(List.of(emit.value())).stream()
+            .anyMatch(
+                it ->
+                    it.kind() == Kind.NAME
+                        || (it instanceof Value.Code code && code.isProcess()))) {
+      return doubt(
+          emit.at(),
+          new Site(emit.value(), proc),
+          "may hold a stack, a name or a process, which no event can")
+          .stream();
     }
-    return Terms.parts(proc).stream()
-        .flatMap(
-            it ->
-                it instanceof Expr.Apply apply
-                    ? of(apply, new Site(it, proc)).stream()
-                    : Stream.empty())
-        .findFirst();
+    return Stream.concat(
+        hazards.needsOf(proc).stream().flatMap(it -> of(it, proc).stream()),
+        Terms.parts(proc).stream()
+            .flatMap(
+                it ->
+                    it instanceof Expr.Apply apply
+                        ? of(apply, new Site(it, proc)).stream()
+                            .map(doubt -> new Hazard(doubt.at(), apply, doubt.how()))
+                        : Stream.empty()));
+  }
+
+  private Optional<Hazard> of(Hazards.Need need, Proc proc) {
+    Site operand = new Site(need.operand(), proc);
+    if (mayBeMissing(operand)) {
+      return doubt(need.at(), operand, "may be Nil, for a key that is not in its map");
+    }
+    if (mayBeOtherThan(need.kinds(), operand, false)
+        || mayBeOtherThan(need.kinds(), operand, true)) {
+      return doubt(need.at(), operand, "may be of the wrong type");
+    }
+    boolean isShown = !need.kinds().equals(List.of(Kind.NAT)) || numbers.isNatural(operand);
+    return unless(isShown, need.at(), operand, "may be negative");
   }
 
   /** No default, so that a new primitive must be placed here. */
@@ -118,15 +131,23 @@ final class Doubts {
               first,
               "may be cut in the middle of a character");
       case TAKE -> unless(numbers.isNatural(last), at, last, "may be negative");
-      case HEX_TO_BYTES, TO_MAP, INTERPOLATE ->
-          unless(origins.isFixed(first), at, first, "may be malformed");
+      case INTERPOLATE ->
+          unless(origins.isFixed(first), at, first, "may be malformed")
+              .or(
+                  () ->
+                      unless(
+                          hazards.canBeWritten(last.expr()),
+                          at,
+                          last,
+                          "may hold what is no String, Int, Bool or Uri"));
+      case HEX_TO_BYTES, TO_MAP -> unless(origins.isFixed(first), at, first, "may be malformed");
       case LOOKUP ->
           unless(
               flow.isWithin(first.expr(), Kind.URI) || origins.isFixed(first),
               at,
               first,
               "may not be a URI");
-      // These fault only on a type or a size: see Hazards.
+      // These fault only on a type or a size: see Hazards and Sizes.
       case LESS,
           LESS_OR_EQUAL,
           GREATER,
@@ -228,7 +249,7 @@ final class Doubts {
         }
       } else if (origin.expr() instanceof Expr.Const
           ? !(seeksNil && isThereWithTokens(site))
-          : !flow.trust.isFixed(origin.expr())) {
+          : !origins.isGiven(origin)) {
         return true;
       }
     }
@@ -288,7 +309,7 @@ final class Doubts {
   }
 
   private boolean builds(Site site) {
-    return site.expr() instanceof Expr.Apply it && Hazards.GROWING.contains(flow.op(it));
+    return site.expr() instanceof Expr.Apply it && Sizes.mayGrow(flow, it);
   }
 
   /** The terms that built a value's operands, and their operands in turn. */
@@ -348,6 +369,9 @@ final class Doubts {
 
   private Optional<Hazard> doubt(int at, Site operand, String how) {
     return Optional.of(
-        new Hazard(at, hazards.name(operand.expr()) + " depends on the calls, and " + how));
+        new Hazard(
+            at,
+            operand.expr(),
+            hazards.name(operand.expr()) + " depends on the calls, and " + how));
   }
 }

@@ -44,10 +44,22 @@ final class Entries {
     return !flow.published.isEmpty() || !open.isEmpty();
   }
 
+  /** Whether any receive gets values from another deployment. */
+  boolean hasAnswers() {
+    return flow.listeners.stream()
+        .anyMatch(it -> !it.bind().patterns().isEmpty() && !routes.isClosed(routes.of(it.bind())));
+  }
+
+  /** Whether a value is another deployment's: also an answer, or state that an upgrade shares. */
+  boolean isOthers(Value value) {
+    return value instanceof Value.Foreign(_, Value.Origin origin, _)
+        && !(origin.field() == 0 && isUpgrades(origin));
+  }
+
   boolean isCallers(Value value) {
     return value instanceof Value.Foreign(_, Value.Origin origin, _)
         && (origin.isCaller() || (origin.site() < 0 ? !open.isEmpty() : open.get(origin.site())))
-        && !(origin.field() == 0 && isUpgrades(origin));
+        && isOthers(value);
   }
 
   /** The sort that a whole field was tested for when its caller sent it. */

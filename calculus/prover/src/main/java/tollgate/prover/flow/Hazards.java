@@ -1,17 +1,14 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Linear;
@@ -27,7 +24,8 @@ import tollgate.prover.draft.Terms;
  * protection; a test with {@code if} does not.
  */
 final class Hazards {
-  record Hazard(int at, String how) {}
+  /** {@code cause} is the operand, or the term, that decides whether it faults. */
+  record Hazard(int at, Expr cause, String how) {}
 
   /** A fault that needs no caller's help, and whether a process in a value's place is why. */
   record Certainty(int at, String how, boolean isProcess) {}
@@ -35,23 +33,8 @@ final class Hazards {
   /** An operand that must be of one of some kinds. */
   record Need(int at, Expr operand, List<Kind> kinds) {}
 
-  private static final Set<Op> ADDING = EnumSet.of(Op.PUT, Op.INSERT, Op.CONCAT, Op.UNION);
-  static final Set<Op> GROWING =
-      EnumSet.of(
-          Op.PUT,
-          Op.INSERT,
-          Op.CONCAT,
-          Op.UNION,
-          Op.LIST,
-          Op.TUPLE,
-          Op.SET,
-          Op.MAP,
-          Op.INTERPOLATE,
-          Op.TO_TEXT,
-          Op.TO_BYTE_ARRAY,
-          Op.BYTES_TO_HEX);
-  private static final Set<Kind> SMALL =
-      EnumSet.of(Kind.NIL, Kind.BOOL, Kind.NAT, Kind.INT, Kind.ADDRESS);
+  private static final Set<Kind> WRITTEN =
+      EnumSet.of(Kind.TEXT, Kind.URI, Kind.NAT, Kind.INT, Kind.BOOL);
 
   private final Flow flow;
   private final Routes routes;
@@ -60,9 +43,20 @@ final class Hazards {
   private final List<Certainty> certain = new ArrayList<>();
   private final List<Need> needs = new ArrayList<>();
   private final Entries entries;
-  private @Nullable Set<Value> grown;
+  private final Predicate<Value> isSuspect;
 
+  /** Those that a caller's own values bring. */
   Hazards(Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries) {
+    this(flow, routes, shapes, entries, entries::isCallers);
+  }
+
+  Hazards(
+      Flow flow,
+      Routes routes,
+      Function<Route, Shape> shapes,
+      Entries entries,
+      Predicate<Value> isSuspect) {
+    this.isSuspect = isSuspect;
     this.entries = entries;
     this.flow = flow;
     this.routes = routes;
@@ -81,11 +75,11 @@ final class Hazards {
   }
 
   boolean isCallers(Expr expr) {
-    return flow.values(expr).stream().anyMatch(entries::isCallers);
+    return flow.values(expr).stream().anyMatch(isSuspect);
   }
 
-  /** The first hazard in what a process does itself. */
-  Optional<Hazard> of(Proc proc) {
+  /** The hazards in what a process does itself. */
+  List<Hazard> of(Proc proc) {
     found.clear();
     certain.clear();
     needs.clear();
@@ -94,7 +88,11 @@ final class Hazards {
       case Proc.Send send -> send(send);
       case Proc.Receive receive -> {
         for (Proc.Bind bind : receive.binds()) {
-          never(receive.at(), bind.channel(), "may not be a name to listen on");
+          check(
+              receive.at(),
+              bind.channel(),
+              "may not be a name to listen on",
+              it -> !entries.isCallers(it));
           needs.add(new Need(receive.at(), bind.channel(), List.of(Kind.values())));
         }
         if (receive.deadline() != null) {
@@ -110,7 +108,10 @@ final class Hazards {
         certain.removeIf(it -> it.at() == emit.at() && flow.mayBe(emit.audience(), Kind.NIL));
         if (mayHideName(flow.values(emit.value()), new HashSet<>())) {
           found.add(
-              new Hazard(emit.at(), "the caller's value may hold a name, which no event can"));
+              new Hazard(
+                  emit.at(),
+                  emit.value(),
+                  "the caller's value may hold a name, which no event can"));
         }
       }
       case Proc.Eval eval ->
@@ -121,58 +122,7 @@ final class Hazards {
               it -> entries.kindOf(it) != Kind.ANY || isGuarded(it));
       default -> {}
     }
-    return found.stream().findFirst();
-  }
-
-  /**
-   * Where a process makes a value that callers can take past the limit on size.
-   *
-   * @param countsAll whether any collection that feeds itself counts
-   * @param addsWithCalls whether calls can make a term add without end
-   */
-  Optional<Hazard> ofSize(Proc proc, boolean countsAll, Predicate<Origins.Site> addsWithCalls) {
-    found.clear();
-    if (grown == null) {
-      grown = new HashSet<>();
-      for (Proc each : flow.procs) {
-        for (Expr part : Terms.parts(each)) {
-          if (part instanceof Expr.Apply it
-              && feedsItself(it)
-              && addsWithCalls.test(new Origins.Site(it, each))) {
-            grown.addAll(flow.values(it));
-          }
-        }
-      }
-    }
-    for (Expr part : Terms.parts(proc)) {
-      if (part instanceof Expr.Apply apply && GROWING.contains(flow.op(apply))) {
-        for (Expr operand : apply.operands()) {
-          check(
-              apply.at(),
-              operand,
-              "may make this too large",
-              it -> SMALL.contains(entries.kindOf(it)));
-        }
-        for (Expr operand : apply.operands()) {
-          if ((countsAll && feedsItself(apply))
-              || !Collections.disjoint(flow.values(operand), grown)) {
-            found.add(
-                new Hazard(
-                    apply.at(), "calls can add to " + name(operand) + " until it is too large"));
-          }
-        }
-      }
-    }
-    return found.stream().findFirst();
-  }
-
-  /** Whether it adds to a collection that it may have made itself. */
-  private boolean feedsItself(Expr.Apply apply) {
-    Set<Value> made = flow.values(apply);
-    return ADDING.contains(flow.op(apply))
-        && apply.operands().stream()
-            .flatMap(it -> flow.values(it).stream())
-            .anyMatch(it -> it instanceof Value.Collection && made.contains(it));
+    return List.copyOf(found);
   }
 
   private void send(Proc.Send send) {
@@ -200,15 +150,26 @@ final class Hazards {
     }
   }
 
-  /** Whether a value was tested as a name or as code when its caller sent it. */
+  /**
+   * Whether a value was tested as a name or as code when its caller sent it. One that an import
+   * hands back is priced by that import's program.
+   */
   private boolean isGuarded(Value value) {
-    return !(entries.sortOf(value) instanceof Sort.Basic);
+    return !(entries.sortOf(value) instanceof Sort.Basic) || !entries.isCallers(value);
+  }
+
+  /** Whether {@code %%} can write each value of a map. The author answers for an argument's. */
+  boolean canBeWritten(Expr map) {
+    return flow.values(map).stream()
+        .flatMap(it -> Store.items(it).stream())
+        .allMatch(
+            it -> WRITTEN.contains(entries.kindOf(it)) || it.equals(new Value.Computed(Kind.ANY)));
   }
 
   private boolean mayHideName(Set<Value> values, Set<Value> seen) {
     for (Value value : values) {
       Kind kind = entries.kindOf(value);
-      if (entries.isCallers(value) && (kind == Kind.ANY || kind.isCollection())) {
+      if (isSuspect.test(value) && (kind == Kind.ANY || kind.isCollection())) {
         return true;
       }
       if (value instanceof Value.Collection it
@@ -329,8 +290,8 @@ final class Hazards {
   }
 
   private void check(int at, Expr operand, String how, Predicate<Value> isSafe) {
-    if (flow.values(operand).stream().anyMatch(it -> entries.isCallers(it) && !isSafe.test(it))) {
-      found.add(new Hazard(at, name(operand) + " comes from the caller, and " + how));
+    if (flow.values(operand).stream().anyMatch(it -> isSuspect.test(it) && !isSafe.test(it))) {
+      found.add(new Hazard(at, operand, name(operand) + " comes from the caller, and " + how));
     }
   }
 

@@ -1,5 +1,6 @@
 package tollgate.prover.flow;
 
+import java.io.File;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -26,21 +27,29 @@ public final class LostCallers {
   private final CallerPaths paths;
   private final Flow flow;
 
-  private LostCallers(Flow flow) {
+  /** Built bytes do not say where their imports came from. */
+  private final boolean knowsFiles;
+
+  private LostCallers(Flow flow, boolean knowsFiles) {
+    this.knowsFiles = knowsFiles;
     this.flow = flow;
     this.paths = new CallerPaths(flow);
   }
 
   /** Checks a program before its {@link CallerFields} are added. */
   public static void check(Flow flow) {
+    check(flow, true);
+  }
+
+  private static void check(Flow flow, boolean knowsFiles) {
     if (flow.uses(Op.CALLER) || !flow.successions().upgraded.isEmpty()) {
-      new LostCallers(flow).check();
+      new LostCallers(flow, knowsFiles).check();
     }
   }
 
   /** Checks a finished program, which an earlier release may have built. */
   public static void checkBuilt(Flow flow) {
-    check(flow);
+    check(flow, false);
     CallerPaths paths = new CallerPaths(flow);
     for (Flow.Listener listener : flow.listeners) {
       Proc.Receive receive = listener.receive();
@@ -81,7 +90,7 @@ public final class LostCallers {
             send.at(),
             "anyone can set this send off, and `%s` would take it for a call by the deployer"
                 .formatted(paths.routes.of(send).name()),
-            "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one. Or send only under `if (caller() == who)`, where `who` is `deployer()`, a parameter or a literal.");
+            "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one. Or send only under `if (caller() == who)`, where `who` is `deployer()`, a parameter or a literal. In an upgrade, an import counts as the first version's unless `from` gives the two different sources.");
       }
     }
   }
@@ -148,11 +157,17 @@ public final class LostCallers {
     Set<Expr> names = new HashSet<>();
     for (Draft.Import upgraded : flow.successions().upgraded) {
       flow.draft.imports().stream()
-          .filter(
-              it -> it.equals(upgraded) || (it.file() != null && it.file().equals(upgraded.file())))
+          .filter(it -> it.equals(upgraded) || (knowsFiles && !areApart(it, upgraded)))
           .forEach(it -> names.add(new Expr.Var(it.variable())));
     }
     return flow.sends.stream().filter(it -> names.contains(flow.nesting().resolve(it.channel())));
+  }
+
+  /** Only sources of different names show that two imports are not one deployment's. */
+  private static boolean areApart(Draft.Import one, Draft.Import other) {
+    return one.file() != null
+        && other.file() != null
+        && !new File(one.file()).getName().equals(new File(other.file()).getName());
   }
 
   /**

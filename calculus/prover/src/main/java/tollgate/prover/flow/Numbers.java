@@ -46,17 +46,35 @@ final class Numbers {
         || isAtLeast(site, 1);
   }
 
-  /** Whether tests keep a number, or the count of a fixed step in it, from 0 to a small literal. */
+  /** Whether a test has shown that a number is no more than a limit. */
+  boolean isAtMost(Site site, long limit) {
+    return hasCeiling(site, limit, it -> nesting.isSame(it, site.expr()));
+  }
+
+  /**
+   * Whether tests keep a value within a collection that the deployment gives, or keep a number, or
+   * the count of a fixed step in it, from 0 to a small literal.
+   */
   boolean isOneOfFew(Site site) {
-    for (Nesting.Fact fact : nesting.facts(site.proc())) {
-      if (ORDERS.contains(fact.op())
-          && nesting.resolve(fact.right()) instanceof Expr.Const(Data.Int(long most))
-          && most <= Limits.ITEMS_MAX / 2
-          && (nesting.isSame(fact.left(), site.expr()) || countsSteps(fact.left(), site))) {
-        return isNatural(site);
-      }
-    }
-    return false;
+    Predicate<Expr> isIt = it -> nesting.isSame(it, site.expr());
+    return nesting.facts(site.proc()).stream()
+            .anyMatch(
+                it ->
+                    it.op() == Op.CONTAINS
+                        && flow.trust.isFixed(it.left())
+                        && isIt.test(it.right()))
+        || (hasCeiling(site, Limits.ITEMS_MAX / 2, isIt.or(it -> countsSteps(it, site)))
+            && isNatural(site));
+  }
+
+  private boolean hasCeiling(Site site, long limit, Predicate<Expr> isTested) {
+    return nesting.facts(site.proc()).stream()
+        .anyMatch(
+            it ->
+                ORDERS.contains(it.op())
+                    && nesting.resolve(it.right()) instanceof Expr.Const(Data.Int(long most))
+                    && most <= limit
+                    && isTested.test(it.left()));
   }
 
   private boolean countsSteps(Expr steps, Site site) {
@@ -133,7 +151,7 @@ final class Numbers {
     if (site.expr() instanceof Expr.Const(Data literal)) {
       return !(literal instanceof Data.Int(long value)) || value >= floor;
     }
-    if (flow.trust.isFixed(site.expr()) || assumed.get(floor).contains(site.expr())) {
+    if (origins.isGiven(site) || assumed.get(floor).contains(site.expr())) {
       return true;
     }
     if (!(site.expr() instanceof Expr.Apply apply)) {
@@ -164,11 +182,31 @@ final class Numbers {
     boolean isFraction =
         taken instanceof Expr.Apply(_, Op op, List<Expr> operands)
             && op == Op.DIVIDE
-            && nesting.isSame(operands.getFirst(), whole.expr())
-            && isAtLeast(new Site(operands.getLast(), part.proc()), 1);
-    return isBelow(part, it -> nesting.isSame(it, whole.expr()), floor == 0)
+            && (isShareOf(whole.expr(), operands.getFirst(), operands.getLast())
+                || (nesting.isSame(operands.getFirst(), whole.expr())
+                    && isAtLeast(new Site(operands.getLast(), part.proc()), 1)));
+    // Time does not go back between a test and the code under it.
+    Predicate<Expr> isWhole =
+        it ->
+            nesting.isSame(it, whole.expr()) || (isNow(nesting.resolve(it)) && isNow(whole.expr()));
+    return isBelow(part, isWhole, floor == 0)
         || (floor == 0 && isFraction && isNatural(whole))
         || (floor == 0 && taken.equals(new Expr.Const(new Data.Int(1))) && isAtLeast(whole, 1));
+  }
+
+  /** Whether it is {@code whole * a / b}, for literals with {@code a <= b}. */
+  private boolean isShareOf(Expr whole, Expr product, Expr divisor) {
+    return nesting.resolve(product) instanceof Expr.Apply(_, Op op, List<Expr> factors)
+        && op == Op.MULTIPLY
+        && nesting.isSame(factors.getFirst(), whole)
+        && nesting.resolve(factors.getLast()) instanceof Expr.Const(Data.Int(long parts))
+        && nesting.resolve(divisor) instanceof Expr.Const(Data.Int(long all))
+        && all > 0
+        && parts <= all;
+  }
+
+  private static boolean isNow(Expr expr) {
+    return expr instanceof Expr.Apply it && it.op() == Op.NOW;
   }
 
   private static Set<Expr> identitySet() {

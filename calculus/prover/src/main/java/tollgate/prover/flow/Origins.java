@@ -30,6 +30,9 @@ final class Origins {
   /** Where each variable gets its values, if all of those places are in sight. */
   private final Map<Integer, List<Site>> sources = new HashMap<>();
 
+  /** The value that a pattern took each of these variables out of. */
+  private final Map<Expr, Site> wholes = new HashMap<>();
+
   /** The fields that were tested for the sort Nat. */
   private final Set<Expr> naturals = new HashSet<>();
 
@@ -38,6 +41,9 @@ final class Origins {
     for (Proc proc : flow.procs) {
       if (proc instanceof Proc.Match match) {
         Terms.bound(match).forEach(it -> sources.put(it, List.of(new Site(match.target(), match))));
+        match.cases().stream()
+            .flatMap(it -> Terms.binders(it.pattern()).stream())
+            .forEach(it -> wholes.put(new Expr.Var(it), new Site(match.target(), match)));
       }
     }
     for (Flow.Listener listener : flow.listeners) {
@@ -89,6 +95,21 @@ final class Origins {
   /** Whether the deployment alone gives each value that it may be. */
   boolean isOneOfFixed(Site site) {
     return of(site).stream().allMatch(it -> flow.trust.isFixed(it.expr()));
+  }
+
+  /** Whether the deployment alone gives it, or each value that it may have been taken out of. */
+  boolean isGiven(Site site) {
+    Set<Expr> seen = new HashSet<>();
+    for (Deque<Site> due = new ArrayDeque<>(List.of(site)); !due.isEmpty(); ) {
+      Expr next = due.remove().expr();
+      Site whole = next instanceof Expr.Var ? wholes.get(next) : null;
+      if (whole != null) {
+        due.addAll(seen.add(next) ? of(whole) : List.of());
+      } else if (!flow.trust.isFixed(next)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether no call has any bearing on a value, not even by a choice among fixed ones. */

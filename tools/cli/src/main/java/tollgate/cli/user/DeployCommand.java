@@ -1,10 +1,12 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +16,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.language.Cautions;
 import tollgate.client.Draft;
+import tollgate.codec.Hash;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.prover.Inspection;
@@ -49,7 +52,7 @@ final class DeployCommand implements Action {
       linking.fuel.check(call, built.markup());
       boolean isChecked = !linking.proving.allowsFaults && !signing.sending.isDryRun;
       if (isChecked) {
-        audit(call);
+        audit(call, () -> supplyOf(target));
       }
       if (signing.out == null) {
         if (isChecked) {
@@ -61,13 +64,27 @@ final class DeployCommand implements Action {
     }
   }
 
+  private static long supplyOf(Target target) {
+    try {
+      Session session = target.session();
+      return Session.await(session.client().balance(Hash.ZERO, 0), session.timeoutMs())
+          .certified()
+          .checkpoint()
+          .supply()
+          .genesis();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** The prover saw neither the arguments, nor a program that came built. */
-  private void audit(Call call) {
+  private void audit(Call call, LongSupplier supply) {
     Optional<Unproved> built =
         file.toString().endsWith(BuiltProgram.EXTENSION)
             ? Inspection.objectionToBuilt(call.program())
             : Optional.empty();
-    Unproved why = built.or(() -> Inspection.objectionToArguments(call.instance())).orElse(null);
+    Unproved why =
+        built.or(() -> Inspection.objectionToArguments(call.instance(), supply)).orElse(null);
     if (why != null) {
       throw Failure.of(why.code(), "in line " + why.line() + ", " + why.message())
           .with("line", why.line())

@@ -1,0 +1,149 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Shape;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Terms;
+
+/** Whether a fault puts the state back, and whether another call could then succeed. */
+final class Chances {
+  private final Flow flow;
+  private final Routes routes;
+  private final Function<Route, Shape> shapes;
+  private final Triggers triggers;
+
+  /** What any collection may hold, such as the boxes of its stacks. */
+  private final Set<Value> collected = new HashSet<>();
+
+  Chances(Flow flow, Routes routes, Function<Route, Shape> shapes, Triggers triggers) {
+    this.shapes = shapes;
+    this.flow = flow;
+    this.routes = routes;
+    this.triggers = triggers;
+    for (Proc proc : flow.procs) {
+      for (Value value : flow.within(Terms.parts(proc))) {
+        collected.addAll(value instanceof Value.Collection it ? it.items : Set.of());
+      }
+    }
+  }
+
+  /** Whether a fault leaves within reach the state that its own activation took from a route. */
+  boolean goesBack(Route taken, Proc proc) {
+    // The collection that held the name may have gone in the activation before.
+    if (!Collections.disjoint(taken.channels, collected)) {
+      return false;
+    }
+    Proc.Receive taker = flow.nesting().takers(proc).getFirst();
+    if (!taker.persistent()) {
+      return true;
+    }
+    List<Expr> sentOn = new ArrayList<>();
+    Terms.forEachInActivation(
+        taker.body().proc(),
+        it -> sentOn.addAll(it instanceof Proc.Send send ? List.of(send.channel()) : List.of()));
+    List<Route> spent =
+        taker.binds().stream()
+            .filter(it -> !sentOn.contains(it.channel()))
+            .map(routes::of)
+            .toList();
+    // Of a contract's own messages the machine bounces those that it does not send again, or all.
+    if (taker.binds().stream().noneMatch(it -> routes.of(it).sends.isEmpty())) {
+      return !spent.isEmpty() && !spent.contains(taken);
+    }
+    // All bounce, too, if the call's toll alone does not pay for the steps.
+    return !spent.contains(taken) || shapes.apply(taken).toll().isZero();
+  }
+
+  /** Whether it may run when no call can set it off again. A timer rings once. */
+  boolean isOnlyChance(Proc proc) {
+    for (Proc.Receive taker : flow.nesting().takers(proc)) {
+      if (taker.persistent()) {
+        return mayFollowATimer(proc, Collections.newSetFromMap(new IdentityHashMap<>()))
+            || (triggers.outsideCalls(taker).isEmpty()
+                && triggers.privateCalls(taker).stream()
+                    .flatMap(it -> routes.of(it).sends.stream())
+                    .noneMatch(triggers::isForOthers));
+      }
+    }
+    return true;
+  }
+
+  private boolean mayFollowATimer(Proc proc, Set<Proc> seen) {
+    for (Nesting.Step step : flow.nesting().around(proc)) {
+      Proc.Receive taker = step.taker();
+      if (taker == null || !seen.add(taker)) {
+        continue;
+      }
+      List<Proc.Send> sends =
+          taker.binds().stream().flatMap(it -> routes.of(it).sends.stream()).toList();
+      if (sends.stream().anyMatch(it -> it.timeMs() != null)) {
+        return true;
+      }
+      if (taker.persistent()) {
+        return taker.binds().size() == 1
+            && sends.stream()
+                .anyMatch(it -> isPastADeadline(flow, it) || mayFollowATimer(it, seen));
+      }
+    }
+    return false;
+  }
+
+  private static boolean isPastADeadline(Flow flow, Proc proc) {
+    return flow.nesting().around(proc).stream()
+        .anyMatch(it -> it.around() instanceof Proc.Receive && it.branch() == 1);
+  }
+
+  /** Whether something waits for a time, and then goes on to more than one activation. */
+  static boolean hasLaterWork(Flow flow, Routes routes) {
+    return flow.sends.stream().anyMatch(it -> it.timeMs() != null)
+        || flow.procs.stream()
+            .anyMatch(
+                it ->
+                    isPastADeadline(flow, it)
+                        && (it instanceof Proc.Receive
+                            || (it instanceof Proc.Send send
+                                && !routes.of(send).listeners.isEmpty())));
+  }
+
+  /** Whether a value comes from the state, and the present call has no bearing on it. */
+  boolean isOfTheStateAlone(Expr value, Proc proc) {
+    Set<Integer> ofTheCall = new HashSet<>();
+    for (Proc.Receive taker : flow.nesting().takers(proc)) {
+      for (List<Proc.Bind> calls :
+          List.of(triggers.outsideCalls(taker), triggers.privateCalls(taker))) {
+        calls.forEach(call -> call.patterns().forEach(it -> ofTheCall.addAll(Terms.binders(it))));
+      }
+    }
+    for (Nesting.Step step : flow.nesting().around(proc)) {
+      if (step.taker() != null) {
+        break;
+      }
+      // A name made here, such as the box of a payment, is as new as the call.
+      ofTheCall.addAll(step.around() instanceof Proc.New fresh ? List.of(fresh.slot()) : List.of());
+    }
+    Set<Expr> seen = new HashSet<>();
+    Deque<Expr> due = new ArrayDeque<>();
+    Terms.forEachPart(value, due::add);
+    while (!due.isEmpty()) {
+      Expr part = due.remove();
+      if (flow.trust.isCaller(part)
+          || (part instanceof Expr.Var(int variable) && ofTheCall.contains(variable))) {
+        return false;
+      }
+      if (part instanceof Expr.Var && seen.add(part)) {
+        Terms.forEachPart(flow.nesting().resolve(part), due::add);
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,14 @@
+# A split that found too few tokens still emptied the item of a collection
+
+- Ids: `contracts/failed-split-empties-item`
+- Status: fixed
+- Found by: a model tester, who wrote contracts of its own
+- Test: [`RightPartyTest.aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java)
+
+**How it showed.** A claim for one token too many read `executed`, and sent the whole escrow home, though its `else` put the map back unchanged.
+
+**Cause.** The rewrite took the item out of its box before the split.
+
+**Fix.** If the `else` does not use the stack, it goes back in its box. A first try took the `count` that the prover hoists into both branches for a use.
+
+**Cost.** Such a source proves to other bytes.
