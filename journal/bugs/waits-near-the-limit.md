@@ -13,4 +13,8 @@
 | A burst past the limit (N38) | Waits take 8 s or more to recover, and calls to auctions that were shed wait 30 s | Retries, and calls that are bound to fail |
 | The whole mix, or a ledger that is filling (N39) | About 2,000 unserved in a run, before the later changes to admission | Not confirmed |
 
-None was measured again for this release, or worked on. Each depends on real cores and disks running short, which the simulator of whole validators does not model.
+**N27 was tried again, and did not show.** Four validators on 8 cores of a busy machine got 20 million purses and a million open auctions and escrows, and then the peak with half its bids on old auctions. In the first 90 s the worst second's p99 was 446 ms, and none went unserved.
+So the size alone is not the cause. The runs that showed it had hundreds of validators on about a core each, and slower disks, so it stays open.
+Filling at 1,800 a second left none unserved (N39), though some waited 17 s in one spell when the machine was overloaded.
+
+**N38** shows in the model of the doors: 5 s after a burst of twice the capacity, the p99 is 8.3 s. What was turned away is sent again, and must be worked off at the spare rate. [Shedding it](../admission-on-real-cores.md#past-the-limit) was built, and left users worse off.
