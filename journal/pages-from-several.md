@@ -21,6 +21,13 @@ The earlier one costs a request but no pairing, since its hash is in the later o
 
 Two stale validators would bear each other out, and a page of 0.4.0 does not say how old it is. So each witness is first asked for its status. A liar can lie there too, but only the honest witness's answer matters.
 
+## Where others have pruned
+
+An archive may be the only witness. A validator that says `pruned` also says, in its status, where it has receipts again. Once k have, the page may go as far as the k-th nearest of those places on fewer witnesses.
+From there on k validators can be asked, so a liar who plays the archive hides nothing there.
+
+An honest page that ends with no receipt has reached the present, a gap or its oldest height. So on this stretch only pages with receipts hold the others back, and a liar can slow a reader only by showing it true receipts.
+
 ## Many followers in one process
 
 A poll at k validators every 10 s is too dear for thousands of followers in TypeScript: [it starved their process](bugs/ts-followers-starve-backend.md). So 128 poll at a time, in turn, and the others listen to one validator's

@@ -1,7 +1,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError, toHex } from "./codec.js";
-import { type Network, statement, type Validator } from "./network.js";
+import { type Network, quorumOf, statement, type Validator } from "./network.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 
@@ -235,7 +235,7 @@ class Epoch {
   ) {}
 
   get quorum(): number {
-    return Math.floor((2 * this.network.validators.length) / 3) + 1;
+    return quorumOf(this.network.validators);
   }
 
   /**

@@ -170,7 +170,10 @@ class Inquiry<T> {
     if (isDenial) this.#denials++;
     const best = this.#bestProblem;
     if (problem.needsArchive) {
-      if (peer.standing !== "left") this.#prunings++;
+      if (peer.standing !== "left") {
+        this.#prunings++;
+        this.#tally.hearOfLack?.(problem, toHex(peer.validator.voteKey));
+      }
       // One that has a gap says more than one that has only the present.
       if (this.#pruned?.reason !== "gap") this.#pruned = problem;
     } else if (best.reason !== "pending" && (isDenial || best.code === "unreachable")) {

@@ -59,3 +59,7 @@ export function statement(domain: Domain, purpose: string, content: Hash): Uint8
   const out = new Encoder().text(`tollgate/${purpose}`).hash(domain.networkId).nat(domain.epoch);
   return hex.decode(out.hash(content).digest());
 }
+
+export function quorumOf(validators: readonly Validator[]): number {
+  return Math.floor((2 * validators.length) / 3) + 1;
+}

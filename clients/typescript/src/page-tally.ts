@@ -1,17 +1,31 @@
 import type { News } from "./events.js";
 import type { History } from "./history.js";
-import { formatCursor, type Leg, parseCursor, type Place } from "./place.js";
+import { FIRST, formatCursor, type Leg, parseCursor, type Place } from "./place.js";
+import { LAG_HEIGHTS_MAX } from "./present.js";
+import { ApiError } from "./problem.js";
 import type { Tally } from "./tally.js";
+
+/** That a validator has pruned a page, and where it has receipts again. */
+export class Lack extends ApiError {
+  constructor(
+    { code, message, reason }: ApiError,
+    readonly end: Place,
+  ) {
+    super(code, message, reason);
+  }
+}
 
 /**
  * Makes one page of several validators' pages. It goes as far as all its witnesses have searched,
  * and has every receipt up to there that any of them showed. So it is whole if one of them is
- * honest. If they differ it wants more, until those that hold it back are outnumbered.
+ * honest. If they differ it wants more, until those that hold it back are outnumbered. Fewer are
+ * believed only of heights that as many others lack.
  */
 export class PageTally implements Tally<History> {
   /** Those that reach furthest come first. */
   readonly #pages: { page: History; reach: Place }[] = [];
   readonly #items = new Map<string, News>();
+  readonly #lacking = new Map<string, Place>();
 
   constructor(
     private readonly leg: Leg,
@@ -20,50 +34,73 @@ export class PageTally implements Tally<History> {
   ) {}
 
   get wanted(): number {
-    const binding = this.#pages[this.witnesses - 1];
-    if (binding === undefined) return this.witnesses - this.#pages.length;
-    // Validators that have all the news differ only by the quiet heights that they have seen.
+    if (this.#pages.length < this.witnesses) return this.witnesses - this.#pages.length;
+    // Validators that have all the news differ only by the few quiet heights that they have seen.
     const isQuiet =
       this.leg.isForward &&
-      this.#itemsUpTo(binding.reach).length === this.#items.size &&
+      this.#furthest[0] - this.#agreed[0] <= LAG_HEIGHTS_MAX &&
+      this.#itemsUpTo(this.#agreed).length === this.#items.size &&
       this.#pages.every(({ page }) => !page.more);
-    const isHeldBack = this.#pages.some(({ reach }) => this.leg.isPast(reach, binding.reach));
+    const isHeldBack = this.leg.isPast(this.#furthest, this.#agreed);
     return isHeldBack && !isQuiet && this.#pages.length < 2 * this.witnesses - 1 ? 1 : 0;
   }
 
+  /** Where the validators that have pruned this page have receipts again, nearest first. */
+  get endsOfLack(): Place[] {
+    return [...this.#lacking.values()].sort((a, b) => this.leg.compare(a, b));
+  }
+
   hear(page: History): void {
-    const claimed = parseCursor(page.cursor);
-    const reach = this.leg.isPast(claimed, this.leg.from) ? claimed : this.leg.from;
-    this.#pages.push({ page, reach });
+    this.#pages.push({ page, reach: this.#further(parseCursor(page.cursor), this.leg.from) });
     this.#pages.sort((a, b) => this.leg.compare(b.reach, a.reach));
     for (const item of page.items) this.#items.set(item.cursor, item);
   }
 
-  verdict(haveOthersPruned: boolean): { result: History } | undefined {
-    const count = haveOthersPruned ? Math.min(this.witnesses, this.#pages.length) : this.witnesses;
-    const binding = this.#pages[count - 1];
-    // A page back that one validator keeps from moving would seem the last.
-    const isDoubtful =
-      !this.leg.isForward &&
-      !haveOthersPruned &&
-      this.wanted > 0 &&
-      binding !== undefined &&
-      !this.leg.isPast(binding.reach, this.leg.from);
-    if (isDoubtful) return undefined;
-    return binding && { result: this.#merged(binding.page, binding.reach, count) };
+  hearOfLack(problem: ApiError, validator: string): void {
+    this.#lacking.set(validator, problem instanceof Lack ? problem.end : this.leg.end);
   }
 
-  #merged({ more, retainedFromHeight }: History, agreed: Place, count: number): History {
+  verdict(haveOthersPruned: boolean): { result: History } | undefined {
+    if (this.wanted === 0) return { result: this.#merged(this.#agreed) };
+    const reach = this.#further(this.#agreed, haveOthersPruned ? this.#ofTheFew : this.leg.from);
+    // A page that one validator keeps from moving would seem the last, or the present.
+    return this.leg.isPast(reach, this.leg.from) ? { result: this.#merged(reach) } : undefined;
+  }
+
+  get #agreed(): Place {
+    return this.#pages[this.witnesses - 1]?.reach ?? this.leg.from;
+  }
+
+  get #furthest(): Place {
+    return this.#pages[0]?.reach ?? this.leg.from;
+  }
+
+  /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
+  get #ofTheFew(): Place {
+    const reaches = this.#pages.filter(({ page }) => page.items.length > 0).map((it) => it.reach);
+    const lacked = this.endsOfLack[this.witnesses - 1] ?? this.leg.from;
+    return [lacked, ...reaches].reduce((a, b) => (this.leg.isPast(a, b) ? b : a), this.#furthest);
+  }
+
+  #further(a: Place, b: Place): Place {
+    return this.leg.isPast(a, b) ? a : b;
+  }
+
+  #merged(agreed: Place): History {
+    const binding = this.#pages.reduce((a, b) => (this.leg.isPast(agreed, b.reach) ? a : b));
+    const { more, retainedFromHeight } = binding.page;
     const items = this.#itemsUpTo(agreed);
     const merged = { items, cursor: formatCursor(agreed), more: true, retainedFromHeight };
     const last = items[this.limit - 1];
     if (last !== undefined && items.length > this.limit) {
       return { ...merged, items: items.slice(0, this.limit), cursor: last.cursor };
     }
-    if (this.leg.isForward) return { ...merged, more: more || items.length < this.#items.size };
-    const whole = this.#pages.filter(({ page, reach }) => !page.more && reach[0] <= 1);
+    if (this.leg.isForward) {
+      const isCutShort = items.length < this.#items.size || this.leg.isPast(binding.reach, agreed);
+      return { ...merged, more: more || isCutShort };
+    }
     const goesOn =
-      whole.length < count &&
+      this.leg.isPast(FIRST, agreed) &&
       this.leg.isPast(agreed, this.leg.from) &&
       this.#pages.some(({ page, reach }) => page.more || this.leg.isPast(reach, agreed));
     return goesOn ? merged : { ...merged, more: false, retainedFromHeight: agreed[0] };

@@ -1,14 +1,17 @@
 import { demand } from "./codec.js";
+import type { Json } from "./json.js";
 
 /** What a cursor means: a height, and an index among its receipts. */
 export type Place = readonly [height: number, index: number];
 
 /** That of a bare height, which is past all its receipts. */
 const LAST = 2 ** 31 - 1;
+/** No receipt is older. */
+export const FIRST: Place = [1, 0];
 
 export function parseCursor(cursor: string): Place {
   const [, height, index = LAST] = /^(\d{1,15})(?:\.(\d{1,10}))?$/.exec(cursor) ?? [];
-  demand(height !== undefined, `"${cursor}" is not a cursor`);
+  demand(height !== undefined && Number(index) <= LAST, `"${cursor}" is not a cursor`);
   return [Number(height), Number(index)];
 }
 
@@ -26,6 +29,22 @@ export class Leg {
     readonly isForward: boolean,
   ) {
     this.from = cursor === "" && !isForward ? [Infinity, 0] : parseCursor(cursor);
+  }
+
+  /** Past every receipt. */
+  get end(): Place {
+    return [this.isForward ? Infinity : 0, 0];
+  }
+
+  /** The far side of the first heights on this leg that a validator's status says it lacks. */
+  endOfLack(status: Json): Place {
+    const gaps = (status.find("gaps")?.list() ?? []).map(
+      (gap) => [gap.get("fromHeight").nat(), gap.get("toHeight").nat()] as const,
+    );
+    return [[0, status.get("retainedFromHeight").nat() - 1] as const, ...gaps]
+      .map(([low, high]): Place => (this.isForward ? [high, LAST] : [low, 0]))
+      .filter((place) => this.isPast(place, this.from))
+      .reduce((a, b) => (this.isPast(a, b) ? b : a), this.end);
   }
 
   /** Above 0 if the first is further on. */

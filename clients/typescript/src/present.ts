@@ -6,14 +6,19 @@ import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 import { Shared } from "./shared.js";
+import { Agreement } from "./tally.js";
 
 /** An old balance or checkpoint has a true proof too, so one older than this is not believed. */
 const AGE_MS_MAX = 30_000;
 /** More than a validator that is current can be behind. */
-const LAG_HEIGHTS_MAX = 200;
+export const LAG_HEIGHTS_MAX = 200;
+
+function isRecent(timeMs: number): boolean {
+  return Date.now() - timeMs <= AGE_MS_MAX;
+}
 
 export function demandRecent(what: string, timeMs: number): void {
-  if (Date.now() - timeMs > AGE_MS_MAX) {
+  if (!isRecent(timeMs)) {
     const message = `the ${what} is old, or this machine's clock is ahead`;
     throw new ApiError("not-ready", message, "stale");
   }
@@ -38,7 +43,7 @@ export async function demandCurrentOrPast(height: number, peer: Peer, signal: Ab
  * checkpoint shows that, since an epoch that has ended certifies none.
  */
 export class Present {
-  readonly #shared = new Shared((signal) => this.#latest(signal));
+  readonly #shared = new Shared((signal) => this.#renew(signal));
   #confirming: Promise<Checkpoint> | undefined;
   #seenMs = -Infinity;
 
@@ -51,24 +56,40 @@ export class Present {
   confirm(): Promise<Checkpoint> {
     return (this.#confirming ??= this.roster
       .survey()
-      .then(() => this.#latest())
+      .then(() => this.#fresh())
       .finally(() => (this.#confirming = undefined)));
   }
 
-  /** Returns once a checkpoint was fresh a short while ago. It seldom takes a request. */
+  /** Returns once the committee was seen to be today's a short while ago. It seldom takes a request. */
   async recent(signal?: AbortSignal): Promise<void> {
     if (performance.now() - this.#seenMs > AGE_MS_MAX) await this.#shared.get(signal);
   }
 
-  async #latest(signal?: AbortSignal): Promise<Checkpoint> {
+  /** This machine's clock may be ahead, so a quorum's word that no epoch has followed will do too. */
+  async #renew(signal: AbortSignal): Promise<void> {
+    const { roster, timing } = this;
+    const { timeMs } = await inquire({ ask: this.#latest, signal }, roster, timing);
+    if (!isRecent(timeMs)) {
+      const ask: Read<void> = async (peer, request) => {
+        await demandCurrentOrPast(Infinity, peer, request);
+        await roster.committee.catchUp(peer, request);
+      };
+      await inquire({ ask, tally: new Agreement(() => roster.quorum), signal }, roster, timing);
+    }
+    this.#seenMs = performance.now();
+  }
+
+  #fresh(): Promise<Checkpoint> {
     const ask: Read<Checkpoint> = async (peer, request) => {
-      const proof = await peer.fetch({ path: "/v1/checkpoints/latest" }, request);
-      const latest = Decoder.whole(proof, (from) => this.roster.committee.readCertified(from));
+      const latest = await this.#latest(peer, request);
       demandRecent("latest checkpoint", latest.timeMs);
       return latest;
     };
-    const latest = await inquire({ ask, signal }, this.roster, this.timing);
-    this.#seenMs = performance.now();
-    return latest;
+    return inquire({ ask }, this.roster, this.timing);
   }
+
+  readonly #latest: Read<Checkpoint> = async (peer, request) => {
+    const proof = await peer.fetch({ path: "/v1/checkpoints/latest" }, request);
+    return Decoder.whole(proof, (from) => this.roster.committee.readCertified(from));
+  };
 }

@@ -1,6 +1,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import type { Committee } from "./committee.js";
-import type { Validator } from "./network.js";
+import { quorumOf, type Validator } from "./network.js";
 import { Peer } from "./peer.js";
 import type { ApiError } from "./problem.js";
 
@@ -29,6 +29,10 @@ export class Roster {
   /** The fewest members of the newest committee among whom one is surely honest. */
   get witnessesMin(): number {
     return Math.ceil(this.#members.length / 3);
+  }
+
+  get quorum(): number {
+    return quorumOf(this.#members);
   }
 
   /** For reads that are too many or too heavy to put to a third of a large committee. */

@@ -1,6 +1,10 @@
+import type { ApiError } from "./problem.js";
+
 /** Weighs the answers that different validators give to one question. */
 export interface Tally<T> {
   hear(answer: T, validator: string): void;
+  /** A validator has pruned the answer. */
+  hearOfLack?(problem: ApiError, validator: string): void;
   /** Whether answers change with the ledger, so that those who differ may yet agree. */
   readonly asksAgain?: boolean;
   /** How many more answers to ask for. With none, the verdict is there. */

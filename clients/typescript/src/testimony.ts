@@ -5,8 +5,6 @@ import type { Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
-/** For this long after its window, a deployment is still judged. */
-const GRACE_MS = 10_000;
 const FINAL_WORDS = ["invalid", "expired", "pruned"] as const;
 
 /** A fate that invites another payment. */
@@ -60,10 +58,8 @@ export class Testimony {
 
   /** What to report with an unknown fate. One validator cannot vouch that it will not run. */
   problemAfter(last: ApiError): ApiError {
-    const hasClosed = Date.now() > this.deployment.intent.untilMs + GRACE_MS;
-    if (this.#pruned && (hasClosed || this.roster.includesAnHonestOne(this.#said.pruned))) {
-      return this.#pruned;
-    }
+    const sayClosed = new Set([...this.#said.pruned, ...this.#said.expired]);
+    if (this.#pruned && this.roster.includesAnHonestOne(sayClosed)) return this.#pruned;
     if (wordOf(last) !== undefined) {
       const message = `a validator said \`${last.code}\`, which is not borne out: ${last.message}`;
       return new ApiError("unknown", message, "unconfirmed");

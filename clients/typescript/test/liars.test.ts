@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { EventEmitter, once, setMaxListeners } from "node:events";
 import { after, test, type TestContext } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Encoder } from "../src/codec.js";
@@ -18,10 +18,11 @@ import {
 } from "../src/index.js";
 import { PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
-import { Leg } from "../src/place.js";
+import { Leg, parseCursor } from "../src/place.js";
 import { Devnet } from "./devnet.js";
 import {
   clientOf,
+  hangingUp,
   onlyAt,
   passingOn,
   saying,
@@ -71,9 +72,13 @@ const lying = (items: readonly News[], cursor: string): StandIn =>
     response.end(isStream ? `${events.join("")}id: ${cursor}\n\n` : page(items, cursor));
   });
 
-async function heardBy(client: Client, stop = AbortSignal.timeout(60_000)): Promise<string[]> {
+async function heardBy(
+  client: Client,
+  stop = AbortSignal.timeout(60_000),
+  from = "0",
+): Promise<string[]> {
   const heard = [];
-  for await (const { cursor } of client.events(payee.address, 0, stop)) {
+  for await (const { cursor } of client.events(payee.address, from, stop)) {
     if (heard.push(cursor) === all.length) break;
   }
   return heard;
@@ -114,6 +119,80 @@ test("a page back that one validator keeps from moving waits for a third", () =>
   assert.equal(tally.verdict(false), undefined);
   tally.hear(whole);
   assert.equal(tally.verdict(false)?.result.items.length, 3);
+});
+
+test("a cursor that no validator takes is false, and none that lags far is taken", () => {
+  assert.throws(() => parseCursor("7.2147483648"), /not a cursor/);
+  const tally = new PageTally(new Leg("7", true), 2, 50);
+  for (const cursor of ["7", "900"])
+    tally.hear({ items: [], cursor, more: false, retainedFromHeight: 0 });
+  assert.deepEqual([tally.wanted, tally.verdict(false)], [1, undefined]);
+});
+
+const heightAt = (index: number) => at(all, index).receipt.height;
+
+/** Honest, but it keeps no height below this one. */
+const keepingFrom =
+  (low: number): StandIn =>
+  (response, asked) => {
+    const { pathname, searchParams } = asked.url;
+    if (pathname === "/v1/status") {
+      return response.end(JSON.stringify({ phase: "ready", height: 1e9, retainedFromHeight: low }));
+    }
+    const [cursor, isForward] = [searchParams.get("cursor"), searchParams.has("order")];
+    if (!pathname.endsWith("history")) return passingOn(response, asked);
+    if (cursor === null) return response.end(page([], `${low}.0`));
+    if (cursor === "0.0") searchParams.set("cursor", String(low - 1));
+    else if (parseInt(cursor) < (isForward ? low - 1 : low + 1))
+      return saying(410, "pruned")(response, asked);
+    return passingOn(response, asked);
+  };
+
+test("one liar hides nothing that the one archive has", async (t) => {
+  const pruned = keepingFrom(heightAt(all.length - 1) + 1);
+  const stuck = onlyAt(/history/, (response, { url }) =>
+    response.end(page([], url.searchParams.get("cursor") ?? "999999999999")),
+  );
+  const { client } = await clientOf(net.network, t, [pruned, pruned, stuck]);
+  const listed = [];
+  for (let older = { cursor: "", more: true }; older.more;) {
+    const next = await client.history(payee.address, { cursor: older.cursor });
+    listed.push(...(older = next).items.map(({ cursor }) => cursor));
+  }
+  assert.deepEqual(listed.toReversed(), cursors);
+  assert.deepEqual(await heardBy(client), cursors);
+});
+
+test("a liar who plays the archive skips nothing that others keep", async (t) => {
+  const pruned = keepingFrom(heightAt(0));
+  const standIns = [lying([], "999999999999"), pruned, pruned, pruned];
+  assert.deepEqual(await heardBy((await clientOf(net.network, t, standIns)).client), cursors);
+});
+
+test("all that is kept begins with the oldest that any validator has", async (t) => {
+  const pruned = keepingFrom(heightAt(all.length - 1) + 1);
+  const standIns = [pruned, pruned, pruned, keepingFrom(heightAt(0))];
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+});
+
+test("a clock that is ahead stops no read, and lets no liar end a submission", async (t) => {
+  const sent = payment(undefined, {
+    window: { fromMs: Date.now(), untilMs: Date.now() + 600_000 },
+  });
+  const now = Date.now.bind(Date);
+  t.mock.method(Date, "now", () => now() + 3_600_000);
+  const { client } = await clientOf(net.network, t, []);
+  assert.equal((await client.history(payee.address)).items.length, all.length);
+
+  const hasty = { patienceMs: 2_000 };
+  const tooFew = await clientOf(net.network, t, [hangingUp, hangingUp], hasty);
+  await assert.rejects(tooFew.client.history(payee.address));
+
+  const shut = saying(429, "not-admitted");
+  const lied = await clientOf(net.network, t, [saying(410, "pruned"), shut, shut, shut], hasty);
+  const fate = await lied.client.submit(sent);
+  assert.ok(fate.kind === "unknown" && fate.problem.code !== "pruned");
 });
 
 test("two stale validators do not bear each other out, and four are reported", async (t) => {
@@ -302,16 +381,29 @@ test("a file with a signature that does not hold is refused", () => {
   assert.throws(() => Deployment.parse(altered.toText()), /no signature/);
 });
 
+const BINARY = { accept: "application/octet-stream" };
+const hasAny = async (list: Response) => list.ok && (await list.arrayBuffer()).byteLength > 1;
+
 test("one that has left is no witness, and a client finds the validators that remain", async (t) => {
-  const closing = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 15_000 };
-  const paid = payment(undefined, { window: closing });
+  const paid = payment();
   assert.equal((await net.client.submit(paid)).kind, "final");
   await net.remove(0);
-  await new Promise((closed) => setTimeout(closed, closing.untilMs + 1_000 - Date.now()));
+  for (const { api } of net.network.validators) {
+    const handovers = () => fetch(`${api}/v1/handovers?afterEpoch=0`, { headers: BINARY });
+    while (!(await handovers().then(hasAny, () => false))) await sleep(100);
+  }
+  // The same bytes, to a client that takes their window for closed.
+  const closed = Object.create(paid, {
+    intent: { value: { ...paid.intent, untilMs: paid.intent.fromMs } },
+    toBytes: { value: () => paid.toBytes() },
+  }) as Deployment;
 
   // The handover gives the real addresses, so what is said at these is no member's word.
-  const [expired, shut] = [saying(410, "expired"), saying(429, "not-admitted")];
-  const standIns = [expired, expired, shut, shut].map((each) => onlyAt(/batches/, each));
-  const { client } = await clientOf(net.network, t, standIns);
-  assert.equal((await client.submit(paid)).kind, "final");
+  // While the others are silent, no receipt can overtake a false verdict.
+  const expired = saying(410, "expired");
+  for (const other of [saying(429, "not-admitted"), silent]) {
+    const standIns = [expired, expired, other, other].map((each) => onlyAt(/batches/, each));
+    const { client } = await clientOf(net.network, t, standIns, { hedgeMs: 30_000 });
+    assert.equal((await client.submit(closed)).kind, "final");
+  }
 });

@@ -25,7 +25,16 @@ import {
 import { Encoder } from "../src/codec.js";
 import { encodeArguments } from "../src/data.js";
 import { Devnet } from "./devnet.js";
-import { clientOf, hangingUp, onlyAt, saying, sending, silent, type StandIn } from "./stand-ins.js";
+import {
+  clientOf,
+  hangingUp,
+  onlyAt,
+  passingOn,
+  saying,
+  sending,
+  silent,
+  type StandIn,
+} from "./stand-ins.js";
 import { at } from "./vectors.js";
 
 const net = await Devnet.start();
@@ -335,6 +344,17 @@ test("one validator's word that it expired is not believed, however often it is 
     (await client.submit(transfer.call(net.network, paying(newPayee())))).kind,
     "unknown",
   );
+});
+
+test("nor with its window closed, when only the count of witnesses stands in the way", async (t) => {
+  let lies = 0;
+  const liar: StandIn = (...asked) => (lies++, saying(410, "expired")(...asked));
+  const late: StandIn = (...asked) => (lies < 3 ? hangingUp : passingOn)(...asked);
+  const standIns = [liar, late, late, late].map((each) => onlyAt(/batches/, each));
+  const { client } = await clientWith(t, standIns, { hedgeMs: 60_000 });
+  const window = { fromMs: Date.now() - 90_000, untilMs: Date.now() - 60_000 };
+  await client.submit(transfer.call(net.network, { ...paying(newPayee()), window }));
+  assert.ok(lies >= 3, "it took the liar's word");
 });
 
 test("a deployment whose window has closed is reported as expired", async () => {

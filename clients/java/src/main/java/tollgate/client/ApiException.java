@@ -1,6 +1,8 @@
 package tollgate.client;
 
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import tollgate.client.http.Response;
 import tollgate.codec.MalformedException;
 import tollgate.schema.ErrorCode;
@@ -12,10 +14,22 @@ public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final transient Problem problem;
+  private final transient @Nullable Place endOfLack;
 
   public ApiException(Problem problem) {
+    this(problem, null);
+  }
+
+  /** For a page that a validator has pruned: where it has receipts again. */
+  ApiException(Problem problem, @Nullable Place endOfLack) {
     super(problem.message(), null, false, false);
     this.problem = problem;
+    this.endOfLack = endOfLack;
+  }
+
+  static Optional<Place> endOfLackIn(Throwable thrown) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    return Optional.ofNullable(cause instanceof ApiException e ? e.endOfLack : null);
   }
 
   /** The problem behind whatever failed one of this library's futures. */

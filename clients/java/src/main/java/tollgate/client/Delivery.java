@@ -102,8 +102,9 @@ final class Delivery implements Dispatch.Job {
   @Override
   public void giveUp() {
     // "Pruned" tells the sender that it will not run now, which one validator cannot vouch for.
-    boolean hasClosed = System.currentTimeMillis() > deployment.window().judgedUntilMs();
-    boolean isPruned = hasClosed || dispatch.roster().includesAnHonestOne(sayPruned);
+    Set<Peer> sayClosed = new HashSet<>(sayPruned);
+    sayClosed.addAll(sayExpired);
+    boolean isPruned = dispatch.roster().includesAnHonestOne(sayClosed);
     finish(new Fate.Unknown(pruned != null && isPruned ? pruned : lastProblem));
   }
 

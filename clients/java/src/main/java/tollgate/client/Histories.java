@@ -25,11 +25,43 @@ final class Histories {
                     : olderThan(page, subject));
   }
 
+  /**
+   * Each validator has its own idea of now, and of the oldest that is kept. So those become places
+   * before any pages are compared.
+   */
   CompletableFuture<History> after(Subject subject, String cursor, long waitMs) {
     if (cursor.equals(Leg.NOW)) {
-      return news(subject, cursor, 0).thenCompose(now -> news(subject, now.cursor(), waitMs));
+      return dispatch
+          .present()
+          .height()
+          .thenCompose(height -> news(subject, tallyAfter(Place.endOf(height)), waitMs));
     }
-    return news(subject, cursor, waitMs);
+    return CompletableFuture.completedFuture(cursor)
+        .thenApply(it -> Leg.after(it).from())
+        .thenCompose(
+            from ->
+                from.equals(Place.START)
+                    ? oldest(subject, waitMs)
+                    : news(subject, tallyAfter(from), waitMs));
+  }
+
+  private CompletableFuture<History> oldest(Subject subject, long waitMs) {
+    PageTally fromGenesis = tallyAfter(Place.endOf(0));
+    return news(subject, fromGenesis, waitMs)
+        .exceptionallyCompose(
+            thrown -> firstKept(subject, fromGenesis.endsOfLack(), waitMs, thrown));
+  }
+
+  /** A validator may name a place that it does not keep, so each is tried once. */
+  private CompletableFuture<History> firstKept(
+      Subject subject, List<Place> starts, long waitMs, Throwable setback) {
+    boolean isOver = starts.isEmpty() || starts.getFirst().equals(Place.END);
+    if (isOver || !ApiException.problemOf(setback).needsArchive()) {
+      return CompletableFuture.failedFuture(setback);
+    }
+    List<Place> later = starts.stream().filter(it -> !it.equals(starts.getFirst())).toList();
+    return news(subject, tallyAfter(starts.getFirst()), waitMs)
+        .exceptionallyCompose(thrown -> firstKept(subject, later, waitMs, thrown));
   }
 
   private CompletableFuture<History> olderThan(History page, Subject subject) {
@@ -51,45 +83,50 @@ final class Histories {
 
   private CompletableFuture<History> page(Subject subject, String cursor, int limit) {
     return CompletableFuture.completedFuture(cursor)
-        .thenApply(Leg::before)
+        .thenApply(it -> new PageTally(Leg.before(it), dispatch::fewWitnesses, Math.max(1, limit)))
         .thenCompose(
-            leg ->
-                read(
-                    leg,
-                    0,
-                    Math.max(1, limit),
-                    validator -> validator.history(subject, cursor, limit)));
+            tally -> read(tally, 0, validator -> validator.history(subject, cursor, limit)));
   }
 
-  private CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
+  private PageTally tallyAfter(Place from) {
+    return new PageTally(new Leg(from, true), dispatch::fewWitnesses, History.ITEMS_MAX);
+  }
+
+  private CompletableFuture<History> news(Subject subject, PageTally tally, long waitMs) {
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    Function<ValidatorApi, CompletableFuture<History>> question =
+    return read(
+        tally,
+        waitMs,
         validator -> {
           long leftMs = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
-          return validator.news(subject, cursor, Math.max(0, leftMs));
-        };
-    return CompletableFuture.completedFuture(cursor)
-        .thenApply(Leg::after)
-        .thenCompose(leg -> read(leg, waitMs, History.ITEMS_MAX, question));
+          return validator.news(subject, tally.leg().from().toString(), Math.max(0, leftMs));
+        });
   }
 
   private CompletableFuture<History> read(
-      Leg leg,
-      long waitMs,
-      int limit,
-      Function<ValidatorApi, CompletableFuture<History>> question) {
+      PageTally tally, long waitMs, Function<ValidatorApi, CompletableFuture<History>> question) {
+    Leg leg = tally.leg();
     long pastHeight = leg.isForward() ? Long.MAX_VALUE : leg.from().height();
+    Function<ValidatorApi, CompletableFuture<History>> ifCurrent =
+        validator ->
+            validator
+                .currentOrPast(pastHeight)
+                .thenCompose(_ -> question.apply(validator))
+                .exceptionallyCompose(thrown -> withEndOfLack(thrown, validator, leg));
     return dispatch
         .onceCommitteeIsKnown(pastHeight == Long.MAX_VALUE)
-        .thenCompose(
-            _ ->
-                dispatch.read(
-                    List.of(),
-                    waitMs,
-                    validator ->
-                        validator
-                            .currentOrPast(pastHeight)
-                            .thenCompose(_ -> question.apply(validator)),
-                    new PageTally(leg, dispatch.fewWitnesses(), limit)));
+        .thenCompose(_ -> dispatch.read(List.of(), waitMs, ifCurrent, tally));
+  }
+
+  private static CompletableFuture<History> withEndOfLack(
+      Throwable thrown, ValidatorApi validator, Leg leg) {
+    Problem problem = ApiException.problemOf(thrown);
+    if (!problem.needsArchive()) {
+      return CompletableFuture.failedFuture(thrown);
+    }
+    return validator
+        .status()
+        .handle((status, _) -> status == null ? leg.end() : leg.endOfLack(status))
+        .thenCompose(end -> CompletableFuture.failedFuture(new ApiException(problem, end)));
   }
 }

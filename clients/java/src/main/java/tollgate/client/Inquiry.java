@@ -115,7 +115,7 @@ final class Inquiry<T> implements Dispatch.Job {
         (toAskAgain.isEmpty() && !tally.asksAgain())
             || denials + prunings >= enough()
             || haveOthersPruned();
-    boolean willDo = !tally.isDoubtful() && tally.verdict(false).isPresent();
+    boolean willDo = tally.verdict(false).isPresent();
     if ((open == 0 && isVain) || (awaited.isEmpty() && willDo)) {
       giveUp();
     } else if (!isPausing && !isVain) {
@@ -147,7 +147,7 @@ final class Inquiry<T> implements Dispatch.Job {
               if (thrown == null) {
                 onAnswer(request.peer, answer);
               } else {
-                onProblem(request.peer, ApiException.problemOf(thrown));
+                onProblem(request.peer, thrown);
               }
               advance(silenceMs());
             },
@@ -184,7 +184,8 @@ final class Inquiry<T> implements Dispatch.Job {
     }
   }
 
-  private void onProblem(Peer peer, Problem problem) {
+  private void onProblem(Peer peer, Throwable thrown) {
+    Problem problem = ApiException.problemOf(thrown);
     // To wait in vain at every validator in turn would take far too long.
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
@@ -196,7 +197,10 @@ final class Inquiry<T> implements Dispatch.Job {
     denials += isDenial ? 1 : 0;
     if (needsArchive) {
       itinerary.preferArchives();
-      prunings += dispatch.isWitness(peer) ? 1 : 0;
+      if (dispatch.isWitness(peer) && !result.isDone()) {
+        prunings++;
+        tally.hearOfLack(peer.identity(), ApiException.endOfLackIn(thrown));
+      }
       // One that has a gap says more than one that has only the present.
       pruned = pruned != null && pruned.reason().equals(Problem.GAP) ? pruned : problem;
       return;

@@ -1,10 +1,12 @@
 package tollgate.client;
 
 import java.util.Comparator;
+import java.util.stream.Stream;
 import tollgate.codec.MalformedException;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
+import tollgate.schema.Status;
 
 /** Where a page of history starts, and which way it goes. */
 record Leg(Place from, boolean isForward) {
@@ -21,6 +23,21 @@ record Leg(Place from, boolean isForward) {
 
   Comparator<Place> order() {
     return isForward ? Place.OLDEST_FIRST : Place.NEWEST_FIRST;
+  }
+
+  /** Past every receipt. */
+  Place end() {
+    return isForward ? Place.END : Place.START;
+  }
+
+  /** The far side of the first heights on this leg that a validator says it lacks. */
+  Place endOfLack(Status status) {
+    Status.Gap pruned = new Status.Gap(0, status.retainedFromHeight() - 1);
+    return Stream.concat(Stream.of(pruned), status.gaps().stream())
+        .map(gap -> isForward ? Place.endOf(gap.toHeight()) : new Place(gap.fromHeight(), 0))
+        .filter(place -> isPast(place, from))
+        .min(order())
+        .orElse(end());
   }
 
   boolean isPast(Place place, Place other) {

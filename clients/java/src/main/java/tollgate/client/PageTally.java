@@ -2,33 +2,43 @@ package tollgate.client;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import tollgate.crypto.PublicKey;
 import tollgate.schema.History;
 
 /**
  * Makes one page of several validators' pages. It goes as far as all its witnesses have searched,
  * and has every receipt up to there that any of them showed. So it is whole if one of them is
- * honest. If they differ it wants more, until those that hold it back are outnumbered.
+ * honest. If they differ it wants more, until those that hold it back are outnumbered. Fewer are
+ * believed only of heights that as many others lack.
  */
 final class PageTally implements Tally<History> {
   private final Leg leg;
-  private final int witnesses;
+  private final IntSupplier witnesses;
   private final int limit;
 
   /** Those that reach furthest come first. */
   private final List<History> pages = new ArrayList<>();
 
   private final NavigableMap<Place, History.Item> items;
+  private final Map<PublicKey, Place> lacking = new HashMap<>();
 
-  PageTally(Leg leg, int witnesses, int limit) {
+  PageTally(Leg leg, IntSupplier witnesses, int limit) {
     this.leg = leg;
     this.witnesses = witnesses;
     this.limit = limit;
     this.items = new TreeMap<>(leg.order());
+  }
+
+  Leg leg() {
+    return leg;
   }
 
   @Override
@@ -39,71 +49,90 @@ final class PageTally implements Tally<History> {
   }
 
   @Override
+  public void hearOfLack(PublicKey validator, Optional<Place> end) {
+    lacking.put(validator, end.orElse(leg.end()));
+  }
+
+  /** Where the validators that have pruned this page have receipts again, nearest first. */
+  List<Place> endsOfLack() {
+    return lacking.values().stream().sorted(leg.order()).toList();
+  }
+
+  @Override
   public int wanted() {
-    if (pages.size() < witnesses) {
-      return witnesses - pages.size();
+    if (pages.size() < witnesses()) {
+      return witnesses() - pages.size();
     }
-    return pages.size() >= 2 * witnesses - 1 || !isHeldBack() ? 0 : 1;
+    return pages.size() >= 2 * witnesses() - 1 || !isHeldBack() ? 0 : 1;
   }
 
   @Override
   public Optional<History> verdict(boolean haveOthersPruned) {
-    boolean isEnough = pages.size() >= (haveOthersPruned ? 1 : witnesses);
-    if (!haveOthersPruned && !leg.isForward() && isDoubtful()) {
-      return Optional.empty();
+    if (wanted() == 0) {
+      return Optional.of(merged(agreed()));
     }
-    return isEnough ? Optional.of(merged(Math.min(witnesses, pages.size()))) : Optional.empty();
+    Place reach = haveOthersPruned ? furthest(agreed(), reachOfTheFew()) : agreed();
+    // A page that one validator keeps from moving would seem the last, or the present.
+    return Optional.of(reach).filter(it -> leg.isPast(it, leg.from())).map(this::merged);
   }
 
-  /** A page that is held back is only short, unless it then seems the last, or says when now is. */
-  @Override
-  public boolean isDoubtful() {
-    if (pages.size() < witnesses || wanted() == 0) {
-      return false;
+  private int witnesses() {
+    return witnesses.getAsInt();
+  }
+
+  private Place agreed() {
+    return pages.size() < witnesses() ? leg.from() : reachOf(pages.get(witnesses() - 1));
+  }
+
+  /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
+  private Place reachOfTheFew() {
+    if (pages.isEmpty() || lacking.size() < witnesses()) {
+      return leg.from();
     }
-    return leg.isForward()
-        ? leg.from().equals(Place.START)
-        : reachOf(pages.get(witnesses - 1)).equals(leg.from());
+    return Stream.concat(
+            Stream.of(endsOfLack().get(witnesses() - 1), reachOf(pages.getFirst())),
+            pages.stream().filter(page -> !page.items().isEmpty()).map(this::reachOf))
+        .min(leg.order())
+        .orElseThrow();
   }
 
   private boolean isHeldBack() {
-    Place agreed = reachOf(pages.get(witnesses - 1));
-    // Validators that have all the news differ only by the quiet heights that they have seen.
+    Place furthest = reachOf(pages.getFirst());
+    // Validators that have all the news differ only by the few quiet heights that they have seen.
     boolean isQuiet =
         leg.isForward()
-            && !leg.from().equals(Place.START)
-            && items.tailMap(agreed, false).isEmpty()
+            && furthest.height() - agreed().height() <= ValidatorApi.LAG_HEIGHTS_MAX
+            && items.tailMap(agreed(), false).isEmpty()
             && pages.stream().noneMatch(History::more);
-    return !isQuiet && !reachOf(pages.getFirst()).equals(agreed);
+    return !isQuiet && !furthest.equals(agreed());
   }
 
-  private History merged(int count) {
-    History binding = pages.get(count - 1);
-    Place agreed = reachOf(binding);
-    List<History.Item> found = List.copyOf(items.headMap(agreed, true).values());
+  private History merged(Place reach) {
+    History binding =
+        pages.stream().filter(it -> !leg.isPast(reach, reachOf(it))).toList().getLast();
+    List<History.Item> found = List.copyOf(items.headMap(reach, true).values());
     if (found.size() > limit) {
       List<History.Item> first = found.subList(0, limit);
       return new History(first, first.getLast().cursor(), true, binding.retainedFromHeight());
     }
     if (leg.isForward()) {
-      boolean more = binding.more() || found.size() < items.size();
-      return new History(found, agreed.toString(), more, binding.retainedFromHeight());
+      boolean more =
+          binding.more() || found.size() < items.size() || leg.isPast(reachOf(binding), reach);
+      return new History(found, reach.toString(), more, binding.retainedFromHeight());
     }
-    boolean isWhole = pages.stream().filter(this::reachesTheFirstCut).count() >= count;
     boolean more =
-        !isWhole
-            && leg.isPast(agreed, leg.from())
-            && pages.stream().anyMatch(it -> it.more() || leg.isPast(reachOf(it), agreed));
-    long lowest = more ? binding.retainedFromHeight() : agreed.height();
-    return new History(found, agreed.toString(), more, lowest);
-  }
-
-  private boolean reachesTheFirstCut(History page) {
-    return !page.more() && reachOf(page).height() <= 1;
+        leg.isPast(Place.FIRST, reach)
+            && leg.isPast(reach, leg.from())
+            && pages.stream().anyMatch(it -> it.more() || leg.isPast(reachOf(it), reach));
+    long lowest = more ? binding.retainedFromHeight() : reach.height();
+    return new History(found, reach.toString(), more, lowest);
   }
 
   private Place reachOf(History page) {
-    Place claimed = Place.parse(page.cursor());
-    return leg.isPast(claimed, leg.from()) ? claimed : leg.from();
+    return furthest(Place.parse(page.cursor()), leg.from());
+  }
+
+  private Place furthest(Place one, Place other) {
+    return leg.isPast(one, other) ? one : other;
   }
 }

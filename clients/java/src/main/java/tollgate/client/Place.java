@@ -16,15 +16,23 @@ record Place(long height, long index) {
       Comparator.comparingLong(Place::height).thenComparingLong(Place::index);
   static final Comparator<Place> NEWEST_FIRST = OLDEST_FIRST.reversed();
   static final Place START = new Place(0, 0);
+  static final Place FIRST = new Place(1, 0);
   static final Place END = new Place(Long.MAX_VALUE, 0);
 
   static Place parse(String cursor) {
     Matcher parts = CURSOR.matcher(cursor);
-    if (!parts.matches()) {
+    if (!parts.matches() || indexIn(parts) > LAST) {
       throw new MalformedException("\"" + cursor + "\" is not a cursor");
     }
-    String index = parts.group(2);
-    return new Place(Long.parseLong(parts.group(1)), index == null ? LAST : Long.parseLong(index));
+    return new Place(Long.parseLong(parts.group(1)), indexIn(parts));
+  }
+
+  static Place endOf(long height) {
+    return new Place(height, LAST);
+  }
+
+  private static long indexIn(Matcher parts) {
+    return parts.group(2) == null ? LAST : Long.parseLong(parts.group(2));
   }
 
   @Override

@@ -1,8 +1,12 @@
 package tollgate.client;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.protocol.Checkpoint;
 import tollgate.schema.ErrorCode;
@@ -46,21 +50,41 @@ final class Present {
   /** A fresh checkpoint, after every validator has been asked for handovers. */
   CompletableFuture<Checkpoint> confirm() {
     if (confirming == null || confirming.isDone()) {
-      confirming = survey(SURVEY_MS).thenCompose(_ -> latest());
+      confirming =
+          survey(SURVEY_MS)
+              .thenCompose(
+                  _ -> dispatch.read(List.of(), 0, ValidatorApi::fresh, Agreement.ofOne()));
     }
     return confirming;
   }
 
-  /** A checkpoint that was fresh a short while ago. It seldom takes a request. */
+  /**
+   * A checkpoint that was the latest a short while ago. It seldom takes a request. This machine's
+   * clock may be ahead, so if it seems old, it takes a quorum's word that no epoch has followed.
+   */
   CompletableFuture<Checkpoint> recent() {
     long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - recentNanos);
     if (recent == null
         || recent.isCompletedExceptionally()
         || ageMs > ValidatorApi.BALANCE_AGE_MS_MAX) {
-      recent = latest();
+      recent =
+          latestOf(() -> 1)
+              .thenCompose(
+                  first ->
+                      ValidatorApi.isRecent(first)
+                          ? CompletableFuture.completedFuture(first)
+                          : latestOf(dispatch.roster()::quorum));
       recentNanos = System.nanoTime();
     }
     return recent;
+  }
+
+  /** A height that has been reached, and that no one liar has chosen. Any thread may ask. */
+  CompletableFuture<Long> height() {
+    return dispatch
+        .onceCommitteeIsKnown(true)
+        .thenCompose(_ -> latestOf(dispatch::fewWitnesses))
+        .thenApply(Checkpoint::height);
   }
 
   /** The network with every handover that any of its validators shows. Any thread may ask. */
@@ -106,7 +130,17 @@ final class Present {
     return epochs.askAll(dispatch.roster().peers().stream().map(Peer::line).toList(), limitMs);
   }
 
-  private CompletableFuture<Checkpoint> latest() {
-    return dispatch.read(List.of(), 0, ValidatorApi::latest, Agreement.ofOne());
+  /** The highest that so many validators show. */
+  private CompletableFuture<Checkpoint> latestOf(IntSupplier witnesses) {
+    AtomicReference<Checkpoint> highest = new AtomicReference<>();
+    BinaryOperator<Checkpoint> higher =
+        BinaryOperator.maxBy(Comparator.nullsFirst(Comparator.comparingLong(Checkpoint::height)));
+    return dispatch
+        .read(
+            List.of(),
+            0,
+            validator -> validator.latest().thenApply(it -> highest.accumulateAndGet(it, higher)),
+            new Agreement<>(witnesses, _ -> true))
+        .thenApply(it -> highest.accumulateAndGet(it, higher));
   }
 }

@@ -32,6 +32,10 @@ final class Roster {
     return (committeeSize - 1) / 3 + 1;
   }
 
+  int quorum() {
+    return 2 * committeeSize / 3 + 1;
+  }
+
   boolean includesAnHonestOne(Collection<Peer> witnesses) {
     return witnesses.stream().filter(each -> each.standing() == Peer.Standing.MEMBER).count()
         >= witnessesMin();

@@ -12,12 +12,8 @@ interface Tally<T> {
     return false;
   }
 
-  /**
-   * Whether one liar could have made the verdict so far wrong, so that slow answers are awaited.
-   */
-  default boolean isDoubtful() {
-    return false;
-  }
+  /** A validator has pruned the answer, and may have said where its history goes on. */
+  default void hearOfLack(PublicKey validator, Optional<Place> end) {}
 
   /** How many more answers to ask for. With none, the {@link #verdict} is there. */
   int wanted();

@@ -44,7 +44,7 @@ public final class ValidatorApi {
   public static final long BALANCE_AGE_MS_MAX = 30_000;
 
   /** More than a validator that is current can be behind. */
-  private static final long LAG_HEIGHTS_MAX = 200;
+  static final long LAG_HEIGHTS_MAX = 200;
 
   private static final Set<String> CURRENT_PHASES = Set.of("ready", "filling");
 
@@ -77,10 +77,19 @@ public final class ValidatorApi {
         claim -> verified(believe(claim, claim.checkpoint().height() == height)));
   }
 
-  /** A checkpoint that is recent by this machine's clock. */
+  /** That it is the latest is this validator's word. */
   CompletableFuture<Checkpoint> latest() {
     return certified(checkpointAt("latest"), this::verified)
-        .thenApply(latest -> recent(latest.checkpoint(), "latest checkpoint"));
+        .thenApply(CertifiedCheckpoint::checkpoint);
+  }
+
+  /** The same, if it is recent by this machine's clock. */
+  CompletableFuture<Checkpoint> fresh() {
+    return latest().thenApply(latest -> recent(latest, "latest checkpoint"));
+  }
+
+  static boolean isRecent(Checkpoint checkpoint) {
+    return System.currentTimeMillis() - checkpoint.timeMs() <= BALANCE_AGE_MS_MAX;
   }
 
   /**
@@ -345,8 +354,8 @@ public final class ValidatorApi {
   }
 
   private static Checkpoint recent(Checkpoint checkpoint, String what) {
-    long ageMs = System.currentTimeMillis() - checkpoint.timeMs();
-    if (ageMs > BALANCE_AGE_MS_MAX) {
+    if (!isRecent(checkpoint)) {
+      long ageMs = System.currentTimeMillis() - checkpoint.timeMs();
       String message =
           "the %s is %d s old, or this machine's clock is ahead".formatted(what, ageMs / 1000);
       throw new ApiException(new Problem(ErrorCode.NOT_READY, "stale", message));

@@ -20,8 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Encoder;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
@@ -211,16 +213,111 @@ class HistoryTest {
     assertThat(cursorsOf(client.history(SUBJECT, "", 20).join())).isEqualTo(all.reversed());
   }
 
+  /** With the receipts that honest validators show, they were more than a page holds. */
+  @Test
+  void nowIsNotWhereALiarsOldReceiptsEnd() {
+    MockLedger busy = new MockLedger(network, History.ITEMS_MAX + 1, 1);
+    History old = new History(busy.items.subList(0, History.ITEMS_MAX), "1.199", false, 0);
+    History newest = new History(List.of(busy.items.getLast()), "2", false, 0);
+    for (int i = 0; i < 4; i++) {
+      History page = i == 0 ? old : newest;
+      busy.serve(network.get(i), identity());
+      var routes = network.get(i).routes;
+      network.get(i).routes =
+          uri ->
+              uri.toString().endsWith("cursor=now")
+                  ? Optional.of(page.encode(new Encoder()).toArray())
+                  : routes.apply(uri);
+    }
+    for (int i = 0; i < 2 * CLIENTS; i++) {
+      assertThat(cursorsOf(client.news(SUBJECT, "now", 0).join())).doesNotContain("1.200");
+    }
+  }
+
+  @Test
+  void aCursorThatNoValidatorTakesIsAFalseAnswer() {
+    ledger.serve(network.get(0), _ -> new History(List.of(), "4.2147483648", false, 0));
+    assertThat(isBelieved(client.validator(0).news(SUBJECT, "4", 0))).isFalse();
+  }
+
+  /** Its cursor would in the end be pruned. */
+  @Test
+  void oneLiarDoesNotKeepAQuietFollowerInThePast() {
+    PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);
+    tally.hear(DevelopmentPurses.key(0).publicKey(), new History(List.of(), "7", false, 0));
+    tally.hear(DevelopmentPurses.key(1).publicKey(), new History(List.of(), "900", false, 0));
+    assertThat(tally.wanted()).isOne();
+    assertThat(tally.verdict(false)).isEmpty();
+  }
+
+  @Test
+  void allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap() {
+    ledger.usualLimit = 3;
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    assertThat(followed("0.0")).isEqualTo(all);
+    ledger.serveFrom(network.get(0), 3);
+    assertThat(followed("0.0")).isEqualTo(all.subList(1, all.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "3.0", "5.0", "0.0", "999999"})
+  void oneLiarHidesNothingThatTheOneArchiveHas(String reach) {
+    IntStream.range(1, 3).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    ledger.serve(network.get(3), _ -> new History(List.of(), reach, false, 0));
+    assertListsThemAll(client);
+    assertThat(followed("0")).isEqualTo(all);
+  }
+
+  @Test
+  void aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 4));
+    ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
+    assertThat(followed("0")).isEqualTo(all.subList(6, all.size()));
+  }
+
+  @Test
+  void aClockThatIsAheadStopsNoRead() {
+    ledger.skewMs = 3_600_000;
+    assertEachReaderGetsThemAll();
+    assertThat(client.news(SUBJECT, "now", 0).join().cursor()).isEqualTo("5");
+  }
+
+  /** Two that have left may say anything, and the checkpoints of their time stay true. */
+  @Test
+  void anOldCheckpointNeedsAQuorumsWord() {
+    ledger.skewMs = 3_600_000;
+    IntStream.range(2, 4).forEach(i -> network.get(i).server.stop(0));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+      assertThat(isBelieved(hasty.history(SUBJECT, "", 20))).isFalse();
+    }
+  }
+
+  private List<String> followed(String cursor) {
+    List<String> heard = new ArrayList<>();
+    History page = new History(List.of(), cursor, true, 0);
+    for (int pages = 0; !page.cursor().equals("5") && pages < all.size(); pages++) {
+      page = client.news(SUBJECT, page.cursor(), 0).join();
+      heard.addAll(cursorsOf(page));
+    }
+    assertThat(page.cursor()).isEqualTo("5");
+    return heard;
+  }
+
+  private History assertListsThemAll(Client reader) {
+    List<String> older = new ArrayList<>();
+    History page = new History(List.of(), "", true, 0);
+    for (int pages = 0; page.more() && pages < all.size(); pages++) {
+      page = reader.history(SUBJECT, page.cursor(), 4).join();
+      older.addAll(cursorsOf(page));
+    }
+    assertThat(older).isEqualTo(all.reversed());
+    return page;
+  }
+
   private void assertEachReaderGetsThemAll() {
     for (int i = 0; i < CLIENTS; i++) {
       try (Client reader = Client.open(network.file)) {
-        List<String> older = new ArrayList<>();
-        History page = new History(List.of(), "", true, 0);
-        for (int pages = 0; page.more() && pages < all.size(); pages++) {
-          page = reader.history(SUBJECT, page.cursor(), 4).join();
-          older.addAll(cursorsOf(page));
-        }
-        assertThat(older).isEqualTo(all.reversed());
+        History page = assertListsThemAll(reader);
         assertThat(page).extracting(History::more, History::retainedFromHeight).contains(false, 0L);
 
         History news = reader.news(SUBJECT, "0", 0).join();

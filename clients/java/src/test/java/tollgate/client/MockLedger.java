@@ -21,8 +21,10 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
 import tollgate.schema.Cuts;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Json;
+import tollgate.schema.Problem;
 
 /** Cuts of payments to one purse, and the reads by which mock validators serve them. */
 final class MockLedger {
@@ -31,9 +33,16 @@ final class MockLedger {
 
   final List<History.Item> items = new ArrayList<>();
   private final List<CertifiedCheckpoint> checkpoints = new ArrayList<>();
+  private final MockNetwork network;
+
+  /** How far the clients' clock is ahead of the validators'. */
+  volatile long skewMs;
+
+  volatile int usualLimit = History.ITEMS_MAX;
 
   /** One cut for each count of payments. */
   MockLedger(MockNetwork network, int... counts) {
+    this.network = network;
     Checkpoint last = checkpoint(0, Hash.ZERO, Hash.ZERO, 0);
     checkpoints.add(network.certified(last));
     for (int count : counts) {
@@ -58,9 +67,14 @@ final class MockLedger {
         uri -> {
           String path = uri.getPath();
           if (path.equals("/v1/status")) {
-            return Optional.of(status(phase, height));
+            return Optional.of(status(phase, height, 0));
           }
-          if (path.startsWith("/v1/checkpoints/") && !path.endsWith("latest")) {
+          if (path.endsWith("latest")) {
+            long nowMs = System.currentTimeMillis() - skewMs;
+            var latest = network.certify(height, nowMs, Hash.ZERO, Hash.ZERO, network.quorum());
+            return Optional.of(latest.encode(new Encoder()).toArray());
+          }
+          if (path.startsWith("/v1/checkpoints/")) {
             int wanted = Integer.parseInt(path.substring(path.lastIndexOf('/') + 1));
             return Optional.of(checkpoints.get(wanted).encode(new Encoder()).toArray());
           }
@@ -76,6 +90,35 @@ final class MockLedger {
 
   void serve(MockNetwork.Mock mock, UnaryOperator<History> lie) {
     serve(mock, "ready", checkpoints.size() - 1, lie);
+  }
+
+  /** Makes a validator honest, with no height below this one. */
+  void serveFrom(MockNetwork.Mock mock, int low) {
+    serve(
+        mock,
+        page -> {
+          var kept = page.items().stream().filter(it -> heightOf(it.cursor()) >= low).toList();
+          boolean endsBelow = heightOf(page.cursor()) < low;
+          return new History(
+              kept, endsBelow ? low + ".0" : page.cursor(), page.more() && !endsBelow, low);
+        });
+    var whole = mock.routes;
+    mock.refuseReads(new Problem(ErrorCode.PRUNED, "ask an archive"));
+    mock.routes =
+        uri ->
+            uri.getPath().equals("/v1/status")
+                ? Optional.of(status("ready", checkpoints.size() - 1, low))
+                : whole.apply(uri).filter(_ -> !startsBelow(uri, low));
+  }
+
+  private static boolean startsBelow(URI uri, int low) {
+    String cursor = uri.getQuery() == null ? "0.0" : parameter(uri, "cursor").orElse("0.0");
+    Place last = uri.toString().contains("order=") ? Place.endOf(low - 2) : new Place(low, 0);
+    return !cursor.equals("0.0") && Place.OLDEST_FIRST.compare(Place.parse(cursor), last) <= 0;
+  }
+
+  private static long heightOf(String cursor) {
+    return Place.parse(cursor).height();
   }
 
   private Cuts cut(int height) {
@@ -99,7 +142,7 @@ final class MockLedger {
                 .filter(item -> item.receipt().receipt().height() <= height)
                 .filter(item -> leg.isPast(Place.parse(item.cursor()), leg.from()))
                 .toList();
-    int limit = parameter(uri, "limit").map(Integer::parseInt).orElse(History.ITEMS_MAX);
+    int limit = parameter(uri, "limit").map(Integer::parseInt).orElse(usualLimit);
     if (found.size() >= limit) {
       return new History(found.subList(0, limit), found.get(limit - 1).cursor(), true, 0);
     }
@@ -112,10 +155,10 @@ final class MockLedger {
     return found.find() ? Optional.of(found.group(1)) : Optional.empty();
   }
 
-  private static byte[] status(String phase, int height) {
+  private static byte[] status(String phase, int height, int low) {
     var json = Json.object("networkId", Hash.ZERO, "region", "", "phase", phase, "height", height);
     json.putAll(Map.of("validator", 0, "ready", true, "ageMs", 0, "executedHeight", height));
-    json.putAll(Map.of("retainedFromHeight", 0, "pending", 0));
+    json.putAll(Map.of("retainedFromHeight", low, "pending", 0));
     return Json.toBytes(json);
   }
 

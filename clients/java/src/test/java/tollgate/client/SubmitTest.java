@@ -251,6 +251,24 @@ class SubmitTest {
     network.get(0).onSubmit = says(ErrorCode.INVALID);
     network.get(1).onSubmit = says(ErrorCode.EXPIRED);
     assertThat(submit().fate()).isInstanceOf(Fate.Final.class);
+
+    Deployment late = network.deployment().window(new Window(0, 60_000)).build();
+    assertThat(client.submit(late, IN_ORDER).join().fate())
+        .as("with its window closed, so that only the count of witnesses stands in the way")
+        .isInstanceOf(Fate.Final.class);
+  }
+
+  /** The client's clock may be wrong, and the liar may have kept the deployment to send later. */
+  @Test
+  void norThatItWillNotRunNow() {
+    reopen(PATIENT.withPatienceMs(1_000));
+    network.all(says(ErrorCode.NOT_ADMITTED));
+    network.get(0).onSubmit = says(ErrorCode.PRUNED);
+    Deployment late = network.deployment().window(new Window(0, 60_000)).build();
+    assertThat(client.submit(late, IN_ORDER).join().fate())
+        .isInstanceOfSatisfying(
+            Fate.Unknown.class,
+            fate -> assertThat(fate.lastProblem().code()).isNotEqualTo(ErrorCode.PRUNED));
   }
 
   @Test

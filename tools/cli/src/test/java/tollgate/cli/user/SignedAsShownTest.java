@@ -72,6 +72,18 @@ class SignedAsShownTest {
         .contains("not UTF-8");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ref \\\"A\\\", 12\" pipe", "say \\\"hi\\\" to \"Bob\" now", "\"a=b\"=\"c"})
+  void quotesStayWhereTheyWereTyped(String memo) throws IOException {
+    Path out = folder.resolve("out.json");
+    Path source = folder.resolve("any.rho");
+    Call.of(
+        "deploy", source, "--dir", desk.net(), "--out", out, "--arg=x=1", "--arg", "memo=" + memo);
+    assertThat(DeploymentFile.callOf(DeploymentFile.read(out)).instance().arguments())
+        .contains(new Data.Text(memo));
+  }
+
   @Test
   void aFileDoesNotTakeThePlaceOfAnAddress() throws IOException {
     Hash payee = Hash.ofText("payee");
