@@ -5,8 +5,8 @@
 - Found by: a model tester
 - Test: [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java)
 
-**How it showed.** With two escaped quotes and a plain one in `--arg memo=…`, another text was signed than had been typed.
+**How it showed.** With two escaped quotes in a row and then a plain one in `--arg memo=…`, another text was signed than had been typed.
 
 **Cause.** Picocli splits `NAME=VALUE` with regard to quotes: it takes quoted parts out, and puts them back in the wrong places. That cannot be turned off.
 
-**Fix.** Every such option is split again from the word as it was typed, at its first `=`.
+**Fix.** Every such option is read by `Pairs`, which splits the word at its first `=`.

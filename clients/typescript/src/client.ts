@@ -153,7 +153,7 @@ export class Client {
    */
   async receipt(id: Hash): Promise<Certified<Receipt>> {
     const path = pathOf({ deployment: id });
-    let followUp: Certified<Receipt> | undefined;
+    let lesser: Certified<Receipt> | undefined;
     try {
       return await this.#read(async (peer, signal) => {
         // That there is no final receipt counts only if the validator is current.
@@ -164,14 +164,17 @@ export class Client {
           throw thrown;
         });
         const receipt = this.#receiptOf(id, proof);
-        if (receipt.status === "running") await demandCurrentOrPast(Infinity, peer, signal);
-        if (receipt.status !== "follow-up") return receipt;
-        followUp = receipt;
+        if (isFinal(receipt)) return receipt;
+        const isRunning = receipt.status === "running";
+        if (isRunning) await demandCurrentOrPast(Infinity, peer, signal);
+        // An old receipt stays true, so that the run goes on is only this validator's word.
+        if (receipt.height > (lesser?.height ?? 0)) lesser = receipt;
+        if (isRunning) throw ApiError.pending();
         throw new ApiError("pruned", "only a follow-up of it is kept");
       });
     } catch (thrown) {
-      if (followUp === undefined) throw thrown;
-      return followUp;
+      if (lesser === undefined) throw thrown;
+      return lesser;
     }
   }
 

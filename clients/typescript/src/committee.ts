@@ -58,8 +58,12 @@ type Ballot = readonly [kind: number, viewOrHeight: number, digest: Hash];
 function readChain(from: Decoder): { first: Checkpoint; last: Checkpoint } {
   const [first, ...descendants] = from.list(decodeCheckpoint);
   demand(first !== undefined, "the proof has no checkpoint");
+  // The last one's height chooses the committee, so it must not be an old one's over a new one.
   const last = descendants.reduce((parent, child) => {
-    demand(child.parent === parent.hash, "the proof's checkpoints are not a chain");
+    demand(
+      child.parent === parent.hash && child.height === parent.height + 1,
+      "the proof's checkpoints are not a chain",
+    );
     return child;
   }, first);
   return { first, last };

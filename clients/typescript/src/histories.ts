@@ -3,20 +3,13 @@ import type { Timing } from "./failover.js";
 import { type History, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
 import { Lack, PageTally } from "./page-tally.js";
-import { formatCursor, Leg, type Place } from "./place.js";
+import { formatCursor, Leg, parseCursor } from "./place.js";
 import { demandCurrentOrPast, type Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
 const NEWS_ITEMS_MAX = 50;
 const OLDEST_KEPT = "0.0";
-
-interface Asking {
-  readonly waitMs?: number;
-  readonly signal?: AbortSignal;
-  /** Is given the places at which those who have pruned the page have receipts again. */
-  readonly lacks?: Place[];
-}
 
 /** Reads a subject's receipts from several validators, so that no one of them can hide any. */
 export class Histories {
@@ -28,44 +21,56 @@ export class Histories {
 
   /** Where one validator's history ends, an archive's goes on. */
   async before(subject: Subject, cursor: string, limit: number): Promise<History> {
-    const page = await this.#page(subject, new Leg(cursor, false), Math.max(1, limit));
+    const page = await this.#back(subject, cursor, Math.max(1, limit));
     if (page.more || page.retainedFromHeight <= 1) return page;
     try {
-      const older = await this.#page(subject, new Leg(page.cursor, false), 1);
-      const { items, more, retainedFromHeight } = older;
+      const { items, more, retainedFromHeight } = await this.#back(subject, page.cursor, 1);
       return { ...page, more: more || items.length > 0, retainedFromHeight };
     } catch (thrown) {
-      const isEnd = thrown instanceof ApiError && thrown.needsArchive && thrown.reason !== "gap";
-      return { ...page, more: !isEnd };
+      return { ...page, more: !isPruned(thrown) || thrown.reason === "gap" };
     }
   }
 
   /** The receipts that follow, oldest first. If there are none yet, it waits for one. */
   async after(subject: Subject, leg: Leg, waitMs: number, signal: AbortSignal): Promise<History> {
-    const read = (cursor: string, lacks?: Place[]) =>
-      this.#page(subject, new Leg(cursor, true), NEWS_ITEMS_MAX, { waitMs, signal, lacks });
-    if (formatCursor(leg.from) !== OLDEST_KEPT) return read(leg.cursor);
+    const from = (cursor: string) => this.#tally(new Leg(cursor, true), NEWS_ITEMS_MAX);
+    const read = (tally: PageTally) => this.#read(subject, tally, waitMs, signal);
+    if (formatCursor(leg.from) !== OLDEST_KEPT) return read(from(leg.cursor));
     // Each validator has its own oldest. One may name a place that it does not keep, so each is tried.
-    const lacks: Place[] = [];
-    let page = read("0", lacks);
+    const fromGenesis = from("0");
+    let page = read(fromGenesis);
     await page.catch(() => undefined);
-    for (const start of new Set(lacks.filter(([height]) => height < Infinity).map(formatCursor))) {
+    const starts = fromGenesis.endsOfLack.filter(([height]) => height < Infinity);
+    for (const start of new Set(starts.map(formatCursor))) {
       page = page.catch((thrown: unknown) => {
-        if (!(thrown instanceof ApiError && thrown.needsArchive)) throw thrown;
-        return read(start);
+        if (!isPruned(thrown)) throw thrown;
+        return read(from(start));
       });
     }
     return page;
   }
 
-  async #page(
-    subject: Subject,
-    leg: Leg,
-    limit: number,
-    { waitMs = 0, signal, lacks }: Asking = {},
-  ) {
+  /**
+   * Each validator's newest page begins at its own height. If they differ, no honest one may have
+   * searched just below the newest receipt, so all are asked again from there.
+   */
+  async #back(subject: Subject, cursor: string, limit: number): Promise<History> {
+    const tally = this.#tally(new Leg(cursor, false), limit);
+    const page = await this.#read(subject, tally);
+    const [top] = page.items;
+    if (cursor !== "" || top === undefined || tally.allBeginWith(top)) return page;
+    const [height, index] = parseCursor(top.cursor);
+    return this.#back(subject, formatCursor([height, index + 1]), limit);
+  }
+
+  #tally(leg: Leg, limit: number): PageTally {
+    return new PageTally(leg, () => this.roster.fewWitnesses, limit);
+  }
+
+  async #read(subject: Subject, tally: PageTally, waitMs = 0, signal?: AbortSignal) {
     // A subject that is no address is the caller's mistake, and no validator's.
     pathOf(subject);
+    const { leg, limit } = tally;
     const pastHeight = leg.isForward ? Infinity : leg.from[0];
     if (pastHeight === Infinity) await this.present.recent(signal);
     const endMs = performance.now() + waitMs;
@@ -74,14 +79,15 @@ export class Histories {
       const leftMs = Math.max(0, Math.floor(endMs - performance.now()));
       const pages = new Pages(subject, this.roster.committee, peer, request);
       return pages.placed(leg, `limit=${limit}&waitMs=${leftMs}`).catch(async (thrown: unknown) => {
-        if (!(thrown instanceof ApiError && thrown.needsArchive)) throw thrown;
+        if (!isPruned(thrown)) throw thrown;
         const end = peer.status(request).then((status) => leg.endOfLack(status));
         throw new Lack(thrown, await end.catch(() => leg.end));
       });
     };
-    const tally = new PageTally(leg, this.roster.fewWitnesses, limit);
-    return inquire({ ask, tally, waitMs, signal }, this.roster, this.timing).finally(() =>
-      lacks?.push(...tally.endsOfLack),
-    );
+    return inquire({ ask, tally, waitMs, signal }, this.roster, this.timing);
   }
+}
+
+function isPruned(thrown: unknown): thrown is ApiError {
+  return thrown instanceof ApiError && thrown.needsArchive;
 }

@@ -42,7 +42,10 @@ class Inquiry<T> {
   readonly #open = new Map<AbortController, Peer>();
   /** The open requests that are not overdue. */
   readonly #awaited = new Set<AbortController>();
+  // By key, since one that has moved has two addresses.
   readonly #witnesses = new Set<string>();
+  readonly #denials = new Set<string>();
+  readonly #prunings = new Set<string>();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
   readonly #timers = new Set<NodeJS.Timeout>();
@@ -51,8 +54,6 @@ class Inquiry<T> {
   #pauseMs = PAUSE_MS_MIN;
   #isPausing = false;
   #isOver = false;
-  #denials = 0;
-  #prunings = 0;
 
   constructor(
     private readonly question: Question<T>,
@@ -79,17 +80,23 @@ class Inquiry<T> {
   }
 
   get #haveOthersPruned(): boolean {
-    return this.#prunings > 0 && this.#prunings + this.#witnesses.size >= this.roster.witnessesMin;
+    return (
+      this.#prunings.size > 0 &&
+      this.#prunings.size + this.#witnesses.size >= this.roster.witnessesMin
+    );
   }
 
   /** @param patienceMs how long those whom it now asks may take before they are overdue */
   #advance(patienceMs: number): void {
     const denialsMax = Math.min(DENIALS_MAX, this.roster.witnessesMin);
-    if (this.#tally.wanted === 0 || (this.#witnesses.size === 0 && this.#denials >= denialsMax)) {
+    if (
+      this.#tally.wanted === 0 ||
+      (this.#witnesses.size === 0 && this.#denials.size >= denialsMax)
+    ) {
       this.#finish();
       return;
     }
-    while (this.#awaited.size < this.#tally.wanted + this.#prunings) {
+    while (this.#awaited.size < this.#tally.wanted + this.#prunings.size) {
       const peer = this.#itinerary.next();
       if (peer === undefined) {
         this.#onAllAsked();
@@ -102,8 +109,8 @@ class Inquiry<T> {
   #onAllAsked(): void {
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
-      this.#denials + this.#prunings >= this.roster.witnessesMin ||
-      this.#haveOthersPruned;
+      this.#denials.size + this.#prunings.size >= this.roster.witnessesMin ||
+      (this.#haveOthersPruned && this.#tally.verdict(true) !== undefined);
     if (
       (this.#open.size === 0 && isVain) ||
       (this.#awaited.size === 0 && this.#tally.verdict(false))
@@ -153,7 +160,7 @@ class Inquiry<T> {
   #onAnswer(peer: Peer, answer: T): void {
     const identity = toHex(peer.validator.voteKey);
     // One that has left may still be the only archive, but it bears out no one else.
-    const counts = peer.standing !== "left" || this.#prunings > 0 || this.#needsOneOnly;
+    const counts = peer.standing !== "left" || this.#prunings.size > 0 || this.#needsOneOnly;
     if (counts && (!this.#witnesses.has(identity) || this.#tally.asksAgain)) {
       this.#witnesses.add(identity);
       this.#answered.push(peer);
@@ -164,15 +171,16 @@ class Inquiry<T> {
 
   #onProblem(peer: Peer, problem: ApiError): void {
     this.roster.hear(problem, peer);
+    const identity = toHex(peer.validator.voteKey);
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && peer.standing !== "left";
     if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
-    if (isDenial) this.#denials++;
+    if (isDenial) this.#denials.add(identity);
     const best = this.#bestProblem;
     if (problem.needsArchive) {
       if (peer.standing !== "left") {
-        this.#prunings++;
-        this.#tally.hearOfLack?.(problem, toHex(peer.validator.voteKey));
+        this.#prunings.add(identity);
+        this.#tally.hearOfLack?.(problem, identity);
       }
       // One that has a gap says more than one that has only the present.
       if (this.#pruned?.reason !== "gap") this.#pruned = problem;
@@ -183,8 +191,8 @@ class Inquiry<T> {
 
   /** A reader who is told `pruned` skips ahead, so that takes as many as a page does. */
   get #problem(): ApiError {
-    if (this.#denials > 0) return this.#bestProblem;
-    if (this.#pruned && this.#prunings >= this.roster.witnessesMin) return this.#pruned;
+    if (this.#denials.size > 0) return this.#bestProblem;
+    if (this.#pruned && this.#prunings.size >= this.roster.witnessesMin) return this.#pruned;
     return this.#witnesses.size === 0
       ? this.#bestProblem
       : new ApiError("not-ready", "too few validators bear out the answer", "unconfirmed");

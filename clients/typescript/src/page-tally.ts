@@ -23,18 +23,18 @@ export class Lack extends ApiError {
  */
 export class PageTally implements Tally<History> {
   /** Those that reach furthest come first. */
-  readonly #pages: { page: History; reach: Place }[] = [];
+  readonly #pages: { page: History; reach: Place; validator: string }[] = [];
   readonly #items = new Map<string, News>();
   readonly #lacking = new Map<string, Place>();
 
   constructor(
-    private readonly leg: Leg,
-    private readonly witnesses: number,
-    private readonly limit: number,
+    readonly leg: Leg,
+    private readonly witnesses: () => number,
+    readonly limit: number,
   ) {}
 
   get wanted(): number {
-    if (this.#pages.length < this.witnesses) return this.witnesses - this.#pages.length;
+    if (this.#pages.length < this.witnesses()) return this.witnesses() - this.#pages.length;
     // Validators that have all the news differ only by the few quiet heights that they have seen.
     const isQuiet =
       this.leg.isForward &&
@@ -42,16 +42,25 @@ export class PageTally implements Tally<History> {
       this.#itemsUpTo(this.#agreed).length === this.#items.size &&
       this.#pages.every(({ page }) => !page.more);
     const isHeldBack = this.leg.isPast(this.#furthest, this.#agreed);
-    return isHeldBack && !isQuiet && this.#pages.length < 2 * this.witnesses - 1 ? 1 : 0;
+    return isHeldBack && !isQuiet && this.#pages.length < 2 * this.witnesses() - 1 ? 1 : 0;
   }
 
   /** Where the validators that have pruned this page have receipts again, nearest first. */
   get endsOfLack(): Place[] {
-    return [...this.#lacking.values()].sort((a, b) => this.leg.compare(a, b));
+    return [...this.#lacking]
+      .filter(([lacker]) => this.#pages.every(({ validator }) => validator !== lacker))
+      .map(([, end]) => end)
+      .sort((a, b) => this.leg.compare(a, b));
   }
 
-  hear(page: History): void {
-    this.#pages.push({ page, reach: this.#further(parseCursor(page.cursor), this.leg.from) });
+  /** Whether every page begins with this receipt. */
+  allBeginWith({ cursor }: News): boolean {
+    return this.#pages.every(({ page }) => page.items[0]?.cursor === cursor);
+  }
+
+  hear(page: History, validator: string): void {
+    const reach = this.#further(parseCursor(page.cursor), this.leg.from);
+    this.#pages.push({ page, reach, validator });
     this.#pages.sort((a, b) => this.leg.compare(b.reach, a.reach));
     for (const item of page.items) this.#items.set(item.cursor, item);
   }
@@ -68,7 +77,7 @@ export class PageTally implements Tally<History> {
   }
 
   get #agreed(): Place {
-    return this.#pages[this.witnesses - 1]?.reach ?? this.leg.from;
+    return this.#pages[this.witnesses() - 1]?.reach ?? this.leg.from;
   }
 
   get #furthest(): Place {
@@ -78,7 +87,7 @@ export class PageTally implements Tally<History> {
   /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
   get #ofTheFew(): Place {
     const reaches = this.#pages.filter(({ page }) => page.items.length > 0).map((it) => it.reach);
-    const lacked = this.endsOfLack[this.witnesses - 1] ?? this.leg.from;
+    const lacked = this.endsOfLack[this.witnesses() - 1] ?? this.leg.from;
     return [lacked, ...reaches].reduce((a, b) => (this.leg.isPast(a, b) ? b : a), this.#furthest);
   }
 

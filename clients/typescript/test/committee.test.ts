@@ -9,6 +9,8 @@ import {
   SigningKey,
   verifyReceipt,
 } from "../src/index.js";
+import { Decoder, Encoder, toHex } from "../src/codec.js";
+import { decodeCheckpoint } from "../src/committee.js";
 import { Devnet } from "./devnet.js";
 import { at } from "./vectors.js";
 
@@ -39,4 +41,15 @@ test("receipts verify on both sides of a handover, and a changed handover does n
   const moved = new Committee({ ...network, apis: ["http://moved"] });
   assert.equal(at(moved.validators, 0).api, "http://moved");
   assert.equal(verifyReceipt(later.proof, moved).id, later.id);
+});
+
+test("a chain of checkpoints rises, so that its last cannot choose a retired committee", async () => {
+  const headers = { accept: "application/octet-stream" };
+  const answer = await fetch(`${at(net.network.validators, 1).api}/v1/checkpoints/1`, { headers });
+  const from = new Decoder(new Uint8Array(await answer.arrayBuffer()));
+  from.nat();
+  const [{ parent, hash }, bytes] = from.withBytes(decodeCheckpoint);
+  const child = Buffer.from(toHex(bytes).replace(parent, hash), "hex");
+  const chain = new Decoder(new Encoder().nat(2).raw(bytes).raw(child).toBytes());
+  assert.throws(() => new Committee(net.network).readCertified(chain), /not a chain/);
 });

@@ -7,9 +7,11 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Encoder } from "../src/codec.js";
 import { SEATS } from "../src/followers.js";
+import { Histories } from "../src/histories.js";
 import {
   address,
   type Client,
+  Committee,
   Deployment,
   type News,
   type Options,
@@ -19,6 +21,8 @@ import {
 import { PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
 import { Leg, parseCursor } from "../src/place.js";
+import type { Present } from "../src/present.js";
+import { Roster } from "../src/roster.js";
 import { Devnet } from "./devnet.js";
 import {
   clientOf,
@@ -112,20 +116,20 @@ test("one liar neither repeats nor hides a receipt, nor leads a follower astray"
 
 test("a page back that one validator keeps from moving waits for a third", () => {
   const [from, lowest] = [at(cursors, 3), "1.0"];
-  const tally = new PageTally(new Leg(from, false), 2, 50);
+  const tally = new PageTally(new Leg(from, false), () => 2, 50);
   const whole = { items: all.slice(0, 3), cursor: lowest, more: false, retainedFromHeight: 0 };
-  tally.hear({ ...whole, items: [], cursor: from });
-  tally.hear(whole);
+  tally.hear({ ...whole, items: [], cursor: from }, "a");
+  tally.hear(whole, "b");
   assert.equal(tally.verdict(false), undefined);
-  tally.hear(whole);
+  tally.hear(whole, "c");
   assert.equal(tally.verdict(false)?.result.items.length, 3);
 });
 
 test("a cursor that no validator takes is false, and none that lags far is taken", () => {
   assert.throws(() => parseCursor("7.2147483648"), /not a cursor/);
-  const tally = new PageTally(new Leg("7", true), 2, 50);
+  const tally = new PageTally(new Leg("7", true), () => 2, 50);
   for (const cursor of ["7", "900"])
-    tally.hear({ items: [], cursor, more: false, retainedFromHeight: 0 });
+    tally.hear({ items: [], cursor, more: false, retainedFromHeight: 0 }, cursor);
   assert.deepEqual([tally.wanted, tally.verdict(false)], [1, undefined]);
 });
 
@@ -174,6 +178,51 @@ test("all that is kept begins with the oldest that any validator has", async (t)
   const standIns = [pruned, pruned, pruned, keepingFrom(heightAt(0))];
   const { client } = await clientOf(net.network, t, standIns);
   assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+});
+
+test("a liar with two addresses is one witness", async (t) => {
+  const forgetful = onlyAt(/history/, saying(410, "pruned"));
+  const down = onlyAt(/history/, hangingUp);
+  for (const other of [forgetful, lying([], "999999999999")]) {
+    const { network } = (await clientOf(net.network, t, [forgetful, other, down, down])).client;
+    const { voteKey } = at(network.validators, 0);
+    const twice = network.validators.map((it, i) => (i === 1 ? { ...it, voteKey } : it));
+    const roster = new Roster(new Committee({ ...network, validators: twice }), []);
+    const timing = { hedgeMs: 200, patienceMs: 2_000 };
+    const present = { recent: () => Promise.resolve() } as unknown as Present;
+    const news = new Histories(roster, present, timing);
+    const page = news.after(payee.address, new Leg("0", true), 0, new AbortController().signal);
+    await assert.rejects(page, { needsArchive: false });
+  }
+});
+
+test("a liar who is ahead puts no hole in the newest page", async (t) => {
+  const [oldest, newest] = [at(all, 0), at(all, all.length - 1)];
+  const isNewest = (url: URL) =>
+    url.pathname.endsWith("history") && !url.searchParams.has("cursor");
+  const first =
+    (items: News[]): StandIn =>
+    (response, asked) =>
+      isNewest(asked.url) ? response.end(page(items, "0.0")) : passingOn(response, asked);
+  const standIns = [first([newest, oldest]), first([oldest]), first([oldest]), first([oldest])];
+  const { items } = await (await clientOf(net.network, t, standIns)).client.history(payee.address);
+  assert.deepEqual(items.map(({ cursor }) => cursor).toReversed(), cursors);
+});
+
+test("one liar does not keep a run from ending", async (t) => {
+  const source = "new go in { go!(100000) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
+  const last = await net.deploy(await net.build("long", net.write("long.rho", source)), {
+    signers: [alice],
+  });
+  const running = at((await net.client.run(last)).receipts, 0);
+  assert.equal(running.status, "running");
+  const { client } = await clientOf(
+    net.network,
+    t,
+    [onlyAt(/deployments/, sending(running.proof))],
+    { hedgeMs: 60_000 },
+  );
+  assert.equal((await client.receipt(last.id)).status, "executed");
 });
 
 test("a clock that is ahead stops no read, and lets no liar end a submission", async (t) => {

@@ -85,7 +85,23 @@ final class Histories {
     return CompletableFuture.completedFuture(cursor)
         .thenApply(it -> new PageTally(Leg.before(it), dispatch::fewWitnesses, Math.max(1, limit)))
         .thenCompose(
-            tally -> read(tally, 0, validator -> validator.history(subject, cursor, limit)));
+            tally ->
+                read(tally, 0, validator -> validator.history(subject, cursor, limit))
+                    .thenCompose(page -> level(page, tally, subject, limit)));
+  }
+
+  /**
+   * Each validator's newest page begins at its own height. If they differ, no honest one may have
+   * searched just below the newest receipt, so all are asked again from there.
+   */
+  private CompletableFuture<History> level(
+      History page, PageTally tally, Subject subject, int limit) {
+    boolean isNewest = tally.leg().from().equals(Place.END);
+    if (!isNewest || page.items().isEmpty() || tally.allBeginWith(page.items().getFirst())) {
+      return CompletableFuture.completedFuture(page);
+    }
+    Place top = Place.parse(page.items().getFirst().cursor());
+    return page(subject, new Place(top.height(), top.index() + 1).toString(), limit);
   }
 
   private PageTally tallyAfter(Place from) {

@@ -50,7 +50,10 @@ final class Inquiry<T> implements Dispatch.Job {
   /** The open requests that are not overdue. */
   private final Set<Request> awaited = new HashSet<>();
 
+  // By key, since one that has moved has two addresses.
   private final Set<PublicKey> witnesses = new HashSet<>();
+  private final Set<PublicKey> denials = new HashSet<>();
+  private final Set<PublicKey> prunings = new HashSet<>();
   private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
   private @Nullable ScheduledFuture<?> deadline;
@@ -59,8 +62,6 @@ final class Inquiry<T> implements Dispatch.Job {
   private long pauseMs = PAUSE_MS_MIN;
   private boolean isPausing;
   private int open;
-  private int denials;
-  private int prunings;
 
   /** {@code waitMs} is how long a validator may wait before it answers. */
   Inquiry(
@@ -95,12 +96,12 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** {@code patienceMs} is how long those whom it now asks may take before they are overdue. */
   private void advance(long patienceMs) {
-    boolean isDenied = witnesses.isEmpty() && denials >= Math.min(DENIALS_MAX, enough());
+    boolean isDenied = witnesses.isEmpty() && denials.size() >= Math.min(DENIALS_MAX, enough());
     if (result.isDone() || tally.wanted() == 0 || isDenied) {
       giveUp();
       return;
     }
-    while (awaited.size() < tally.wanted() + prunings) {
+    while (awaited.size() < tally.wanted() + prunings.size()) {
       Optional<Peer> next = itinerary.next();
       if (next.isEmpty()) {
         onAllAsked();
@@ -113,8 +114,8 @@ final class Inquiry<T> implements Dispatch.Job {
   private void onAllAsked() {
     boolean isVain =
         (toAskAgain.isEmpty() && !tally.asksAgain())
-            || denials + prunings >= enough()
-            || haveOthersPruned();
+            || denials.size() + prunings.size() >= enough()
+            || (haveOthersPruned() && tally.verdict(true).isPresent());
     boolean willDo = tally.verdict(false).isPresent();
     if ((open == 0 && isVain) || (awaited.isEmpty() && willDo)) {
       giveUp();
@@ -174,7 +175,7 @@ final class Inquiry<T> implements Dispatch.Job {
       peer.markAsArchive();
     }
     // One that has left may still be the only archive, but it bears out no one else.
-    boolean counts = dispatch.isWitness(peer) || prunings > 0 || needsOneOnly;
+    boolean counts = dispatch.isWitness(peer) || !prunings.isEmpty() || needsOneOnly;
     if (counts && (witnesses.add(peer.identity()) || tally.asksAgain())) {
       tally.hear(peer.identity(), answer);
       answered.add(peer);
@@ -194,11 +195,13 @@ final class Inquiry<T> implements Dispatch.Job {
     if (isOwnFault && problem.code() != ErrorCode.FALSE_ANSWER) {
       toAskAgain.add(peer);
     }
-    denials += isDenial ? 1 : 0;
+    if (isDenial) {
+      denials.add(peer.identity());
+    }
     if (needsArchive) {
       itinerary.preferArchives();
       if (dispatch.isWitness(peer) && !result.isDone()) {
-        prunings++;
+        prunings.add(peer.identity());
         tally.hearOfLack(peer.identity(), ApiException.endOfLackIn(thrown));
       }
       // One that has a gap says more than one that has only the present.
@@ -212,7 +215,7 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private boolean haveOthersPruned() {
-    return prunings > 0 && prunings + witnesses.size() >= enough();
+    return !prunings.isEmpty() && prunings.size() + witnesses.size() >= enough();
   }
 
   private int enough() {
@@ -235,10 +238,10 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** A reader who is told {@code pruned} skips ahead, so that takes as many as a page does. */
   private Problem problem() {
-    if (denials > 0) {
+    if (!denials.isEmpty()) {
       return bestProblem;
     }
-    if (pruned != null && prunings >= enough()) {
+    if (pruned != null && prunings.size() >= enough()) {
       return pruned;
     }
     return witnesses.isEmpty() ? bestProblem : UNCONFIRMED;

@@ -1,8 +1,11 @@
 package tollgate.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,21 +28,30 @@ final class OldReceipts {
     this.client = client;
   }
 
-  /** A follow-up is the answer only if no validator has the receipt that it follows. */
+  /**
+   * A follow-up is the answer only if no validator has the receipt that it follows. An old {@code
+   * running} receipt stays true, so it counts as one validator's word that there is no final one.
+   */
   CompletableFuture<CertifiedReceipt> receipt(Hash id) {
-    CompletableFuture<CertifiedReceipt> followUp = new CompletableFuture<>();
-    Function<CertifiedReceipt, CertifiedReceipt> unlessFollowUp =
+    Queue<CertifiedReceipt> lesser = new ConcurrentLinkedQueue<>();
+    Function<CertifiedReceipt, CertifiedReceipt> ifFinal =
         proof -> {
-          if (proof.receipt().status() == Receipt.Status.FOLLOW_UP) {
-            followUp.complete(proof);
-            throw pruned("only a follow-up of it is kept");
+          if (proof.receipt().status().isFinal()) {
+            return proof;
           }
-          return proof;
+          lesser.add(proof);
+          throw proof.receipt().status() == Receipt.Status.RUNNING
+              ? new ApiException(Problem.PENDING)
+              : pruned("only a follow-up of it is kept");
         };
     return client
-        .read(validator -> validator.currentReceipt(id, 0).thenApply(unlessFollowUp))
+        .read(validator -> validator.currentReceipt(id, 0).thenApply(ifFinal))
         .exceptionallyCompose(
-            thrown -> followUp.isDone() ? followUp : CompletableFuture.failedFuture(thrown));
+            thrown ->
+                lesser.stream()
+                    .max(Comparator.comparingLong(proof -> proof.receipt().height()))
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> CompletableFuture.failedFuture(thrown)));
   }
 
   /** What a wait brings, unless a search that starts a little later finds the final one first. */

@@ -3,10 +3,12 @@ package tollgate.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ final class PageTally implements Tally<History> {
   private final List<History> pages = new ArrayList<>();
 
   private final NavigableMap<Place, History.Item> items;
+  private final Set<PublicKey> givers = new HashSet<>();
   private final Map<PublicKey, Place> lacking = new HashMap<>();
 
   PageTally(Leg leg, IntSupplier witnesses, int limit) {
@@ -44,8 +47,9 @@ final class PageTally implements Tally<History> {
   @Override
   public void hear(PublicKey validator, History page) {
     pages.add(page);
+    givers.add(validator);
     pages.sort(Comparator.comparing(this::reachOf, leg.order().reversed()));
-    page.items().forEach(item -> items.putIfAbsent(Place.parse(item.cursor()), item));
+    page.items().forEach(item -> items.putIfAbsent(placeOf(item), item));
   }
 
   @Override
@@ -55,7 +59,22 @@ final class PageTally implements Tally<History> {
 
   /** Where the validators that have pruned this page have receipts again, nearest first. */
   List<Place> endsOfLack() {
-    return lacking.values().stream().sorted(leg.order()).toList();
+    return lacking.entrySet().stream()
+        .filter(each -> !givers.contains(each.getKey()))
+        .map(Map.Entry::getValue)
+        .sorted(leg.order())
+        .toList();
+  }
+
+  /** Whether every page begins with this receipt. */
+  boolean allBeginWith(History.Item item) {
+    return pages.stream()
+        .allMatch(
+            it -> !it.items().isEmpty() && placeOf(it.items().getFirst()).equals(placeOf(item)));
+  }
+
+  private static Place placeOf(History.Item item) {
+    return Place.parse(item.cursor());
   }
 
   @Override
@@ -86,7 +105,7 @@ final class PageTally implements Tally<History> {
 
   /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
   private Place reachOfTheFew() {
-    if (pages.isEmpty() || lacking.size() < witnesses()) {
+    if (pages.isEmpty() || endsOfLack().size() < witnesses()) {
       return leg.from();
     }
     return Stream.concat(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.client.MockNetwork.gives;
 import static tollgate.client.MockNetwork.says;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Window;
 import tollgate.schema.ErrorCode;
@@ -54,6 +57,19 @@ class HandoverTest {
     try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
       assertThat(hasty.submit(closed()).join().fate()).isInstanceOf(Fate.Unknown.class);
     }
+  }
+
+  @Test
+  void aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne() {
+    Checkpoint forged = network.certify(500, 1, Hash.ZERO, Hash.ZERO, 1).checkpoint();
+    Checkpoint child =
+        new Checkpoint(
+            5, forged.hash(), Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, 1, Hash.ZERO, forged.supply());
+    var proof = new CertifiedCheckpoint(List.of(forged, child), network.certified(child).votes());
+    network.handOverTo(4, 5, 6, 7);
+    client.followCommittee().join();
+    network.get(0).onRead = proof.encode(new Encoder()).toArray();
+    assertThat(client.validator(0).checkpoint(500)).failsWithin(Duration.ofSeconds(100));
   }
 
   @Test

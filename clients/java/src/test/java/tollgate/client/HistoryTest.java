@@ -22,8 +22,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Receipt;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
@@ -273,6 +275,46 @@ class HistoryTest {
     IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 4));
     ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
     assertThat(followed("0")).isEqualTo(all.subList(6, all.size()));
+  }
+
+  @Test
+  void aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned() {
+    PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);
+    tally.hearOfLack(DevelopmentPurses.key(0).publicKey(), Optional.empty());
+    tally.hearOfLack(DevelopmentPurses.key(1).publicKey(), Optional.of(Place.endOf(9)));
+    tally.hear(DevelopmentPurses.key(0).publicKey(), new History(List.of(), "999", false, 0));
+    assertThat(tally.verdict(true)).isEmpty();
+  }
+
+  @Test
+  void aLiarWhoIsAheadPutsNoHoleInTheNewestPage() {
+    History.Item newest = ledger.items.getLast();
+    ledger.serve(network.get(0), _ -> new History(List.of(newest), "0.0", false, 0));
+    try (Client two = Client.open(network.file, Options.DEFAULT.withOnly(List.of(0, 1)))) {
+      // The honest witness has caught up by the time that it is asked again.
+      ledger.serve(
+          network.get(1),
+          "ready",
+          3,
+          page -> {
+            ledger.serve(network.get(1), identity());
+            return page;
+          });
+      assertThat(cursorsOf(two.history(SUBJECT, "", 20).join())).isEqualTo(all.reversed());
+    }
+  }
+
+  @Test
+  void oneLiarDoesNotKeepARunFromEnding() {
+    Hash id = Hash.ofText("run");
+    for (int i = 0; i < 4; i++) {
+      Receipt.Status status = i == 0 ? Receipt.Status.RUNNING : Receipt.Status.EXECUTED;
+      network.get(i).onRead =
+          network.receipt(id, status, network.quorum()).encode(new Encoder()).toArray();
+    }
+    for (int i = 0; i < 4 * CLIENTS; i++) {
+      assertThat(client.receipt(id, 0).join().receipt().status().isFinal()).isTrue();
+    }
   }
 
   @Test

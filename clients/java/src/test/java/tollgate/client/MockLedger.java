@@ -113,8 +113,9 @@ final class MockLedger {
 
   private static boolean startsBelow(URI uri, int low) {
     String cursor = uri.getQuery() == null ? "0.0" : parameter(uri, "cursor").orElse("0.0");
-    Place last = uri.toString().contains("order=") ? Place.endOf(low - 2) : new Place(low, 0);
-    return !cursor.equals("0.0") && Place.OLDEST_FIRST.compare(Place.parse(cursor), last) <= 0;
+    Leg leg = uri.toString().contains("order=") ? Leg.after(cursor) : Leg.before(cursor);
+    Place edge = leg.isForward() ? Place.endOf(low - 1) : new Place(low, 0);
+    return !cursor.equals("0.0") && leg.isForward() == leg.isPast(edge, leg.from());
   }
 
   private static long heightOf(String cursor) {

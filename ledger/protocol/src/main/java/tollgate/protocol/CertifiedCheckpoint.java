@@ -39,7 +39,9 @@ public record CertifiedCheckpoint(List<Checkpoint> chain, Votes votes) {
   /** For callers who remember certificates, since verifying one takes over a millisecond. */
   public boolean isValid(Predicate<Votes> isCertificate) {
     for (int i = 1; i < chain.size(); i++) {
-      if (!chain.get(i).parent().equals(chain.get(i - 1).hash())) {
+      // The last one's height chooses the committee, so it must not be an old one's over a new one.
+      if (!chain.get(i).parent().equals(chain.get(i - 1).hash())
+          || chain.get(i).height() != chain.get(i - 1).height() + 1) {
         return false;
       }
     }

@@ -34,7 +34,7 @@ import tollgate.crypto.Votes;
  *
  * Step 2 fails for a validator that drifts. A wrong full receipt takes q validators that lie or
  * drift alike, and a wrong short one 2q - n. So the validator that serves a short receipt must have
- * got the same checkpoint itself, and stops the network if a quorum then certifies another.
+ * got the same checkpoint itself, and stops for good if a quorum then certifies another.
  *
  * @param cut the whole encoding that the votes are for. It begins with its version, its view, its
  *     parent's view and hash, its height and its time

@@ -5,10 +5,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,7 +65,7 @@ public final class Main {
       return Action.OK;
     }
     if (called.getCommand() instanceof Action action) {
-      requireAsTyped(parsed, called.getParseResult());
+      requireWholeText(parsed);
       return action.run(console);
     }
     throw Failure.usage("name a command")
@@ -75,28 +73,12 @@ public final class Main {
   }
 
   /** Java replaces bytes that are not UTF-8. */
-  private static void requireAsTyped(ParseResult whole, ParseResult called) {
+  private static void requireWholeText(ParseResult whole) {
     for (String word : whole.originalArgs()) {
       if (word.contains("\uFFFD")) {
         throw Failure.usage("this is not UTF-8, or has been garbled before: " + word);
       }
     }
-    called.matchedOptionsSet().stream()
-        .filter(option -> option.typeInfo().isMap())
-        .forEach(option -> option.setValue(pairsOf(option)));
-  }
-
-  /** Picocli would keep the last value for a name, and move the quotes in a value about. */
-  private static Map<String, Object> pairsOf(OptionSpec option) {
-    boolean hasPaths = option.auxiliaryTypes()[1] == Path.class;
-    Map<String, Object> pairs = new LinkedHashMap<>();
-    for (String pair : option.originalStringValues()) {
-      String[] parts = pair.split("=", 2);
-      if (pairs.put(parts[0], hasPaths ? Path.of(parts[1]) : parts[1]) != null) {
-        throw Failure.usage(option.longestName() + " " + parts[0] + " is given twice");
-      }
-    }
-    return pairs;
   }
 
   /** Inspects only the command that is called, since picocli's reflection is slow to start. */

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.Pairs;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
@@ -48,7 +49,8 @@ final class ProveCommand implements Action {
   @Option(
       names = "--arg",
       paramLabel = "NAME=VALUE",
-      description = "An argument to state the bound for. The others count as 0 or empty.")
+      description = "An argument to state the bound for. The others count as 0 or empty.",
+      parameterConsumer = Pairs.class)
   Map<String, String> given = new LinkedHashMap<>();
 
   @Mixin ProofOptions options;

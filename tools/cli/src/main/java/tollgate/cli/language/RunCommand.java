@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.Pairs;
 import tollgate.cli.ReceiptText;
 import tollgate.cli.TariffOptions;
 import tollgate.codec.Hash;
@@ -47,14 +48,19 @@ final class RunCommand implements Action {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Rholang programs.")
   List<Path> files;
 
-  @Option(names = "--arg", paramLabel = "NAME=VALUE", description = Arguments.HELP)
+  @Option(
+      names = "--arg",
+      paramLabel = "NAME=VALUE",
+      description = Arguments.HELP,
+      parameterConsumer = Pairs.class)
   Map<String, String> arguments = new LinkedHashMap<>();
 
   @Option(
       names = "--purse",
       paramLabel = "NAME=dev:N",
       description =
-          "Whose a purse is. By default payer is dev:0, and each other name has a user of its own.")
+          "Whose a purse is. By default payer is dev:0, and each other name has a user of its own.",
+      parameterConsumer = Pairs.class)
   Map<String, String> owners = new LinkedHashMap<>();
 
   @Option(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.cli.OwnFormat;
+import tollgate.cli.Pairs;
 import tollgate.cli.language.Arguments;
 import tollgate.client.Draft;
 import tollgate.kernel.Data;
@@ -21,10 +22,18 @@ import tollgate.schema.TextFile;
 
 /** The values that a command line gives to a program's parameters. */
 final class ArgumentOptions {
-  @Option(names = "--arg", paramLabel = "NAME=VALUE", description = Arguments.HELP)
+  @Option(
+      names = "--arg",
+      paramLabel = "NAME=VALUE",
+      description = Arguments.HELP,
+      parameterConsumer = Pairs.class)
   Map<String, String> texts = new LinkedHashMap<>();
 
-  @Option(names = "--arg-file", paramLabel = "NAME=FILE", description = "The same, from a file.")
+  @Option(
+      names = "--arg-file",
+      paramLabel = "NAME=FILE",
+      description = "The same, from a file.",
+      parameterConsumer = Pairs.class)
   Map<String, Path> files = new LinkedHashMap<>();
 
   /** Kept, since a file may be a pipe, which can be read only once. */

@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.Pairs;
 import tollgate.cli.language.Cautions;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
@@ -33,7 +34,8 @@ final class DeployCommand implements Action {
   @Option(
       names = "--purse",
       paramLabel = "NAME=PURSE",
-      description = References.PURSE_HELP + " Default: the caller's main purse.")
+      description = References.PURSE_HELP + " Default: the caller's main purse.",
+      parameterConsumer = Pairs.class)
   Map<String, String> purses = new LinkedHashMap<>();
 
   @Mixin Linking linking;

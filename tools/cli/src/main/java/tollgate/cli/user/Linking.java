@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
+import tollgate.cli.Pairs;
 import tollgate.cli.language.ProofOptions;
 import tollgate.client.Draft;
 import tollgate.client.Published;
@@ -48,7 +49,8 @@ final class Linking {
       description = {
         "Whose name an import means. Default: the caller's.",
         "ID pins the deployment that published it. Default: the present one."
-      })
+      },
+      parameterConsumer = Pairs.class)
   Map<String, String> publishers = new LinkedHashMap<>();
 
   @Mixin ProofOptions proving;

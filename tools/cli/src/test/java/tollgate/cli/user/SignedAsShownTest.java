@@ -74,7 +74,12 @@ class SignedAsShownTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"ref \\\"A\\\", 12\" pipe", "say \\\"hi\\\" to \"Bob\" now", "\"a=b\"=\"c"})
+      strings = {
+        "{\\\"a\\\":\\\"\\\"} for \"Heron\" 12",
+        "\\\"\\\" size 12\" qty 40",
+        "\\\"\\\"\"=\"\\\"\"",
+        "5\" pipe"
+      })
   void quotesStayWhereTheyWereTyped(String memo) throws IOException {
     Path out = folder.resolve("out.json");
     Path source = folder.resolve("any.rho");
