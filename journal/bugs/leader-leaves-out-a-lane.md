@@ -1,14 +1,24 @@
-# A lying leader can leave out a few lanes, or leave one region behind, for its whole term
+# A lying leader could leave out a few lanes, or leave one region behind, for its whole term
 
 - Ids: N31
-- Status: open
+- Status: fixed
 - Found by: a model developer, by reasoning and in the simulator
-- Test: [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)
-- Exposed: users of a validator that a lying leader picks on
-- Meanwhile: send to another validator, as the clients do
+- Test: [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItPassOverMostOfALane`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItLeaveARegionBehind`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`ObjectionsTest`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java)
 
-**How it shows.** In the simulator, a door whose blocks the leader ignores gives no receipt in 10 s. A leader that lists only the dead as a region's relays leaves that region about 50 cuts behind.
+**How it showed.** In the simulator, a door whose blocks the leader ignored gave no receipt in 10 s. Where the leader also listed only a silent liar as a region's relays, that region's users waited up to 13 s, and most were not served in 15 s.
 
-**Cause.** It takes over a third of the votes to end a term, and a voter minds only its own lane. Voters cannot check the list of relays.
+**Cause.** It took over a third of the votes to end a term, and a voter minded only its own lane.
 
-**Not tried.** Voters could mind every block that they hold. A lying lane could then unseat honest leaders, by showing its blocks to all but the leader, unless voters also passed them on.
+**Fix.** A validator whose own payloads wait 2 s under a leader that finalizes signs an [objection](../../docs/protocol.md#leaders), and all vote to skip. It goes by the harm, so it does not matter how the leader did it.
+The longest simulated wait is now about 3 s. The voting rules are as they were: a skip may be cast at any time.
+
+No one can check an objection, so it is rationed. A member's first in a round of leaders counts at once, and later ones when the term is 20 s old. Whoever acts on one passes it to all. Without that, a liar could use its ration
+on one voter after another, and with its accomplices' votes withheld unseat every leader.
+
+**Rejected.** Voters could mind every block that they hold, and hand it to the leader first. But a lying lane can show the leader a junk block, which rightly has the lane held back, and show the voters a sound one.
+It could also have 299 voters send the leader 704 KiB each. And a leader that takes one block in eight would pass that test.
+
+**Cost.** A new frame, sent only under rules 5. A liar can end one honest term in each round after 1.5 s, and the others after 20 s, for a skip each. With a third lying, liars' own terms then come round up to five times as often.
+A validator whose blocks are slow to leave it does the same in good faith.
+
+**Limits.** A second liar who picks on the same validator in one round holds it for 20 s. No one objects while over 1 MiB is ordered and not certified, since an honest leader then leaves blocks waiting too. A leader that fills its own cuts can hide behind that.

@@ -106,6 +106,10 @@ final class Agreement {
     pacemaker.onDecline(sender, decline.term());
   }
 
+  void onObjection(int sender, Message.Objection objection) {
+    pacemaker.objections().onObjection(sender, objection);
+  }
+
   void onExcuse(int sender) {
     attendance.excuse(sender);
   }
@@ -250,12 +254,15 @@ final class Agreement {
     if (isFit || pacemaker.isWaitingForVotes()) {
       voter.voteToFinalize(recovery.firstVotableView());
     }
+    boolean isNeglected =
+        leader() != context.self()
+            && pacemaker.isNeglected(lanes.neglectedMicros(), lanes.objectionableMicros());
     if (pacemaker.takeTurnToSkip(isFit)) {
       voter.voteToSkip();
     }
     lanes.onLeaders(trustedLeaders());
     proposer.next().ifPresent(this::lead);
-    if (leader() == context.self() || !pacemaker.isNeglected(lanes.neglectedMicros())) {
+    if (!isNeglected) {
       voter.voteOnProposals();
     }
     pacemaker.onAwaited(voter.isOpenToCuts() ? voter.nextView() : 0);

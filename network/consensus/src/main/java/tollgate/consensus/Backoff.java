@@ -19,20 +19,28 @@ final class Backoff {
 
   private final Context context;
   private double factor = 1;
+  private int failedTerms;
   private long shrunkMicros = Peers.LONG_AGO;
 
   Backoff(Context context) {
     this.context = context;
   }
 
-  void grow(int steps) {
-    factor = Math.min(FACTOR_MAX, factor + steps * STEP);
+  /**
+   * Takes a term that has failed. While votes are quick, as many may fail by their leaders' choice
+   * as can lie, and each of those would gain by the time that the last had won.
+   */
+  void grow(int steps, boolean areVotesQuick) {
+    boolean mayBeLies = ++failedTerms <= context.committee().faultsMax() && areVotesQuick;
+    double factorMax = mayBeLies ? Math.max(factor, STEADY_FACTOR_MAX) : FACTOR_MAX;
+    factor = Math.min(factorMax, factor + steps * STEP);
   }
 
   /** Takes a finalization, and for how long they have been coming with no stall. */
   void shrink(long steadyForMicros) {
     if (steadyForMicros > SHRINK_MICROS) {
       factor = Math.min(factor, STEADY_FACTOR_MAX);
+      failedTerms = 0;
     }
     if (context.microsSince(shrunkMicros) > SHRINK_MICROS) {
       shrunkMicros = context.nowMicros();

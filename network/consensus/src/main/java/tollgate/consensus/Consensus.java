@@ -125,6 +125,11 @@ public final class Consensus {
     }
   }
 
+  /** Says that the ledger has left the rules of release 0.4.0, which knows no objections. */
+  public void allowObjections() {
+    context.peers().allowObjections();
+  }
+
   /** Stops for good, at a fork. Nothing more is sent, decided or delivered. */
   public void stop() {
     context.peers().mute();

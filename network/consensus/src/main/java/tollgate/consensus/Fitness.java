@@ -10,6 +10,9 @@ import java.util.Optional;
 final class Fitness {
   private static final int BEHIND_CUTS = 16;
 
+  /** A leader that keeps its cuts from us cannot leave us so far behind. */
+  private static final int FAR_BEHIND_CUTS = 100;
+
   /** How long after catching up a missing link may still be our own doing. */
   private static final long RELINK_MICROS = 5_000_000;
 
@@ -20,6 +23,7 @@ final class Fitness {
   private final Application application;
   private long behindMicros = Peers.LONG_AGO;
   private long newsMicros = Peers.LONG_AGO;
+  private long backInTouchMicros = Peers.LONG_AGO;
 
   Fitness(Context context, Order order, Application application) {
     this.context = context;
@@ -35,7 +39,16 @@ final class Fitness {
     return context.microsSince(behindMicros) > RELINK_MICROS || isLinkedToAllPresent();
   }
 
+  /** Whether we have followed the network for a while, if only a few seconds behind it. */
+  boolean hasKeptUp() {
+    long behindCuts = order.certificates().certifiedHeight() - application.executedHeight();
+    return behindCuts <= FAR_BEHIND_CUTS && context.microsSince(backInTouchMicros) > RELINK_MICROS;
+  }
+
   void onNews() {
+    if (!isInTouch() && newsMicros != Peers.LONG_AGO) {
+      backInTouchMicros = context.nowMicros();
+    }
     newsMicros = context.nowMicros();
   }
 

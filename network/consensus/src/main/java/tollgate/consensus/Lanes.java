@@ -66,6 +66,12 @@ final class Lanes {
     return picker.mayHoldBack(context.self()) ? 0 : ownLane.waitedMicros();
   }
 
+  /** The same for a payload, which a leader can also pass over in block after block. */
+  long objectionableMicros() {
+    boolean mayBeOurOwnDoing = !fitness.hasKeptUp() || picker.mayHoldBack(context.self());
+    return mayBeOurOwnDoing ? 0 : ownLane.payloadWaitedMicros();
+  }
+
   void onBlocks(int sender, Blocks message) {
     if (message.hop() == Message.Hop.TO_LEADER) {
       takeUnshared(sender, message.blocks());

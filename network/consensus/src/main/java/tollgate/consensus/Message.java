@@ -108,6 +108,13 @@ public sealed interface Message {
   /** Asks a leader to keep the sender off its rosters for a moment. */
   record Excuse() implements Message {}
 
+  /** A member's word that a term's leader leaves it out. Anyone may pass it on. */
+  record Objection(int member, long term, Bytes signature) implements Message {
+    public static Hash statement(long term, Domain domain) {
+      return domain.statement("objection", new Encoder().nat(term).digest());
+    }
+  }
+
   default byte[] toFrame() {
     Encoder out = new Encoder(256);
     Encoder whole =
@@ -144,6 +151,7 @@ public sealed interface Message {
           case Twin _ -> out.u8(13);
           case Reach m -> out.u8(14).nat(m.micros);
           case Excuse _ -> out.u8(15);
+          case Objection m -> out.u8(16).nat(m.member).nat(m.term).bytes(m.signature.array());
         };
     return whole.toArray();
   }
@@ -184,6 +192,11 @@ public sealed interface Message {
       case 13 -> new Twin();
       case 14 -> new Reach(in.nat());
       case 15 -> new Excuse();
+      case 16 ->
+          new Objection(
+              in.natUpTo(Committee.SIZE_MAX - 1),
+              in.nat(),
+              Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)));
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

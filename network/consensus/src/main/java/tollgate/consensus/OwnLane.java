@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Makes our blocks, and proposes each payload until a cut that holds it is final.
@@ -30,10 +31,12 @@ final class OwnLane {
   private static final class Pending {
     final Block block;
     final long madeMicros;
+    final long firstMadeMicros;
     long sentMicros;
     boolean isShared;
 
-    Pending(Block block, long madeMicros) {
+    Pending(Block block, long madeMicros, long firstMadeMicros) {
+      this.firstMadeMicros = firstMadeMicros;
       this.block = block;
       this.madeMicros = madeMicros;
       this.sentMicros = madeMicros;
@@ -46,7 +49,7 @@ final class OwnLane {
   private final BlockStore blocks;
   private final Bundler bundler;
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
-  private final Deque<byte[]> passedOver = new ArrayDeque<>();
+  private final Deque<Pending> passedOver = new ArrayDeque<>();
   private int[] leaders = {};
   private long pendingBytes;
   private long lastSequence;
@@ -79,6 +82,14 @@ final class OwnLane {
     return pending.isEmpty() ? 0 : context.microsSince(pending.firstEntry().getValue().madeMicros);
   }
 
+  /** How long our oldest payload has, in whichever blocks. */
+  long payloadWaitedMicros() {
+    return Stream.concat(pending.values().stream(), passedOver.stream())
+        .mapToLong(ours -> context.microsSince(ours.firstMadeMicros))
+        .max()
+        .orElse(0);
+  }
+
   /** Says who may take a block that we send now. With none, everyone must get it. */
   void onLeaders(int[] trusted) {
     leaders = trusted;
@@ -106,7 +117,7 @@ final class OwnLane {
         context.counters().time("block_to_final", context.microsSince(ours.madeMicros));
       } else {
         context.counters().count("blocks_passed_over");
-        passedOver.add(ours.block.payload());
+        passedOver.add(ours);
       }
     }
     if (!settled.isEmpty()) {
@@ -169,12 +180,13 @@ final class OwnLane {
   private void make() {
     isDue = false;
     if (hasRoom() && !passedOver.isEmpty()) {
-      propose(passedOver.remove());
+      Pending earlier = passedOver.remove();
+      propose(earlier.block.payload(), earlier.firstMadeMicros);
     }
     if (hasRoom()) {
       application
           .nextPayload((int) Math.min(context.payloadBytesMax(), roomBytes()))
-          .ifPresent(this::propose);
+          .ifPresent(payload -> propose(payload, context.nowMicros()));
     }
   }
 
@@ -188,13 +200,13 @@ final class OwnLane {
     return Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
   }
 
-  private void propose(byte[] payload) {
+  private void propose(byte[] payload, long firstMadeMicros) {
     lastSequence = Math.max(lastSequence, chain.tip().sequences().of(context.self())) + 1;
     Block block =
         Block.sign(
             context.self(), lastSequence, payload, context.committee().domain(), context.signer());
     madeMicros = context.nowMicros();
-    Pending ours = new Pending(block, madeMicros);
+    Pending ours = new Pending(block, madeMicros, firstMadeMicros);
     pending.put(lastSequence, ours);
     pendingBytes += block.sizeBytes();
     blocks.add(block);

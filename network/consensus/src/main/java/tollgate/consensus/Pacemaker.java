@@ -40,10 +40,9 @@ final class Pacemaker {
   private static final long STALL_MICROS = 1_000_000;
 
   private static final long SETTLE_MICROS = 3_000_000;
-  private static final long NEGLECT_MICROS = 1_500_000;
 
-  /** A longer gap between finalizations is a stall, in which blocks wait by no one's choice. */
-  private static final long STEADY_MICROS = 700_000;
+  /** A skip takes less, over the widest distances and with every vote needed. */
+  private static final long QUICK_SKIP_MICROS = 500_000;
 
   private static final long LATE_TIME_MICROS = 5_000_000;
   private static final long REPEAT_MICROS = 250_000;
@@ -53,9 +52,8 @@ final class Pacemaker {
   private final Order order;
   private final RollCall rollCall;
   private final Backoff backoff;
-
-  /** A term that ends because we withhold our votes casts doubt on that timeout alone. */
-  private final Backoff neglectBackoff;
+  private final Neglect neglect;
+  private final Objections objections;
 
   /** For cuts that were overdue, and for cuts that came but could not be voted for. */
   private final Debt lateness = new Debt();
@@ -68,19 +66,20 @@ final class Pacemaker {
   /** The current term, and those just ahead, if they seem given up: each with the view then. */
   private final NavigableMap<Long, Long> abandonedTerms = new TreeMap<>();
 
+  private boolean isLeftOut;
   private boolean isWithholding;
   private long term = -1;
   private long termStartMicros;
   private long finalizedMicros;
   private long lookedMicros;
   private long untilDueMicros;
-  private long steadyMicros;
   private long usefulMicros;
   private long awaitedView;
   private long newestCutView;
   private long cutMicros;
   private long notarizedTerm = -1;
   private long skippedMicros = Peers.LONG_AGO;
+  private long firstSkippedMicros;
   private long resignedMicros = Peers.LONG_AGO;
 
   Pacemaker(Context context, Order order) {
@@ -88,7 +87,12 @@ final class Pacemaker {
     this.order = order;
     rollCall = new RollCall(context);
     backoff = new Backoff(context);
-    neglectBackoff = new Backoff(context);
+    neglect = new Neglect(context);
+    objections = new Objections(context);
+  }
+
+  Objections objections() {
+    return objections;
   }
 
   /** Starts the clocks again, as when we begin to vote. */
@@ -96,6 +100,7 @@ final class Pacemaker {
     termStartMicros = context.nowMicros();
     finalizedMicros = termStartMicros;
     lookedMicros = termStartMicros;
+    neglect.restart();
     untilDueMicros = backoff.stretchForCuts(FIRST_GAP_MICROS);
     lateness.forgiveDownTo(0);
     uselessness.forgiveDownTo(0);
@@ -106,13 +111,16 @@ final class Pacemaker {
       return;
     }
     boolean wasGivenUp = abandonedTerms.containsKey(term) && !isStalled(STALL_MICROS / 2);
-    if (term >= 0 && !wasGivenUp && mayHaveBeenHasty()) {
-      int steps = hasCut() ? 2 : 1;
-      neglectBackoff.grow(steps);
-      backoff.grow(isWithholding ? 0 : steps);
+    boolean areVotesQuick =
+        skippedMicros == Peers.LONG_AGO
+            || context.microsSince(firstSkippedMicros) < context.forCommittee(QUICK_SKIP_MICROS);
+    if (term >= 0 && !wasGivenUp && (isWithholding || mayHaveBeenHasty())) {
+      (isWithholding ? neglect.backoff() : backoff).grow(hasCut() ? 2 : 1, areVotesQuick);
     }
+    isLeftOut = false;
     isWithholding = false;
     term = context.terms().termOf(view);
+    objections.onTerm(term);
     skippedMicros = Peers.LONG_AGO;
     skippedViews.clear();
     abandonedTerms.headMap(term).clear();
@@ -136,14 +144,10 @@ final class Pacemaker {
   }
 
   void onFinalization(long view) {
-    if (context.microsSince(finalizedMicros) > STEADY_MICROS) {
-      steadyMicros = context.nowMicros();
-    }
     onNotarization(view);
     finalizedMicros = context.nowMicros();
     skippedViews.values().removeIf(skipped -> skipped <= view);
-    backoff.shrink(finalizedMicros - steadyMicros);
-    neglectBackoff.shrink(finalizedMicros - steadyMicros);
+    backoff.shrink(neglect.onFinalization(context.terms().termOf(view) == term));
     // The others have gone on with it, so we were told wrong, or too late.
     abandonedTerms.values().removeIf(since -> view > since + NOTICE_VIEWS);
   }
@@ -192,6 +196,9 @@ final class Pacemaker {
     if (isOwnTermLost() || (!isFit && !hasCut())) {
       resign();
     }
+    if (objections.uphold()) {
+      abandonTerm();
+    }
     settleDebt();
     if (!isFit) {
       lateness.forgiveDownTo(0);
@@ -207,6 +214,7 @@ final class Pacemaker {
         abandonedTerms.containsKey(term)
             || isInDebt
             || isUseless
+            || (isLeftOut && isFit)
             || (!hasCut() && isLeaderAway())
             || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
     // Cuts that were under way may still be notarized, and a skip must follow each at once.
@@ -216,9 +224,11 @@ final class Pacemaker {
     }
     if (skippedMicros == Peers.LONG_AGO && !abandonedTerms.containsKey(term)) {
       String fault = isUseless ? "sends cuts that we cannot vote for" : "finalizes nothing";
+      fault = isLeftOut ? "leaves our blocks out" : fault;
       String why = isLeaderAway() ? "is away" : isInDebt ? "is late with cuts" : fault;
       LOG.log(Level.INFO, "voting to skip term " + term + ": validator " + leader() + " " + why);
     }
+    firstSkippedMicros = skippedMicros == Peers.LONG_AGO ? context.nowMicros() : firstSkippedMicros;
     skippedMicros = context.nowMicros();
     return true;
   }
@@ -259,12 +269,15 @@ final class Pacemaker {
    * or holds time back. Once more than a third do, its term stalls and is skipped. A term that has
    * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
    */
-  boolean isNeglected(long ownBlockWaitedMicros) {
-    long steadyForMicros = finalizedMicros - Math.max(steadyMicros, termStartMicros);
+  boolean isNeglected(long ownBlockWaitedMicros, long ownPayloadWaitedMicros) {
+    isLeftOut = neglect.leavesOut(ownBlockWaitedMicros);
+    if (neglect.deservesObjection(ownPayloadWaitedMicros)) {
+      objections.raise();
+    }
     // On slow links the time of a cut is old before it is final.
     long lateMs = backoff.stretchForLinks(LATE_TIME_MICROS) / 1000;
     isWithholding =
-        Math.min(ownBlockWaitedMicros, steadyForMicros) > neglectBackoff.stretch(NEGLECT_MICROS)
+        isLeftOut
             || (finalizedMicros > termStartMicros
                 && context.microsSince(termStartMicros) > SETTLE_MICROS
                 && order.clocks().havePassed(order.chain().tip().cut().timeMs() + lateMs));

@@ -34,6 +34,7 @@ final class Peers {
   private final BitSet knowNewFrames = new BitSet();
   private final long[] forgivenUntilMicros;
   private boolean areAllUpgraded;
+  private boolean knowObjections;
   private boolean isMuted;
 
   Peers(Host host, int self, int size, Groups groups, Counters counters) {
@@ -94,6 +95,15 @@ final class Peers {
 
   boolean areAllUpgraded() {
     return areAllUpgraded;
+  }
+
+  void allowObjections() {
+    knowObjections = true;
+  }
+
+  /** Release 0.4.0 ignores for a while whoever sends it one. */
+  boolean knowObjections() {
+    return knowObjections;
   }
 
   /** Nothing more leaves, not even a vote that waits for its sync. */

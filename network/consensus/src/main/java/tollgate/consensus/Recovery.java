@@ -308,7 +308,10 @@ final class Recovery {
 
   /** Those newly linked, and in turn some of the others whose answer we still need. */
   private int[] takePeersToAsk(int repeatsMax) {
-    BitSet done = standing == Standing.LOST ? answeredReady : answeredUnlost;
+    // One that was not yet ready may be so by now, which could end a wait for silent peers.
+    boolean isInDoubt =
+        !isUnbroken && !isTrustingDisk && hasUnlostQuorum() && !hasHeardEveryQuorum();
+    BitSet done = standing == Standing.LOST || isInDoubt ? answeredReady : answeredUnlost;
     int size = context.committee().size();
     int first = nextToAskAgain;
     int repeats = 0;

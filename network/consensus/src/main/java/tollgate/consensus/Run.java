@@ -111,6 +111,7 @@ final class Run implements Recovery.Progress {
           context.counters().count("requests_refused");
       case Message.Presence presence -> agreement.onPresence(peer, presence);
       case Message.Decline decline -> agreement.onDecline(peer, decline);
+      case Message.Objection objection -> agreement.onObjection(peer, objection);
       case Message.Excuse _ -> agreement.onExcuse(peer);
       case Message.Ask ask -> onAsk(peer, ask);
       case Message.Answer answer -> onAnswer(peer, answer);

@@ -67,6 +67,11 @@ public final class Terms {
         .anyMatch(i -> leaderOfTerm(termOf(view) + i) == member);
   }
 
+  /** How many terms it takes until a leader leads again. */
+  int roundTerms() {
+    return leaders.length;
+  }
+
   long firstViewOf(long term) {
     return term * termViews;
   }

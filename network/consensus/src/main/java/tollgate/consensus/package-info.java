@@ -86,9 +86,9 @@
  * and attendance decide how fast things arrive. When they fail, votes go to a term's {@link
  * tollgate.consensus.Aggregators}, and at last votes and cuts go to everyone. The {@link
  * tollgate.consensus.Pacemaker} says when to skip, and {@link tollgate.consensus.Placement} when to
- * decline to lead. One that is not {@link tollgate.consensus.Fitness fit} has itself excused from
- * duties, which no one can do for another. When cores run short, the {@link
- * tollgate.consensus.Pace} slows.
+ * decline to lead. {@link tollgate.consensus.Objections} let one victim end a term. One that is not
+ * {@link tollgate.consensus.Fitness fit} has itself excused from duties, which no one can do for
+ * another. When cores run short, the {@link tollgate.consensus.Pace} slows.
  *
  * <p>The voting rules hold whoever proposes, however often, and whenever a skip is cast. So the
  * order of leaders may change, and a cut may leave before its leader's sync. A relay may pass on a

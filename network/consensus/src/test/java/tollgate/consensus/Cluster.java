@@ -59,6 +59,7 @@ final class Cluster {
   long extraDelayMicros;
   long bytesSent;
   boolean seemAllLinked;
+  boolean mayObject = true;
 
   final Committee committee;
   private final Tuning tuning;
@@ -261,6 +262,9 @@ final class Cluster {
                   }));
       if (isUpgraded) {
         consensus.upgrade();
+      }
+      if (isUpgraded && mayObject) {
+        consensus.allowObjections();
       }
       if (isCopy) {
         consensus.doubtDisk();

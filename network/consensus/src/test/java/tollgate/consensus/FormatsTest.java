@@ -43,7 +43,8 @@ final class FormatsTest {
           new Message.WantBlocks(List.of(new Message.Wanted(5, CUT.blocks()))),
           new Message.Sighting(VOTES.getFirst()),
           new Message.Twin(),
-          new Message.Reach(5));
+          new Message.Reach(5),
+          new Message.Objection(3, 7, Bytes.ofText("signature")));
 
   private static Block block(byte[] payload) {
     return Block.sign(1, 2, payload, new Domain(Hash.ZERO, 0), FakeSignatures.signer(1));

@@ -378,6 +378,9 @@ public final class Validator implements Network.Receiver {
     if (Switcher.excludesRelease030(rules)) {
       consensus.upgrade();
     }
+    if (Switcher.excludesRelease040(rules)) {
+      consensus.allowObjections();
+    }
   }
 
   private void onCertified(Certified certified) {

@@ -26,7 +26,7 @@ import tollgate.host.fake.Mangler;
  * None proves its sender a liar, who would then only be ignored.
  */
 final class EdgeMessages {
-  private static final int KINDS = 16;
+  private static final int KINDS = 17;
 
   private final Insider insider;
   private final int self;
@@ -81,8 +81,14 @@ final class EdgeMessages {
       case 12 -> new Message.Sighting(vote());
       case 13 -> new Message.Reach(values.edge());
       case 14 -> new Message.Excuse();
+      case 15 -> objection(values.around(terms.termOf(lastVote.number())));
       default -> new Message.Twin();
     };
+  }
+
+  private Message objection(long term) {
+    Hash statement = Message.Objection.statement(term, insider.domain());
+    return new Message.Objection(self, term, signer.sign(statement));
   }
 
   /** In the first view that we lead from one near the present, or from an edge. */

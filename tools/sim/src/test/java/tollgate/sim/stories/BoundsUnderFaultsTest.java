@@ -34,13 +34,23 @@ class BoundsUnderFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/leaders-in-a-row.md")
   void liarsWhoLeadInARowCostFiveSecondsInAll() {
     Rig rig = new Rig(1, 13, Rig.SETTINGS);
     List<Integer> liars = comingLeaders(rig, 4);
     censorAllBlocks(rig, liars);
     Payers payers = new Payers(rig, rig.members().filter(it -> !liars.contains(it))).payFor(8);
     assertThat(payers.silenceMs()).isLessThan(5_000);
+  }
+
+  @Test
+  void aLiarGainsNoTimeByThoseWhoLedBeforeIt() {
+    Rig rig = new Rig(1, 22, Rig.SETTINGS);
+    List<Integer> liars = comingLeaders(rig, 7);
+    liars.forEach(it -> Liar.turn(rig.cluster, rig.member(it), Lie.FUTURE_TIME));
+
+    Payers payers = new Payers(rig, rig.members().filter(it -> !liars.contains(it))).payFor(9);
+
+    assertThat(payers.silenceMs()).isLessThan(7_000);
   }
 
   @Test
@@ -82,7 +92,6 @@ class BoundsUnderFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/leader-leaves-out-a-lane.md")
   void aLeaderCannotLeaveOutOneLaneForItsTerm() {
     Rig rig = Rig.worldwide(1, 7);
     int leader = rig.leader();
@@ -97,6 +106,54 @@ class BoundsUnderFaultsTest {
     assertThat(new Payers(rig, IntStream.of(victim)).payFor(10).silenceMs()).isLessThan(5_000);
   }
 
+  /** It takes only every eighth block, and so passes over the others, again and again. */
+  @Test
+  void norCanItPassOverMostOfALane() {
+    Rig rig = Rig.worldwide(1, 7);
+    int leader = rig.leader();
+    int victim = (leader + 1) % 7;
+    rig.cluster
+        .conditions()
+        .add(
+            (from, to, frame) ->
+                from == victim
+                        && to == leader
+                        && read(frame) instanceof Message.Blocks it
+                        && it.blocks().getFirst().id().sequence() % 8 != 0
+                    ? FakeLinks.LinkConditions.LOST
+                    : 0);
+
+    Payers payers = new Payers(rig, IntStream.of(victim)).payFor(10);
+    rig.world.runFor(SECOND);
+
+    assertThat(payers.waitsMs()).hasSize(100).allMatch(ms -> ms < 5_000);
+  }
+
+  /** It hears nothing from that region but an accomplice's word that no one else is there. */
+  @Test
+  void norCanItLeaveARegionBehind() {
+    Rig rig = Rig.worldwide(2, 24);
+    int leader = rig.leader();
+    int region = (leader + 1) % 4;
+    int accomplice = region + 12;
+    Liar.turn(rig.cluster, rig.member(accomplice), Lie.SILENCE);
+    rig.cluster
+        .conditions()
+        .add(
+            (from, to, _) ->
+                to == leader && from % 4 == region && from != accomplice
+                    ? FakeLinks.LinkConditions.LOST
+                    : 0);
+    BitSet alone = new BitSet();
+    alone.set(accomplice);
+    reportPresent(rig, alone, leader);
+
+    Payers payers = new Payers(rig, IntStream.of(region + 4)).payFor(8);
+    rig.world.runFor(SECOND);
+
+    assertThat(payers.waitsMs()).hasSize(80).allMatch(ms -> ms < 4_000);
+  }
+
   @Test
   void liarsWhoReportThatOnlyTheyArePresentSlowNoPaymentPastTwoSeconds() {
     Rig rig = Rig.worldwide(1, 40);
@@ -104,13 +161,7 @@ class BoundsUnderFaultsTest {
     BitSet liars = new BitSet();
     rig.members().filter(it -> it != leader).skip(27).forEach(liars::set);
     liars.stream().forEach(it -> Liar.turn(rig.cluster, rig.member(it), Lie.SILENCE));
-    byte[] report = new Message.Presence(liars).toFrame();
-    for (long micros = 0; micros < 15 * SECOND; micros += 20_000) {
-      rig.world.after(
-          micros,
-          () ->
-              liars.stream().forEach(it -> rig.cluster.links().networkOf(it).send(leader, report)));
-    }
+    reportPresent(rig, liars, leader);
     rig.payFor(5);
     Payers payers = new Payers(rig, rig.members().filter(it -> !liars.get(it))).payFor(8);
     rig.world.runFor(2 * SECOND);
@@ -131,6 +182,16 @@ class BoundsUnderFaultsTest {
     rig.payFor(10);
     rig.kill(0);
     assertThat(new Payers(rig, IntStream.of(1, 2)).payFor(10).silenceMs()).isLessThan(5_000);
+  }
+
+  private static void reportPresent(Rig rig, BitSet liars, int leader) {
+    byte[] report = new Message.Presence(liars).toFrame();
+    for (long micros = 0; micros < 15 * SECOND; micros += 20_000) {
+      rig.world.after(
+          micros,
+          () ->
+              liars.stream().forEach(it -> rig.cluster.links().networkOf(it).send(leader, report)));
+    }
   }
 
   private static List<Integer> comingLeaders(Rig rig, int count) {

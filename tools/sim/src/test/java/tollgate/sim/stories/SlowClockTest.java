@@ -117,6 +117,21 @@ class SlowClockTest {
     assertThat(rig.at(0).validator().status().ageMs()).isBetween(0L, 2_500L);
   }
 
+  /** It cannot tell that the epoch is new, and moves on before its peers are ready there. */
+  @Test
+  void aWrongClockWhoseVoteIsNeededStopsNoHandoverForLong() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.at(3).wipe(0);
+    rig.at(2).setClockSkewMicros(20 * SECOND);
+    for (int epoch = 1; epoch <= 4; epoch++) {
+      rig.world.runFor(3 * SECOND);
+      rig.propose(0, rig.change(List.of(0, 1, 2, 3 + epoch)));
+      rig.awaitEpoch(epoch);
+    }
+
+    assertThat(rig.longestSilenceMicros).isLessThan(5 * SECOND);
+  }
+
   @Test
   void twoFastClocksMoveNoTimeThroughASlowOneThatRestarts() {
     Rig rig = Rig.worldwide(1, 4);

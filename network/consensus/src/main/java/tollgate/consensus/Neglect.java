@@ -1,0 +1,86 @@
+package tollgate.consensus;
+
+/**
+ * Says whether a leader that keeps cuts coming leaves our blocks out. Only time in which cuts were
+ * being finalized counts against it.
+ */
+final class Neglect {
+  private static final long NEGLECT_MICROS = 1_500_000;
+
+  /** For blocks that an earlier leader has left out. Its successor has long had them. */
+  private static final long AGAIN_MICROS = 300_000;
+
+  /** Longer, so that no objection is spent on a leader who neglects many. */
+  private static final long OBJECTION_MICROS = 2_000_000;
+
+  /** A longer gap between finalizations is a stall, in which blocks wait by no one's choice. */
+  private static final long STEADY_MICROS = 700_000;
+
+  /** One that is kept from its certificates must ask for each, which takes nearly this long. */
+  private static final long ASKING_MICROS = 1_200_000;
+
+  private static final long NOT_YET = Long.MAX_VALUE / 2;
+
+  private final Context context;
+
+  /** A term that ends for neglect casts doubt on this timeout alone. */
+  private final Backoff backoff;
+
+  private long termStartMicros;
+  private long firstFinalMicros = NOT_YET;
+  private long finalizedMicros;
+  private long steadyMicros;
+  private long unbrokenMicros;
+  private boolean wasNeglected;
+
+  Neglect(Context context) {
+    this.context = context;
+    backoff = new Backoff(context);
+  }
+
+  Backoff backoff() {
+    return backoff;
+  }
+
+  void restart() {
+    termStartMicros = context.nowMicros();
+    finalizedMicros = termStartMicros;
+    firstFinalMicros = NOT_YET;
+  }
+
+  /** Returns for how long finalizations have been coming with no stall. */
+  long onFinalization(boolean isOfThisTerm) {
+    if (context.microsSince(finalizedMicros) > STEADY_MICROS) {
+      steadyMicros = context.nowMicros();
+    }
+    if (context.microsSince(finalizedMicros) > ASKING_MICROS) {
+      unbrokenMicros = context.nowMicros();
+    }
+    finalizedMicros = context.nowMicros();
+    firstFinalMicros = Math.min(firstFinalMicros, isOfThisTerm ? finalizedMicros : NOT_YET);
+    backoff.shrink(finalizedMicros - steadyMicros);
+    return finalizedMicros - steadyMicros;
+  }
+
+  /** Takes how long our oldest block has waited. */
+  boolean leavesOut(long waitedMicros) {
+    wasNeglected &= waitedMicros > NEGLECT_MICROS;
+    boolean isNeglected =
+        Math.min(waitedMicros, steadySince(termStartMicros)) > backoff.stretch(NEGLECT_MICROS)
+            || (wasNeglected
+                && context.pace().isLight()
+                && steadySince(firstFinalMicros) > backoff.stretchForLinks(AGAIN_MICROS));
+    wasNeglected |= isNeglected;
+    return isNeglected;
+  }
+
+  /** Takes how long our oldest payload has waited, in however many blocks. */
+  boolean deservesObjection(long waitedMicros) {
+    long unbrokenForMicros = finalizedMicros - Math.max(unbrokenMicros, termStartMicros);
+    return Math.min(waitedMicros, unbrokenForMicros) > backoff.stretch(OBJECTION_MICROS);
+  }
+
+  private long steadySince(long momentMicros) {
+    return finalizedMicros - Math.max(steadyMicros, momentMicros);
+  }
+}

@@ -1,0 +1,106 @@
+package tollgate.consensus;
+
+import java.lang.System.Logger.Level;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Message.Objection;
+import tollgate.crypto.Domain;
+
+/**
+ * Lets one validator end the term of a leader that picks on it. No one else can tell whether that
+ * is true, so each is taken at its word: at once for the first time in a round of leaders, and
+ * after that only late in a term. So liars can cut short half of the honest leaders' terms at most.
+ *
+ * <p>Whoever acts on an objection passes it to everyone. Or a liar could spend its one objection on
+ * each validator in turn.
+ */
+final class Objections {
+  private static final System.Logger LOG = System.getLogger(Objections.class.getName());
+
+  /** So that objections in a row leave time for cuts. */
+  private static final long TERM_MICROS_MIN = 1_500_000;
+
+  /** How long a term must have lasted for a member that has objected in this round. */
+  private static final long LATE_MICROS = 20_000_000;
+
+  private static final long REPEAT_MICROS = 1_000_000;
+
+  private final Context context;
+  private final long[] spentTerms;
+  private long term = -1;
+  private long termStartMicros;
+  private long raisedMicros = Peers.LONG_AGO;
+  private @Nullable Objection standing;
+  private boolean isUpheld;
+
+  Objections(Context context) {
+    this.context = context;
+    spentTerms = new long[context.committee().size()];
+    Arrays.fill(spentTerms, Peers.LONG_AGO);
+  }
+
+  void onTerm(long begun) {
+    term = begun;
+    termStartMicros = context.nowMicros();
+    standing = null;
+    isUpheld = false;
+  }
+
+  /** It is repeated, since peers may count it as spent for a while yet. */
+  void raise() {
+    if (context.peers().knowObjections() && context.microsSince(raisedMicros) > REPEAT_MICROS) {
+      raisedMicros = context.nowMicros();
+      var signature = context.signer().sign(Objection.statement(term, domain()));
+      Objection own = new Objection(context.self(), term, signature);
+      context.peers().sendToAll(own);
+      onObjection(context.self(), own);
+    }
+  }
+
+  void onObjection(int sender, Objection objection) {
+    if (objection.term() != term || !isOpenTo(objection.member())) {
+      return;
+    }
+    var statement = Objection.statement(term, domain());
+    if (context
+        .committee()
+        .scheme()
+        .isSignedBy(objection.member(), statement, objection.signature())) {
+      standing = objection;
+    } else {
+      context.peers().blame(sender, "a forged objection");
+    }
+  }
+
+  /** Whether to give up the term now. It says so once. */
+  boolean uphold() {
+    if (standing == null || isUpheld || context.microsSince(termStartMicros) < TERM_MICROS_MIN) {
+      return false;
+    }
+    isUpheld = true;
+    if (!isSpent(standing.member())) {
+      spentTerms[standing.member()] = term;
+    }
+    context.peers().sendToAll(standing);
+    LOG.log(
+        Level.INFO,
+        "voting to skip term %d: validator %d says that validator %d leaves it out"
+            .formatted(term, standing.member(), context.terms().leaderOfTerm(term)));
+    return true;
+  }
+
+  private boolean isOpenTo(int member) {
+    return context.peers().knowObjections()
+        && standing == null
+        && member < spentTerms.length
+        && (!isSpent(member) || context.microsSince(termStartMicros) > LATE_MICROS);
+  }
+
+  private boolean isSpent(int member) {
+    return term - spentTerms[member] < context.terms().roundTerms();
+  }
+
+  private Domain domain() {
+    return context.committee().domain();
+  }
+}

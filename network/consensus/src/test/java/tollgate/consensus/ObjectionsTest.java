@@ -1,0 +1,75 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.crypto.FakeSignatures;
+
+/** What a validator's word against its leader can do. Times here are simulated. */
+final class ObjectionsTest {
+  private static final int SIZE = 7;
+  private static final int LIAR = 6;
+
+  private final Cluster cluster = new Cluster(1, SIZE, Tuning.STANDARD);
+
+  @Test
+  void aLiarEndsOneTermOfARoundAtOnceAndTheNextOnlyLateWhomeverItTells() {
+    cluster.awaitReady();
+    long first = term();
+    List<Long> terms = new ArrayList<>();
+    for (int second = 0; second < 25; second++) {
+      tell(second % LIAR, objection(LIAR, LIAR));
+      cluster.load(20, 1);
+      terms.add(term());
+    }
+
+    assertThat(terms.subList(3, 20)).containsOnly(first + 1);
+    assertThat(terms.getLast()).isGreaterThan(first + 1);
+    assertThat(cluster.waitMs(1)).isLessThan(1_200);
+  }
+
+  @Test
+  void noOneObjectsForAnother() {
+    cluster.awaitReady();
+    long first = term();
+    for (int member = 0; member < LIAR; member++) {
+      tell(member, objection(1, LIAR));
+    }
+    tell(0, objection(SIZE, LIAR));
+    cluster.load(20, 4);
+
+    assertThat(term()).isEqualTo(first);
+  }
+
+  @Test
+  void noneIsSentWhileAnOlderReleaseMayBeAmongThePeers() {
+    cluster.mayObject = false;
+    cluster.members.forEach(member -> member.loop.kill());
+    cluster.members.forEach(Cluster.Member::start);
+    cluster.awaitReady();
+    List<Message> sent = new ArrayList<>();
+    cluster.isDropped =
+        (from, message) -> sent.add(message) && from == LIAR && message instanceof Message.Blocks;
+    cluster.get(LIAR).submit();
+    tell(0, objection(LIAR, LIAR));
+    cluster.load(20, 5);
+
+    assertThat(sent).noneMatch(Message.Objection.class::isInstance);
+  }
+
+  private long term() {
+    return cluster.terms().termOf(cluster.get(0).consensus.status().view());
+  }
+
+  private Message objection(int member, int signer) {
+    Hash statement = Message.Objection.statement(term(), cluster.committee.domain());
+    return new Message.Objection(member, term(), FakeSignatures.signer(signer).sign(statement));
+  }
+
+  private void tell(int member, Message message) {
+    cluster.get(member).consensus.onFrame(LIAR, message.toFrame());
+  }
+}
