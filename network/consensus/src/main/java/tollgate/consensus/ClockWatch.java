@@ -120,7 +120,7 @@ final class ClockWatch {
   }
 
   void onTick(boolean isVoting) {
-    clocks.onFinalTime(order.chain().tip().cut().timeMs());
+    clocks.onFinal(order.chain().tip().cut());
     retractIfCarryingEnded();
     roundTrips.onTick(isVoting, order.certificates().finalView());
     context.pace().onQuorumRoundTrip(roundTrips.quorumMicros());

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.host.Loop;
 
 /**
@@ -47,6 +48,9 @@ final class Clocks {
 
   /** The same, as each peer has told it. */
   private final long[] passedOffsetsMs;
+
+  private @Nullable Cut lastTip;
+  private boolean isDenied;
 
   Clocks(Context context) {
     this.context = context;
@@ -96,24 +100,33 @@ final class Clocks {
 
   /** Takes a peer's {@link #passedMs}. It counts once more have said as much than can lie. */
   void onToldPassed(int peer, long timeMs) {
-    passedOffsetsMs[peer] = offsetOf(timeMs);
+    passedOffsetsMs[peer] = isDenied ? Peers.LONG_AGO : offsetOf(timeMs);
     long[] toldMs = Arrays.stream(passedOffsetsMs).sorted().toArray();
     long vouchedMs = toldMs[toldMs.length - 1 - context.committee().faultsMax()];
     ledgerOffsetMs = Math.max(ledgerOffsetMs, vouchedMs);
   }
 
-  /** Takes the time of the newest final cut, however old that is. */
-  void onFinalTime(long timeMs) {
-    onPassed(timeMs - EARLY_MS);
-    if (isBehindLedger()) {
-      // What a quorum's clocks deny is carried no further, or it could come back as a jump.
-      long[] ceilingsMs = sortedMs(this::ceilingMs);
-      int quorum = context.committee().quorum();
-      if (ceilingsMs.length >= quorum) {
-        long deniedMs = offsetOf(ceilingsMs[quorum - 1] - EARLY_MS);
-        ledgerOffsetMs = Math.min(ledgerOffsetMs, deniedMs);
-        Arrays.setAll(passedOffsetsMs, peer -> Math.min(passedOffsetsMs[peer], deniedMs));
-      }
+  /** Takes the newest final cut, however old. Time that only creeps rests on no one's clock. */
+  void onFinal(Cut tip) {
+    if (lastTip == null || tip.timeMs() - lastTip.timeMs() > tip.height() - lastTip.height()) {
+      onPassed(tip.timeMs() - EARLY_MS);
+      isDenied = false;
+    }
+    lastTip = tip;
+    dropIfDenied();
+  }
+
+  /**
+   * What more clocks deny than may be faulty is carried no further, until time next jumps. Or it
+   * would come back when one of them fell silent.
+   */
+  private void dropIfDenied() {
+    int faultsMax = context.committee().faultsMax();
+    long[] ceilingsMs = sortedMs(this::ceilingMs);
+    if (ceilingsMs.length > faultsMax && passedMs() > ceilingsMs[faultsMax]) {
+      ledgerOffsetMs = offsetOf(ceilingsMs[faultsMax] - EARLY_MS);
+      Arrays.fill(passedOffsetsMs, Peers.LONG_AGO);
+      isDenied = true;
     }
   }
 

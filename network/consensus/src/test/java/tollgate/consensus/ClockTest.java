@@ -88,6 +88,23 @@ final class ClockTest {
     assertThat(lagMs(cluster)).isBetween(-Clocks.EARLY_MS, 1_000L);
   }
 
+  @Test
+  void norIsOneThatMoreThanMayBeFaultyHaveDeniedWhenOneOfThoseDies() {
+    Cluster cluster = ready(4);
+    setClocks(cluster, List.of(0, 1, 2), HOUR_MS);
+    cluster.load(10, 5);
+    setClocks(cluster, List.of(2), 0);
+    cluster.load(10, 20);
+    long timeMs = cluster.newest().timeMs();
+    long height = cluster.height();
+    cluster.get(3).losePower();
+    cluster.load(10, 20);
+
+    assertThat(cluster.newest().timeMs() - timeMs)
+        .isPositive()
+        .isEqualTo(cluster.height() - height);
+  }
+
   /**
    * They say that a quorum's clocks are right, so every leader's time runs ahead of the slow one.
    */
