@@ -11,4 +11,4 @@
 
 **Cost.** Two readings of the thread's clock for each read. A flood of handshakes delays those of peers who dial in.
 
-**Rejected.** A share that shrinks with the committee. A leader or a relay rightly takes much more than an even part. So two members who flood together can still keep the loop busy, each getting one read a turn like any other.
+**Rejected.** A share that shrinks with the committee. A leader or a relay rightly takes much more than an even part. [What all members take together](members-fill-the-loop.md) was bounded later.

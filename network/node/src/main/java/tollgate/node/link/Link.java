@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 import tollgate.host.Network;
+import tollgate.node.link.Allowances.Allowance;
 
 /** One TLS connection: a stranger until its hello is accepted, and then a peer. */
 final class Link extends ChannelInboundHandlerAdapter {

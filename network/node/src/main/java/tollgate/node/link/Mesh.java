@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -31,6 +30,7 @@ import tollgate.crypto.Signer;
 import tollgate.host.Network;
 import tollgate.node.host.SetupException;
 import tollgate.node.host.ThreadLoop;
+import tollgate.node.link.Allowances.Allowance;
 
 /** One validator's links to all the others. They close with the loop. */
 public final class Mesh implements Network {
@@ -61,7 +61,7 @@ public final class Mesh implements Network {
   private final LinkReport report;
   private final Processes processes;
   private final Allowance strangers;
-  private final List<Allowance> allowances;
+  private final Allowances allowances;
   private final @Nullable Link[] links;
   private final long[] linkedMicros;
   private final @Nullable Link[] retired;
@@ -86,9 +86,8 @@ public final class Mesh implements Network {
     linkedMicros = new long[committee.size()];
     retired = new Link[committee.size()];
     processes = new Processes(committee.size());
-    strangers = Allowance.ofStrangers(committee.size(), loop::nowMicros);
-    allowances =
-        Stream.generate(() -> Allowance.ofMember(loop::nowMicros)).limit(committee.size()).toList();
+    strangers = Allowances.ofStrangers(committee.size(), loop::nowMicros);
+    allowances = Allowances.ofMembers(committee.size(), loop::nowMicros);
     SplittableRandom random = new SplittableRandom();
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
     report = new LinkReport(loop, this, self, committee.size());
@@ -328,7 +327,7 @@ public final class Mesh implements Network {
 
     @Override
     public Allowance allowanceOf(int peer) {
-      return peer == Link.NOBODY ? strangers : allowances.get(peer);
+      return peer == Link.NOBODY ? strangers : allowances.of(peer);
     }
 
     @Override

@@ -1,12 +1,12 @@
 package tollgate.node.link;
 
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.node.link.Allowances.Allowance;
 
 /**
  * First in a channel's pipeline, it stops reading while the channel's {@link Allowance} is
@@ -22,17 +22,21 @@ final class Throttle extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    long waitMicros = allowance.get().spendOn(() -> context.fireChannelRead(message));
-    ChannelConfig config = context.channel().config();
-    if (waitMicros > 0 && pause == null && config.isAutoRead()) {
-      config.setAutoRead(false);
-      Runnable resume =
-          () -> {
-            pause = null;
-            config.setAutoRead(true);
-          };
-      pause = context.executor().schedule(resume, waitMicros, TimeUnit.MICROSECONDS);
+    allowance.get().spendOn(() -> context.fireChannelRead(message));
+    if (pause == null && context.channel().config().isAutoRead()) {
+      pauseIfOverdrawn(context);
     }
+  }
+
+  private void pauseIfOverdrawn(ChannelHandlerContext context) {
+    long waitMicros = allowance.get().waitMicros();
+    pause =
+        waitMicros == 0 || !context.channel().isOpen()
+            ? null
+            : context
+                .executor()
+                .schedule(() -> pauseIfOverdrawn(context), waitMicros, TimeUnit.MICROSECONDS);
+    context.channel().config().setAutoRead(pause == null);
   }
 
   /** TLS asks for more by itself, whenever a read has yielded nothing. */
