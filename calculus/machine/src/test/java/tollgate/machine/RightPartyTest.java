@@ -59,15 +59,36 @@ class RightPartyTest {
     assertThat(world.outputOf(taker)).containsExactly("\"taken\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"%s\"", "[1]", "true"})
+  void norDoReceivesThatAskForWhatHasNoKey(String junk) {
+    World world = new World().recounting(false);
+    String other = junk.formatted("x".repeat(300));
+    run(world, "ada", BOARD);
+    run(
+        world,
+        "eve",
+        """
+        import take
+        new loop in { loop!(6000) | contract loop(@i) = { if (i > 0) { take!(%s) | loop!(i - 1) } } }"""
+            .formatted(other));
+    run(world, "bob", "import take\ntake!(\"a\")");
+
+    for (String key : List.of("\"a\"", other)) {
+      Hash poster = run(world, "bob", "import post\npost!(%s)".formatted(key));
+      assertThat(world.outputOf(poster)).containsExactly("\"taken\"");
+    }
+  }
+
   @Test
   void whatRules4FiledIsFoundAndRemovedAfterTheSwitch() {
     World world = underRules4();
     run(world, "ada", BOARD);
-    run(world, "bob", "import post\nimport take\npost!(\"a\") | post!(1) | take!(\"b\")");
+    run(world, "bob", "import post\nimport take\npost!(\"a\") | post!(1) | take!(\"b\") | take!([1])");
     world.switchToRules5();
     String later =
-        "import post\nimport take\npost!(\"a\") | take!(\"a\") | take!(\"a\") | take!(1) | post!(\"b\")";
-    assertThat(world.outputOf(run(world, "bob", later))).hasSize(4);
+        "import post\nimport take\npost!(\"a\") | take!(\"a\") | take!(\"a\") | take!(1) | post!(\"b\") | post!([1])";
+    assertThat(world.outputOf(run(world, "bob", later))).hasSize(5);
     assertThat(world.outputOf(run(world, "bob", "import take\ntake!(\"a\") | take!(1)"))).isEmpty();
     assertThat(world.machine.census().messages()).isZero();
   }

@@ -34,6 +34,9 @@ public final class Channel {
   /** The number of a first field that has no key. */
   private static final long UNKEYED = 0;
 
+  /** That of a bind which asks for one such field. No message with a key can match it. */
+  private static final long ASKS_UNKEYED = 4;
+
   private static final int KEYED_BYTES_MAX = 256;
   private static final int ARITY_BITS = 5;
 
@@ -64,6 +67,14 @@ public final class Channel {
     return value == null || old == UNKEYED || !edition.has(HASHES_KEYS)
         ? new long[] {old}
         : new long[] {old, number(value)};
+  }
+
+  /** The same for a bind. */
+  private long[] waitingNumbersOf(Key key) {
+    long[] numbers = numbersOf(key);
+    return numbers[0] == UNKEYED && key.first() != null && edition.has(HASHES_KEYS)
+        ? new long[] {UNKEYED, ASKS_UNKEYED}
+        : numbers;
   }
 
   /** Equal values have the same, and anyone can find others that do. */
@@ -130,8 +141,8 @@ public final class Channel {
   /** The oldest continuation from a serial on that passes a test, of those that fit a key. */
   public @Nullable Continuation firstWaiting(
       Key key, long fromSerial, Predicate<Continuation> test) {
-    long[] own = numbersOf(key);
-    long[] numbers = new long[own[0] == UNKEYED ? 1 : 1 + own.length];
+    long[] own = waitingNumbersOf(key);
+    long[] numbers = new long[own[0] == UNKEYED ? own.length : 1 + own.length];
     System.arraycopy(own, 0, numbers, numbers.length - own.length, own.length);
     return oldest(Continuation.class, WAITING, numbers, fromSerial, test);
   }
@@ -206,7 +217,7 @@ public final class Channel {
   }
 
   void file(Continuation parked, int bind, boolean isAdded) {
-    file(parked, WAITING, numbersOf(parked.key(bind)), isAdded);
+    file(parked, WAITING, waitingNumbersOf(parked.key(bind)), isAdded);
   }
 
   /** A term is added under the newest number, and may have been added under any. */
