@@ -21,7 +21,9 @@ import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Fault;
+import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Shared;
 import tollgate.machine.value.Stack;
@@ -70,6 +72,7 @@ final class Activation implements Patterns.Slots {
 
   private Activation(
       CutContext cut, Run run, Author author, Task.Work work, Rope captures, Stack hand) {
+    author.codeSource().pin();
     this.cut = cut;
     this.run = run;
     this.author = author;
@@ -86,6 +89,9 @@ final class Activation implements Patterns.Slots {
   static Activation of(Task.Work work, Run run, CutContext cut) {
     if (work instanceof Task.Start start) {
       Author author = start.author();
+      if (start.isRoot() && cut.has(ForeignCode.NAMES_LOAD_ON_USE)) {
+        loadImports(start.frame());
+      }
       return new Activation(cut, run, author, work, start.frame(), start.hand());
     }
     Task.Firing firing = (Task.Firing) work;
@@ -95,6 +101,15 @@ final class Activation implements Patterns.Slots {
       hand = hand.join(message.fuel());
     }
     return new Activation(cut, run, author, work, firing.continuation().values(), hand);
+  }
+
+  /** A root may import more than an activation may load. */
+  private static void loadImports(Rope frame) {
+    for (Value value : frame) {
+      if (value instanceof Bundle imported && imported.inside() instanceof Name name) {
+        name.owner().code();
+      }
+    }
   }
 
   CutContext cut() {
@@ -250,7 +265,7 @@ final class Activation implements Patterns.Slots {
 
   void add(Effect effect) {
     requireInHand(effect.fuel());
-    ForeignCode.check(effect.values(), author, cut.meter());
+    ForeignCode.check(effect.values(), author, cut.state().edition(), cut.meter());
     promised += effect.fuel();
     effects.add(effect);
   }

@@ -21,6 +21,7 @@ import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Code;
 import tollgate.machine.value.Name;
 
 /**
@@ -170,8 +171,9 @@ final class Collector {
     if (hasWork && !cut.has(DEFERS)) {
       return false;
     }
+    Code code = parked.author().code();
     for (int bind = 0; bind < parked.ports().size(); bind++) {
-      Lock lock = parked.site().lockOf(bind);
+      Lock lock = parked.siteIn(code).lockOf(bind);
       Port port = parked.ports().get(bind);
       if (lock == null || !lacksMessage(port)) {
         continue;
@@ -179,7 +181,7 @@ final class Collector {
       References.Key name = References.Key.of(Objects.requireNonNull(port.anchor()));
       if (hasWork) {
         references.defer(name);
-      } else if (isLost(lock, name)) {
+      } else if (isLost(lock, code, name)) {
         return true;
       }
     }
@@ -187,7 +189,7 @@ final class Collector {
   }
 
   /** Whether nothing that is parked could send a lock's missing message. */
-  private boolean isLost(Lock lock, References.Key name) {
+  private boolean isLost(Lock lock, Code code, References.Key name) {
     if (lock.refillers().isEmpty() || lostLocks.contains(name)) {
       return true;
     }
@@ -196,7 +198,8 @@ final class Collector {
       cut.meter().count(VISIT_TICKS);
       if (!(all.next().term() instanceof Continuation parked)
           || parked.hasDeadline()
-          || lock.refillers().contains(parked.site())
+          || (parked.author().codeSource().programHash().equals(code.programHash())
+              && lock.refillers().contains(parked.siteIn(code)))
           || cut.slice().ticks() > giveUpAt) {
         return false;
       }

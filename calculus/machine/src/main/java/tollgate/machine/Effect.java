@@ -2,7 +2,6 @@ package tollgate.machine;
 
 import java.util.List;
 import tollgate.codec.Hash;
-import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Port;
@@ -64,7 +63,7 @@ sealed interface Effect {
       implements Effect {}
 
   /** A new activation, whose hand is the fuel and then the funds. */
-  record Start(Author author, Node site, Rope captures, long fuel, Stack funds) implements Effect {}
+  record Start(Author author, int site, Rope captures, long fuel, Stack funds) implements Effect {}
 
   /**
    * The notice that a send, a receive or a {@code *x} was left out for its {@link Prices price}.

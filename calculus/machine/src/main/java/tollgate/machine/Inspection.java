@@ -10,7 +10,6 @@ import java.util.SequencedSet;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.ChannelType;
 import tollgate.kernel.Limits;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Message;
@@ -91,7 +90,7 @@ final class Inspection {
     List<Channel> channels = new ArrayList<>();
     for (int index = 0; index < NAMES_MAX; index++) {
       Name name =
-          new Name(published.origin(), published.run(), index, owner, ChannelType.PLAIN, false);
+          new Name(published.origin(), published.run(), index, owner, published.typeIndex(), false);
       boolean isCalledSo = spellings.of(index).contains(label);
       IntStream.rangeClosed(0, Limits.ARITY_MAX)
           .filter(arity -> isCalledSo || spellings.untracedArities(label).contains(arity))

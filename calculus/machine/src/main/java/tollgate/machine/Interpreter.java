@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Pattern;
@@ -290,7 +289,8 @@ final class Interpreter {
     }
     Stack funds = (Stack) activation.take(fund.stack());
     Rope captures = activation.withServed(activation.capture(slots));
-    activation.add(new Effect.Start(author, fund, captures, 0, funds));
+    int site = author.code().program().indexOf(fund);
+    activation.add(new Effect.Start(author, site, captures, 0, funds));
     return Proc.NIL;
   }
 
@@ -330,8 +330,8 @@ final class Interpreter {
     }
     boolean isOwn = closure.author().serial() == author.serial();
     Rope captures = isOwn ? activation.withServed(closure.captures()) : closure.captures();
-    Expr.Quote quote = closure.quote();
-    activation.add(new Effect.Start(closure.author(), quote, captures, quote.cost(), Stack.EMPTY));
+    long cost = closure.quote().cost();
+    activation.add(new Effect.Start(closure.author(), closure.site(), captures, cost, Stack.EMPTY));
   }
 
   private void emit(Proc.Emit emit) {

@@ -55,9 +55,11 @@ final class Launcher {
 
     Stack hand = Stack.of(id, payer, instance.fuel());
     Rope frame = rootFrame(deployment, author);
-    var root = code.program().sites().getFirst();
     cut.queues()
-        .add(run, serial, new Task.Start(author, root, frame, hand, instance.unwrapSteps()));
+        .add(
+            run,
+            serial,
+            new Task.Start(author, Task.Start.ROOT, frame, hand, instance.unwrapSteps()));
     return run;
   }
 

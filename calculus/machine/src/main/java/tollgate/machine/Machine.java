@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -336,11 +335,9 @@ public final class Machine {
     if (cut.has(Credit.SHELVES_RUNS)) {
       state.shelveRunsPast(budget.shortOfRoomMax());
     }
-    Map<Hash, byte @Nullable []> records = state.finish(counters);
+    List<Outcome.Change> changes = Outcome.Change.allOf(state.finish(counters));
     heldByRunning = null;
     isInCut = false;
-    List<Outcome.Change> changes = new ArrayList<>(records.size());
-    records.forEach((key, value) -> changes.add(new Outcome.Change(key, value)));
     return new Outcome(progress, changes, totals(), counters.pairings(), ticks);
   }
 }

@@ -1,8 +1,11 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.state.Written;
 
 /**
  * What one cut did.
@@ -16,8 +19,21 @@ public record Outcome(
     List<Progress> progress, List<Change> changes, Totals totals, Hash pairings, long ticks) {
 
   /** A record of the machine's state with its new bytes, or with none if it was removed. */
-  @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
-  public record Change(Hash key, byte @Nullable [] value) {}
+  public record Change(Hash key, @Nullable Written written) {
+    public static List<Change> allOf(Map<Hash, @Nullable Written> records) {
+      List<Change> changes = new ArrayList<>(records.size());
+      records.forEach((key, written) -> changes.add(new Change(key, written)));
+      return changes;
+    }
+
+    public int length() {
+      return written == null ? 0 : written.length();
+    }
+
+    public byte @Nullable [] value() {
+      return written == null ? null : written.bytes().get();
+    }
+  }
 
   /**
    * Running totals since genesis, each counted on its own so that the supply check means something.

@@ -147,7 +147,7 @@ final class Publisher {
             activation.run().serial(),
             activation.run().deployment(),
             activation.author(),
-            park.term(),
+            activation.author().code().program().indexOf(park.term()),
             park.ports(),
             park.captures(),
             reserve,

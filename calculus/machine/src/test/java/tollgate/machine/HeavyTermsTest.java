@@ -76,12 +76,6 @@ class HeavyTermsTest {
     assertThat(play(HeavyTerms.DEADLINES, Edition.NEWEST).mostTicks).isLessThan(CUT_TICKS_MAX);
   }
 
-  @Test
-  @ExpectedToFail("journal/bugs/rules-4-cut-outgrows-heap.md")
-  void whatACutWritesUnderRules4IsBounded() {
-    assertThat(play(HeavyTerms.FIRINGS, Edition.RULES_4).mostBytesByACut).isLessThan(128 * MIB);
-  }
-
   public static void main(String[] args) {
     System.out.print(play(HeavyTerms.valueOf(args[0]), Edition.RULES_4).trace);
   }

@@ -53,7 +53,7 @@ class LimitsTest {
   }
 
   @Test
-  void aTermHoldsNamesOfOnlySoMuchCodeAndItsContractGoesOn() {
+  void aTermHoldsQuotesOfOnlySoMuchCodeAndItsContractGoesOn() {
     World world = new World().restartingAfterEachCut();
     world.deploy(
         "club",
@@ -70,11 +70,40 @@ class LimitsTest {
     world.settle();
     List<String> answers = new ArrayList<>();
     for (String padding : List.of("a", "b", "c", "a", "")) {
-      Hash id = world.deploy("guest", withPadding("new me in { enter!(*me) }", "enter", padding));
+      Hash id =
+          world.deploy("guest", withPadding("new me in { enter!({ me!() }) }", "enter", padding));
       world.settle();
       answers.addAll(world.outputOf(id));
     }
     assertThat(answers).containsExactly("1", "2", "\"full\"", "3", "4");
+  }
+
+  @Test
+  void aListHoldsTheNamesOfAnyProgramsAndACallLoadsFewOfThem() {
+    World world = new World().restartingAfterEachCut().recounting(false);
+    world.deploy(
+        "board",
+        """
+        new subscribe, tell, each, all, o(`rho:io:stdout`) in {
+          publish subscribe | publish tell | all!([]) |
+          contract subscribe(who) = { for (@names <- all) { all!(names ++ [*who]) } } |
+          contract tell(@n: Nat) = { for (@names <<- all) { each!(n, names) } } |
+          contract each(@i, @names) = { if (i > 0) { @{names.nth(i - 1)}!() | each!(i - 1, names) } }
+        }
+        """);
+    world.settle();
+    String call = "new me in { subscribe!(*me) | for (<- me) { emit(1) } }";
+    for (char padding = 'a'; padding <= 'z'; padding++) {
+      Hash id = world.deploy("guest", withPadding(call, "subscribe", String.valueOf(padding)));
+      do {
+        assertThat(world.cut().ticks()).isLessThan(5_000_000);
+      } while (world.machine.carried() > 0);
+      assertThat(world.noticesOf(id)).isEmpty();
+    }
+
+    Hash teller = world.deploy("board", "import tell\ntell!(26)");
+    world.settle();
+    assertThat(world.progressOf(teller)).flatMap(Progress::events).hasSize(26);
   }
 
   @Test

@@ -185,7 +185,7 @@ class RationedHistoriesTest {
             budget);
     scheduler.start(accepted, false, Workers.NONE);
     scheduler.finish(accepted);
-    state.finish(state.counters()).forEach((key, value) -> records.compute(key, (_, _) -> value));
+    World.write(state.finish(state.counters()), records);
     return termsOf(records);
   }
 

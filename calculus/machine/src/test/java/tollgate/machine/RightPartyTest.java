@@ -84,7 +84,10 @@ class RightPartyTest {
   void whatRules4FiledIsFoundAndRemovedAfterTheSwitch() {
     World world = underRules4();
     run(world, "ada", BOARD);
-    run(world, "bob", "import post\nimport take\npost!(\"a\") | post!(1) | take!(\"b\") | take!([1])");
+    run(
+        world,
+        "bob",
+        "import post\nimport take\npost!(\"a\") | post!(1) | take!(\"b\") | take!([1])");
     world.switchToRules5();
     String later =
         "import post\nimport take\npost!(\"a\") | take!(\"a\") | take!(\"a\") | take!(1) | post!(\"b\") | post!([1])";

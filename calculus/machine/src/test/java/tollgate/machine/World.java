@@ -19,6 +19,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Migration;
 import tollgate.machine.state.RecordSource;
+import tollgate.machine.state.Written;
 import tollgate.machine.value.Fault;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
@@ -204,11 +205,13 @@ final class World {
   }
 
   void switchToRules5() {
-    Migration.fromRules4(
-        new CountedRecords(),
-        changes -> changes.forEach((key, value) -> records.compute(key, (_, _) -> value)));
+    Migration.fromRules4(new CountedRecords(), changes -> write(changes, records));
     edition = Edition.RULES_5;
     restart();
+  }
+
+  static void write(Map<Hash, Written> changes, Map<Hash, byte[]> records) {
+    Outcome.Change.allOf(changes).forEach(it -> records.compute(it.key(), (_, _) -> it.value()));
   }
 
   /** The deployments that the next cut will run. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
@@ -15,6 +16,7 @@ import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.Machine;
+import tollgate.machine.Outcome;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;
@@ -41,6 +43,29 @@ record Books(
     implements Engine {
 
   record MachineRecords(Store store) implements RecordSource {
+    /** The store holds what it is given in memory until a commit, so more goes in parts. */
+    private static final long PART_BYTES_MAX = 8 << 20;
+
+    void write(List<Outcome.Change> changes, Workers workers) {
+      for (int from = 0, to = 0; from < changes.size(); from = to) {
+        long bytes = 0;
+        while (to < changes.size() && bytes < PART_BYTES_MAX) {
+          bytes += changes.get(to++).length();
+        }
+        List<Outcome.Change> part = changes.subList(from, to);
+        store.writeAll(
+            RecordKind.MACHINE, part, Outcome.Change::key, Outcome.Change::value, workers);
+        if (bytes >= PART_BYTES_MAX) {
+          store.commit();
+        }
+      }
+    }
+
+    @Override
+    public Supplier<byte[]> setAside(byte[] bytes) {
+      return store.setAside(bytes);
+    }
+
     @Override
     public byte @Nullable [] get(Hash key) {
       return store.get(RecordKind.MACHINE, key);

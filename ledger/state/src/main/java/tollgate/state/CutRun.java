@@ -26,7 +26,6 @@ import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
-import tollgate.state.store.RecordKind;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
@@ -233,9 +232,7 @@ final class CutRun {
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
   private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
     pricing.balances().move(receipts);
-    books
-        .store()
-        .writeAll(RecordKind.MACHINE, changes, Outcome.Change::key, Outcome.Change::value, workers);
+    new Books.MachineRecords(books.store()).write(changes, workers);
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -8,8 +7,10 @@ import tollgate.codec.Workers;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.Outcome;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Migration;
+import tollgate.machine.state.Written;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -45,10 +46,8 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
     }
   }
 
-  private static void write(Map<Hash, byte @Nullable []> records, Store store) {
-    var changes = List.copyOf(records.entrySet());
-    store.writeAll(
-        RecordKind.MACHINE, changes, Map.Entry::getKey, Map.Entry::getValue, Workers.NONE);
+  private static void write(Map<Hash, @Nullable Written> records, Store store) {
+    new Books.MachineRecords(store).write(Outcome.Change.allOf(records), Workers.NONE);
   }
 
   @Override

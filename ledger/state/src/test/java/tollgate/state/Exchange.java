@@ -43,6 +43,7 @@ import tollgate.protocol.Window;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
+import tollgate.state.store.Storage;
 
 /**
  * A small ledger to tell stories on. Every cut is also applied to a copy that was just restored
@@ -87,6 +88,10 @@ final class Exchange {
   }
 
   Exchange(Edition edition, Budget budget, long fuel, Tariff tariff) {
+    this(edition, budget, fuel, tariff, Storage.MEMORY);
+  }
+
+  Exchange(Edition edition, Budget budget, long fuel, Tariff tariff, Storage storage) {
     List<Amount> balances = new ArrayList<>();
     for (int user = 0; user < USERS; user++) {
       balances.add(new Amount(main(user).address(), fuel));
@@ -98,7 +103,7 @@ final class Exchange {
                 .filter(it -> it.compareTo(edition) >= 0)
                 .map(it -> new GatedRules(it, budget, tariff))
                 .toArray(Rules[]::new));
-    this.ledger = Ledger.create(Genesis.of(balances), rulebook);
+    this.ledger = Ledger.create(Genesis.of(balances), rulebook, storage);
   }
 
   /** For measuring: no copy is restored, and no receipt is kept. */

@@ -1,6 +1,5 @@
 package tollgate.machine.state;
 
-import tollgate.machine.value.Code;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -69,10 +68,6 @@ public final class Cost {
 
   static long ofWriting(long weight) {
     return RECORD_TICKS + weight / PAGE_BYTES_PER_TICK;
-  }
-
-  static long ofLoading(Code code) {
-    return ofLoadingProgram(code.program().bytes().length);
   }
 
   static long ofLoadingProgram(int bytes) {

@@ -4,9 +4,12 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
+import tollgate.machine.value.CodeSource;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Quoted;
@@ -14,51 +17,65 @@ import tollgate.machine.value.Rope;
 import tollgate.machine.value.Value;
 
 /**
- * The other deployments that a term refers to, by their names and quotes. A name weighs little, but
- * reading it loads its whole program. So this is limited in a term, and weighs in its page.
+ * The other deployments that a term refers to, by their names and quotes. Those weigh little, but
+ * reading a quote loads its whole program. So this is limited in a term, and weighs in its page.
  */
 public final class ForeignCode {
+  /**
+   * A name's program need be loaded only when the name is used. Before, it counted as a quote's.
+   */
+  public static final Gate NAMES_LOAD_ON_USE = Gate.since(5);
+
   /** The work of loading 128 KiB of different programs. */
   static final long TICKS_MAX = 1 << 20;
 
   private static final int NODE_TICKS = 2;
 
   private final long own;
+
+  /** Once the ticks have come to this, the programs of names count no more. */
+  private final long nameTicksMax;
+
   private @Nullable Set<Long> authors;
   private @Nullable Set<Hash> programs;
   private long ticks;
   private long nodes;
 
-  private ForeignCode(long own) {
+  private ForeignCode(long own, long nameTicksMax) {
+    this.nameTicksMax = nameTicksMax;
     this.own = own;
   }
 
   /** Faults if an author may not put these values in one term. */
-  public static void check(Rope values, Author author, Meter meter) {
+  public static void check(Rope values, Author author, Edition edition, Meter meter) {
     if (!values.holdsCode()) {
       return;
     }
-    ForeignCode found = new ForeignCode(author.serial());
+    ForeignCode found =
+        new ForeignCode(author.serial(), edition.has(NAMES_LOAD_ON_USE) ? 0 : Long.MAX_VALUE);
     found.visit(values);
     // Gathering the values has paid for the top level.
     meter.charge(NODE_TICKS * (found.nodes - Math.min(found.nodes, values.size())));
     if (found.ticks > TICKS_MAX) {
-      throw new Fault(
-          Fault.Reason.SIZE_LIMIT,
-          "one message or receive may hold names and code of 128 KiB of other programs");
+      String held =
+          edition.has(NAMES_LOAD_ON_USE)
+              ? "names of 2,600 other deployments, or code of 128 KiB of their programs"
+              : "names and code of 128 KiB of other programs";
+      throw new Fault(Fault.Reason.SIZE_LIMIT, "one message or receive may hold " + held);
     }
   }
 
   /** The work of loading what a term refers to, besides the owner of its table. */
-  static long ticksOf(Term term) {
-    ForeignCode found = new ForeignCode(Terms.homeOf(term));
+  static long ticksOf(Term term, boolean namesLoadOnUse) {
+    ForeignCode found =
+        new ForeignCode(Terms.homeOf(term), namesLoadOnUse ? TICKS_MAX : Long.MAX_VALUE);
     found.visit(term);
     return found.ticks;
   }
 
   /** Whether storing a term would keep a deployment's program. */
   static boolean refersTo(Term term, Author author) {
-    ForeignCode found = new ForeignCode(Task.NO_AUTHOR);
+    ForeignCode found = new ForeignCode(Task.NO_AUTHOR, 0);
     found.visit(term);
     return found.authors != null && found.authors.contains(author.serial());
   }
@@ -67,12 +84,12 @@ public final class ForeignCode {
     if (term instanceof Task task) {
       visit(task.work());
     } else if (term instanceof Continuation parked) {
-      add(parked.author());
+      add(parked.author(), true);
     }
     visit(term.values());
     for (Port port : term.ports()) {
       if (port.anchor() != null) {
-        add(port.anchor().owner());
+        visit(port.anchor());
       }
     }
   }
@@ -80,7 +97,7 @@ public final class ForeignCode {
   private void visit(Task.Work work) {
     switch (work) {
       case Task.Start start -> {
-        add(start.author());
+        add(start.author(), true);
         visit(start.frame());
       }
       case Task.Firing firing -> {
@@ -109,7 +126,7 @@ public final class ForeignCode {
 
   private void visit(Value value) {
     switch (value) {
-      case Name name -> add(name.owner());
+      case Name name -> add(name.owner(), ticks < nameTicksMax);
       case Bundle bundle -> visit(bundle.inside());
       case Value.Items list -> visit(list.items());
       case Value.MapOf map -> {
@@ -119,7 +136,7 @@ public final class ForeignCode {
       case Quoted process -> {
         Quoted.Closure closure = process.closure();
         if (closure != null) {
-          add(closure.author());
+          add(closure.author(), true);
         }
         visit(closure == null ? process.parts() : closure.captures());
       }
@@ -128,7 +145,7 @@ public final class ForeignCode {
     }
   }
 
-  private void add(Author author) {
+  private void add(Author author, boolean withProgram) {
     if (author.serial() == own) {
       return;
     }
@@ -136,9 +153,10 @@ public final class ForeignCode {
       authors = new HashSet<>();
       programs = new HashSet<>();
     }
-    if (authors.add(author.serial())) {
-      boolean isNew = programs.add(author.code().program().hash());
-      ticks += Cost.RECORD_TICKS + (isNew ? Cost.ofLoading(author.code()) : 0);
+    ticks += authors.add(author.serial()) ? Cost.RECORD_TICKS : 0;
+    CodeSource code = author.codeSource();
+    if (withProgram && programs.add(code.programHash())) {
+      ticks += Cost.ofLoadingProgram(code.programBytes());
     }
   }
 }

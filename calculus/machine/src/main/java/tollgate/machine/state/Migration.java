@@ -21,7 +21,7 @@ public final class Migration {
   private Migration() {}
 
   /** The records to write, and with no value those to remove. */
-  public static Map<Hash, byte @Nullable []> fromRules3(Iterable<byte[]> records) {
+  public static Map<Hash, @Nullable Written> fromRules3(Iterable<byte[]> records) {
     Rules3Records old = new Rules3Records(records);
     State state = new State(Edition.RULES_4, RecordSource.of(Map.of()), 0);
     state.beginAt(old.counters().nextSerial());
@@ -51,7 +51,7 @@ public final class Migration {
             was.pairings(),
             new Usage(units, units),
             was.pacing());
-    Map<Hash, byte @Nullable []> changes = new HashMap<>();
+    Map<Hash, @Nullable Written> changes = new HashMap<>();
     old.keys().forEach(key -> changes.put(key, null));
     changes.putAll(state.finish(counters));
     return changes;
@@ -64,7 +64,7 @@ public final class Migration {
    * @param write stores changed records where {@code records} finds them
    */
   public static void fromRules4(
-      RecordSource records, Consumer<Map<Hash, byte @Nullable []>> write) {
+      RecordSource records, Consumer<Map<Hash, @Nullable Written>> write) {
     State state = new State(Edition.RULES_5, records, 0);
     for (Run run : state.agenda().runs()) {
       state.begin();

@@ -50,17 +50,19 @@ final class Pager {
   /** Enough to decode any data that may be loaded. */
   private static final int UNPACKING_PER_LOAD = 4;
 
+  /** A page's programs count as it is read, up to 192 KiB. That leaves a search room for more. */
+  private static final long PAGE_PROGRAMS_TICKS_MAX = 1_600_000;
+
   /** Between cuts, pages are let go whenever so many have been read, or so much. */
   private static final int IDLE_PAGES_MAX = 256;
 
   private static final long IDLE_TICKS_MAX = 1 << 21;
 
-  /** Only a page of one heavy term is longer. Its bytes may be let go, and read again. */
-  private static final int LIGHT_RECORD_BYTES = 32 << 10;
-
   private final Records records;
   private final Tally tally;
   private final SharedRecords shared;
+  private final Programs programs;
+  private final boolean namesLoadOnUse;
   private final WorkingSet workingSet;
   private final boolean chargesUnpacking;
   private final Sightings sightings = new Sightings();
@@ -73,6 +75,7 @@ final class Pager {
   private Map<Hash, Table> namedTables = new HashMap<>();
   private List<Table> changed = new ArrayList<>();
   private List<Page> deleted = new ArrayList<>();
+  private boolean readsIndexOnly;
   private int pagesRead;
   private long ticksRead;
   private long ticksMax = Long.MAX_VALUE;
@@ -87,11 +90,33 @@ final class Pager {
     this.workingSet = new WorkingSet(this::checkUnpacking, this::countUnpacking);
     this.records = records;
     this.tally = tally;
-    this.shared = new SharedRecords(records, cache, tally);
+    this.namesLoadOnUse = edition.has(ForeignCode.NAMES_LOAD_ON_USE);
+    this.programs = new Programs(records, cache, this::countUse);
+    this.shared = new SharedRecords(records, programs, tally);
   }
 
   SharedRecords shared() {
     return shared;
+  }
+
+  Programs programs() {
+    return programs;
+  }
+
+  boolean namesLoadOnUse() {
+    return namesLoadOnUse;
+  }
+
+  /**
+   * Runs something that needs no term of the pages that it reads, and so none of their programs.
+   */
+  <T> T onIndexOnly(Supplier<T> work) {
+    readsIndexOnly = true;
+    try {
+      return work.get();
+    } finally {
+      readsIndexOnly = false;
+    }
   }
 
   WorkingSet workingSet() {
@@ -219,7 +244,7 @@ final class Pager {
     for (int at = 0; at < page.size(); at++) {
       if (page.valueAt(at) instanceof Stored stored && stored.encoded() == null) {
         RecordWriter writer = new RecordWriter(shared, scratch);
-        writer.encode(stored);
+        writer.encode(stored, records);
         sightings.note(table, writer.tokens(), 1);
         shared.storeReferents(writer, tokens -> sightings.note(table, tokens, 1));
       }
@@ -227,8 +252,8 @@ final class Pager {
     Map<Hash, Integer> references = PageRecord.referencesOf(page);
     byte[] record = PageRecord.write(page, references, scratch);
     if (page.record == null || !Arrays.equals(record, page.record.get())) {
-      records.put(page.key, record, page.record == null);
-      replace(page, record, List.copyOf(references.keySet()));
+      Supplier<byte[]> kept = records.put(page.key, record, page.record == null);
+      replace(page, kept, List.copyOf(references.keySet()));
     }
   }
 
@@ -258,7 +283,7 @@ final class Pager {
     }
   }
 
-  private void replace(Page page, byte @Nullable [] record, List<Hash> references) {
+  private void replace(Page page, @Nullable Supplier<byte[]> record, List<Hash> references) {
     if (!references.equals(page.references)) {
       page.references.forEach(shared::release);
       references.forEach(shared::hold);
@@ -266,7 +291,7 @@ final class Pager {
     if (Family.WORK.hasNumbered(page.key)) {
       tally.tablesWithWork += (record == null ? 0 : 1) - (page.record == null ? 0 : 1);
     }
-    page.record = record == null ? null : () -> record;
+    page.record = record;
     page.references = references;
     page.weight = page.weigh();
   }
@@ -289,7 +314,8 @@ final class Pager {
   private Page read(Hash key, byte @Nullable [] record) {
     Page page = record == null ? new Page(key) : PageRecord.read(key, hold(key, record), this);
     long start = tally.ticks;
-    page.references.forEach(shared::touch);
+    long programTicks = readsIndexOnly ? 0 : PAGE_PROGRAMS_TICKS_MAX;
+    shared.touch(page.references, namesLoadOnUse ? programTicks : Long.MAX_VALUE);
     tally.ticks += Cost.ofReading(page.weight);
     tally.pagesUsed++;
     pagesRead++;
@@ -297,8 +323,9 @@ final class Pager {
     return page;
   }
 
+  /** A heavy page's bytes may be let go, and read again. */
   private Supplier<byte[]> hold(Hash key, byte[] record) {
-    return record.length <= LIGHT_RECORD_BYTES || records.hasChanged(key)
+    return record.length <= Records.LIGHT_BYTES || records.hasChanged(key)
         ? () -> record
         : workingSet.keep(fetched(record), () -> fetched(records.original(key)));
   }
@@ -309,6 +336,14 @@ final class Pager {
 
   private boolean isIdle() {
     return tally.firstSerial == Long.MAX_VALUE;
+  }
+
+  private void countUse(Hash program) {
+    long before = tally.ticks;
+    if (namesLoadOnUse && shared.touchProgram(program, Long.MAX_VALUE) && tally.ticks > before) {
+      ticksRead += tally.ticks - before;
+      checkLoads();
+    }
   }
 
   private void checkLoads() {

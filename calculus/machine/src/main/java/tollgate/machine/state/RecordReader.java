@@ -9,10 +9,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
-import tollgate.kernel.Node;
-import tollgate.kernel.Proc;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.RecordWriter.PortForm;
@@ -22,6 +19,7 @@ import tollgate.machine.state.Term.Placeholder;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Code;
+import tollgate.machine.value.CodeSource;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Kind;
 import tollgate.machine.value.Name;
@@ -157,10 +155,10 @@ final class RecordReader {
   private Author author() {
     long serial = in.nat();
     Hash id = hash();
-    Code code = next(Code.class);
+    CodeSource code = next(CodeSource.class);
     List<Hash> signers = in.list(in.remaining(), _ -> hash());
     List<String> labels = in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX));
-    Growth growth = isOfRules3() ? code.profile().growth() : Growth.read(in);
+    Growth growth = isOfRules3() ? code.code().profile().growth() : Growth.read(in);
     return new Author(serial, id, code, signers, optional(), labels, growth);
   }
 
@@ -231,7 +229,7 @@ final class RecordReader {
     return new Stack(rope());
   }
 
-  <T extends Shared> T next(Class<T> type) {
+  <T> T next(Class<T> type) {
     Shared reference = resolver.apply(reference());
     if (!type.isInstance(reference)) {
       throw new MalformedException("a record lacks a reference to " + type.getSimpleName());
@@ -274,7 +272,7 @@ final class RecordReader {
     return switch (in.tag(WorkForm.values())) {
       case START -> {
         Author author = next(Author.class);
-        yield new Task.Start(author, site(author), values(), new Stack(rope()), in.nat());
+        yield new Task.Start(author, index(), values(), new Stack(rope()), in.nat());
       }
       case FIRING -> new Task.Firing(continuation(), in.list(Limits.JOIN_MAX, _ -> message()));
       case ARRIVING_MESSAGE -> Task.Delivery.of(message());
@@ -304,15 +302,10 @@ final class RecordReader {
     long run = in.nat();
     Hash cause = hash();
     Author author = next(Author.class);
-    Proc.Receive receive = (Proc.Receive) site(author);
+    int receive = index();
     List<Port> ports = in.list(Limits.JOIN_MAX, _ -> port());
     return new Continuation(
         serial, run, cause, author, receive, ports, values(), new Stack(rope()), in.nat());
-  }
-
-  private Node site(Author author) {
-    List<Node> sites = author.code().program().sites();
-    return sites.get(in.natUpTo(sites.size() - 1));
   }
 
   private Port port() {
@@ -328,7 +321,7 @@ final class RecordReader {
 
   private Name name() {
     Author owner = next(Author.class);
-    return new Name(hash(), in.nat(), in.nat(), owner, owner.code().type(index()), in.bool());
+    return new Name(hash(), in.nat(), in.nat(), owner, index(), in.bool());
   }
 
   private Value value() {
@@ -371,7 +364,7 @@ final class RecordReader {
 
   private Value closure() {
     Author author = next(Author.class);
-    Quoted.Closure closure = new Quoted.Closure(author, (Expr.Quote) site(author), values());
+    Quoted.Closure closure = new Quoted.Closure(author, index(), values());
     nodes += 2 + closure.captures().size();
     return source == null ? Quoted.of(closure, _ -> {}) : new Quoted(closure, source.set());
   }

@@ -3,6 +3,7 @@ package tollgate.machine.state;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
@@ -15,6 +16,11 @@ public interface RecordSource {
    * what {@link #get} would say of short ones.
    */
   default void prefetch(List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {}
+
+  /** Keeps some bytes until the cut's changes are stored, off the heap if it can. */
+  default Supplier<byte[]> setAside(byte[] bytes) {
+    return () -> bytes;
+  }
 
   /** Every record, in any order. Only a census asks. */
   Iterable<byte[]> all();

@@ -2,11 +2,11 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Node;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Code;
@@ -68,7 +68,7 @@ final class RecordWriter {
   static void addHashesOf(Author author, List<Hash> hashes) {
     hashes.add(author.id());
     hashes.add(author.deployer());
-    hashes.add(author.code().program().hash());
+    hashes.add(author.codeSource().programHash());
   }
 
   /** The keys of what it has referred to, in order. */
@@ -87,7 +87,7 @@ final class RecordWriter {
   }
 
   /** Gives a term its encoded form. */
-  void encode(Stored stored) {
+  void encode(Stored stored, Records records) {
     Author owner = ownerOf(stored.term());
     out.bool(owner != null);
     if (owner != null) {
@@ -100,9 +100,9 @@ final class RecordWriter {
       stack(deposit);
     }
     write(stored.term());
-    byte[] bytes = out.toArray();
+    Supplier<byte[]> bytes = records.keep(out.toArray()).bytes();
     stored.setEncoded(
-        new Stored.Encoded(() -> bytes, 0, out.size(), references, stored.weight()), tokens);
+        new Stored.Encoded(bytes, 0, out.size(), references, stored.weight()), tokens);
   }
 
   byte[] write(Shared value) {
@@ -234,7 +234,7 @@ final class RecordWriter {
     return switch (work) {
       case Task.Start start -> {
         out.tag(WorkForm.START);
-        site(start.author(), start.site());
+        site(start.author(), start.siteIndex());
         rope(start.frame());
         yield stack(start.hand()).nat(start.entrySteps());
       }
@@ -279,13 +279,13 @@ final class RecordWriter {
   private Encoder continuation(Continuation parked) {
     out.nat(parked.serial()).nat(parked.run());
     hash(parked.cause());
-    site(parked.author(), parked.receive()).list(parked.ports(), (port, _) -> port(port));
+    site(parked.author(), parked.siteIndex()).list(parked.ports(), (port, _) -> port(port));
     rope(parked.values());
     return stack(parked.fuel()).nat(parked.deadlineMs());
   }
 
-  private Encoder site(Author author, Node site) {
-    return refer(author).nat(author.code().program().indexOf(site));
+  private Encoder site(Author author, int site) {
+    return refer(author).nat(site);
   }
 
   private void port(Port port) {
@@ -309,7 +309,7 @@ final class RecordWriter {
   private Encoder name(Name name) {
     refer(name.owner());
     hash(name.origin()).nat(name.run()).nat(name.index());
-    return out.nat(name.owner().code().indexOfType(name.type())).bool(name.published());
+    return out.nat(name.typeIndex()).bool(name.published());
   }
 
   private Encoder value(Value value) {
@@ -351,7 +351,7 @@ final class RecordWriter {
     if (closure == null) {
       return rope(process.parts());
     }
-    site(closure.author(), closure.quote());
+    site(closure.author(), closure.site());
     return rope(closure.captures());
   }
 

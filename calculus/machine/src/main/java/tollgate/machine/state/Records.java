@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -52,8 +53,15 @@ final class Records {
     }
   }
 
+  /** Only a page of one heavy term is longer. */
+  static final int LIGHT_BYTES = 32 << 10;
+
+  /** Under rules 4 each of hundreds of deployments can leave a firing of 20 MiB. */
+  private static final long HEAVY_BYTES_IN_MEMORY_MAX = 32 << 20;
+
   private final RecordSource source;
-  private Map<Hash, byte @Nullable []> changes = new LinkedHashMap<>();
+  private long heavyBytes;
+  private Map<Hash, @Nullable Written> changes = new LinkedHashMap<>();
   private Set<Hash> created = new HashSet<>();
   private Map<Hash, Optional<byte[]>> fetched = new HashMap<>();
 
@@ -63,7 +71,8 @@ final class Records {
 
   byte @Nullable [] get(Hash key) {
     if (changes.containsKey(key)) {
-      return changes.get(key);
+      Written written = changes.get(key);
+      return written == null ? null : written.bytes().get();
     }
     Optional<byte[]> known = fetched.get(key);
     return known != null ? known.orElse(null) : source.get(key);
@@ -71,6 +80,10 @@ final class Records {
 
   boolean hasChanged(Hash key) {
     return changes.containsKey(key);
+  }
+
+  boolean isRemoved(Hash key) {
+    return changes.containsKey(key) && changes.get(key) == null;
   }
 
   /** A record as it was before this cut. */
@@ -101,11 +114,22 @@ final class Records {
     return source.all();
   }
 
-  void put(Hash key, byte[] bytes, boolean isNew) {
+  /** Keeps bytes until the cut ends. */
+  Written keep(byte[] bytes) {
+    if (bytes.length > LIGHT_BYTES && (heavyBytes += bytes.length) > HEAVY_BYTES_IN_MEMORY_MAX) {
+      return new Written(bytes.length, source.setAside(bytes));
+    }
+    return new Written(bytes.length, () -> bytes);
+  }
+
+  /** Returns where to get the bytes again. */
+  Supplier<byte[]> put(Hash key, byte[] bytes, boolean isNew) {
     if (isNew && !changes.containsKey(key)) {
       created.add(key);
     }
-    changes.put(key, bytes);
+    Written written = keep(bytes);
+    changes.put(key, written);
+    return written.bytes();
   }
 
   /** One that comes and goes within a cut is no change. */
@@ -118,10 +142,11 @@ final class Records {
   }
 
   /** The records to write and, as null, those to remove. */
-  Map<Hash, byte @Nullable []> takeChanges() {
-    Map<Hash, byte @Nullable []> taken = changes;
+  Map<Hash, @Nullable Written> takeChanges() {
+    Map<Hash, @Nullable Written> taken = changes;
     changes = new LinkedHashMap<>();
     created = new HashSet<>();
+    heavyBytes = 0;
     return taken;
   }
 }

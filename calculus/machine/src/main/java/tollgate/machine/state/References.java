@@ -108,7 +108,7 @@ public final class References {
     for (int i = 0; i < changed.size(); i++) {
       Key name = changed.get(i);
       if ((i == 0 || name.compareTo(changed.get(i - 1)) != 0)
-          && pager.table(name.owner()).first(keyOf(name, 0), 2) != null) {
+          && pager.onIndexOnly(() -> pager.table(name.owner()).first(keyOf(name, 0), 2) != null)) {
         names.add(name);
       }
     }
@@ -127,7 +127,8 @@ public final class References {
   }
 
   public boolean isSuspect(Key name) {
-    return pager.table(name.owner()).get(Part.SUSPECT.at(name.run(), name.index())) != null;
+    TableKey key = Part.SUSPECT.at(name.run(), name.index());
+    return pager.onIndexOnly(() -> pager.table(name.owner()).get(key) != null);
   }
 
   /** Sets a name aside until its owner has no work. */
@@ -155,7 +156,7 @@ public final class References {
 
   void fileSuspect(Term.Suspect suspect, boolean isAdded) {
     Key name = suspect.name();
-    pager.table(name.owner()).file(Part.SUSPECT.at(name.run(), name.index()), 0, isAdded);
+    file(name, Part.SUSPECT.at(name.run(), name.index()), 0, isAdded);
   }
 
   void file(Term term, boolean isAdded) {
@@ -166,11 +167,17 @@ public final class References {
     long home = Terms.homeOf(term) << RIGHTS_BITS;
     names.forEach(
         (name, rights) -> {
-          pager
-              .table(name.owner())
-              .file(keyOf(name, term.serial()), home | rights.ordinal(), isAdded);
+          file(name, keyOf(name, term.serial()), home | rights.ordinal(), isAdded);
           changed.add(name);
           freshMentions += isAdded && name.run() == term.run() ? 1 : 0;
+        });
+  }
+
+  private void file(Key name, TableKey key, long value, boolean isAdded) {
+    pager.onIndexOnly(
+        () -> {
+          pager.table(name.owner()).file(key, value, isAdded);
+          return isAdded;
         });
   }
 

@@ -3,18 +3,13 @@ package tollgate.machine.state;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Code;
@@ -38,35 +33,26 @@ final class SharedRecords {
   }
 
   private final Records records;
-  private final Cache cache;
+  private final Programs programs;
   private final Tally tally;
   private final List<Long> releasedAuthors = new ArrayList<>();
   private final Encoder scratch = new Encoder();
 
-  /** What this cut has read or made. Only programs outlast it, in the cache. */
+  /** What this cut has read or made, other than programs. */
   private Map<Hash, Shared> loaded = new HashMap<>();
 
-  private Set<Hash> touched = new HashSet<>();
+  /** The records whose load has been counted, each with the programs that it refers to. */
+  private Map<Hash, List<Hash>> touched = new HashMap<>();
+
   private Map<Hash, Count> counts = new LinkedHashMap<>();
 
   /** Whether each record that this cut has asked about is stored. */
   private Map<Hash, Boolean> presence = new HashMap<>();
 
-  SharedRecords(Records records, Cache cache, Tally tally) {
+  SharedRecords(Records records, Programs programs, Tally tally) {
     this.records = records;
-    this.cache = cache;
+    this.programs = programs;
     this.tally = tally;
-  }
-
-  /** The one copy of a program that everything in memory shares, stored or not. */
-  Code codeOf(VerifiedProgram program) {
-    Hash key = keyOf(program);
-    Code code = cache.get(key);
-    if (code == null) {
-      code = new Code(program);
-      cache.put(key, code);
-    }
-    return code;
   }
 
   /** What a record refers to. A stack's node is read when it is first used. */
@@ -81,23 +67,42 @@ final class SharedRecords {
   /**
    * Counts the load of what a page refers to, once in a cut. A stack's terms count their own. It
    * checks no program, since most of a page's terms are never decoded.
+   *
+   * @param ticksMax past so much, programs are left to count when they are used
    */
-  void touch(Hash key) {
-    if (Family.STACK.hasNumbered(key) || !touched.add(key)) {
-      return;
+  void touch(List<Hash> references, long ticksMax) {
+    long start = tally.ticks;
+    references.forEach(this::touch);
+    for (Hash key : references) {
+      for (Hash program : touched.getOrDefault(key, List.of())) {
+        if (!touchProgram(program, ticksMax - (tally.ticks - start))) {
+          return;
+        }
+      }
     }
-    Code cached = cached(key);
-    if (cached != null) {
-      tally.ticks += Cost.ofLoading(cached);
-      return;
+  }
+
+  /**
+   * Counts the load of a program unless that is over so much, and returns whether it is counted.
+   */
+  boolean touchProgram(Hash key, long ticksMax) {
+    if (touched.containsKey(key)) {
+      return true;
     }
-    byte[] record = records.require(key);
-    Frame frame = Frame.of(record);
-    tally.ticks +=
-        frame.type() == RecordType.CODE
-            ? Cost.ofLoadingProgram(frame.body().count(record.length))
-            : Cost.ofReading(record.length);
-    frame.references().forEach(this::touch);
+    long ticks = ticksMax > 0 ? Cost.ofLoadingProgram(programs.bytesOf(key)) : Long.MAX_VALUE;
+    if (ticks <= ticksMax) {
+      tally.ticks += ticks;
+      touched.put(key, List.of());
+    }
+    return ticks <= ticksMax;
+  }
+
+  private void touch(Hash key) {
+    if (!Family.STACK.hasNumbered(key) && !touched.containsKey(key)) {
+      byte[] record = records.require(key);
+      tally.ticks += Cost.ofReading(record.length);
+      touched.put(key, Frame.of(record).references());
+    }
   }
 
   Hash keyOf(Shared shared) {
@@ -107,7 +112,7 @@ final class SharedRecords {
       key =
           switch (shared) {
             case Author author -> Family.AUTHOR.key(author.serial());
-            case Code code -> keyOf(code.program());
+            case Code code -> Programs.keyOf(code.programHash());
             case Port.OpenShape open -> {
               Encoder bytes = Family.SHAPE.encoder();
               ChannelType.of(open.shape()).write(bytes);
@@ -173,18 +178,10 @@ final class SharedRecords {
   /** Ends a cut. */
   void release() {
     loaded = new HashMap<>();
-    touched = new HashSet<>();
+    touched = new HashMap<>();
     counts = new LinkedHashMap<>();
     presence = new HashMap<>();
-    cache.trim();
-  }
-
-  /**
-   * No one can choose a program's hash, so it needs no second hashing to be apart from other keys.
-   */
-  private static Hash keyOf(VerifiedProgram program) {
-    Hash hash = program.hash();
-    return new Hash(hash.w0(), hash.w1(), hash.w2(), ~hash.w3());
+    programs.release();
   }
 
   private Hash newNodeKey() {
@@ -202,7 +199,7 @@ final class SharedRecords {
     onTokens.accept(writer.tokens());
     storeReferents(writer, onTokens);
     writer.references().forEach(this::hold);
-    if (!(value instanceof Rope)) {
+    if (!(value instanceof Rope) && !(value instanceof Code)) {
       loaded.put(key, value);
     }
   }
@@ -211,7 +208,7 @@ final class SharedRecords {
     return presence.computeIfAbsent(
         key,
         _ ->
-            touched.contains(key)
+            touched.containsKey(key)
                 || Family.STACK.hasNumbered(key)
                 || (!isOfThisCut(key) && records.get(key) != null));
   }
@@ -253,25 +250,13 @@ final class SharedRecords {
     return counts.computeIfAbsent(key, _ -> new Count());
   }
 
-  private @Nullable Code cached(Hash key) {
-    return Family.AUTHOR.hasNumbered(key) ? null : cache.get(key);
-  }
-
   private Shared load(Hash key) {
     Shared found = loaded.get(key);
     if (found == null) {
-      found = Objects.requireNonNullElseGet(cached(key), () -> read(key));
+      Frame frame = Frame.of(records.require(key));
+      found = new RecordReader(frame, programs::stored).shared(frame.type());
       loaded.put(key, found);
     }
     return found;
-  }
-
-  private Shared read(Hash key) {
-    Frame frame = Frame.of(records.require(key));
-    Shared value = new RecordReader(frame, this::get).shared(frame.type());
-    if (value instanceof Code code) {
-      cache.put(key, code);
-    }
-    return value;
   }
 }

@@ -114,7 +114,7 @@ public final class State {
   }
 
   public Code codeOf(VerifiedProgram program) {
-    return pager.shared().codeOf(program);
+    return pager.programs().codeOf(program);
   }
 
   /** The counters as the last cut left them. */
@@ -231,7 +231,7 @@ public final class State {
       touchedRuns.put(run.serial(), run);
       return;
     }
-    Stored stored = new Stored(term, null);
+    Stored stored = new Stored(term, null, pager.namesLoadOnUse());
     stored.isNew = true;
     stored.isIndexed = false;
     added.add(stored);
@@ -317,7 +317,7 @@ public final class State {
   }
 
   /** Ends a cut, and returns the records that it writes or, as null, removes. */
-  public Map<Hash, byte @Nullable []> finish(Counters next) {
+  public Map<Hash, @Nullable Written> finish(Counters next) {
     commit();
     byte[] record = tally.write(next.write(RecordType.COUNTERS.begin())).toArray();
     boolean isAsAtGenesis = countersRecord == null && next.equals(Counters.GENESIS);

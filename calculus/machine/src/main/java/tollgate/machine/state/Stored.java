@@ -32,6 +32,7 @@ final class Stored {
     }
   }
 
+  private final boolean namesLoadOnUse;
   private @Nullable Term term;
   private @Nullable Stack deposit;
   private @Nullable Encoded encoded;
@@ -50,12 +51,18 @@ final class Stored {
   boolean isIndexed = true;
   boolean isGone;
 
-  Stored(Term term, @Nullable Stack deposit) {
+  Stored(Run run, Stack deposit) {
+    this(run, deposit, false);
+  }
+
+  Stored(Term term, @Nullable Stack deposit, boolean namesLoadOnUse) {
+    this.namesLoadOnUse = namesLoadOnUse;
     this.term = term;
     this.deposit = deposit;
   }
 
   Stored(Encoded encoded, Pager pager) {
+    this.namesLoadOnUse = pager.namesLoadOnUse();
     this.encoded = encoded;
     this.pager = pager;
   }
@@ -106,7 +113,8 @@ final class Stored {
       return encoded.weight();
     }
     if (termWeight < 0) {
-      termWeight = Cost.bytesOf(term()) + ForeignCode.ticksOf(term()) / CODE_TICKS_PER_BYTE;
+      termWeight =
+          Cost.bytesOf(term()) + ForeignCode.ticksOf(term(), namesLoadOnUse) / CODE_TICKS_PER_BYTE;
     }
     return termWeight + Cost.bytesOf(depositOrNone());
   }

@@ -74,10 +74,16 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
    *
    * @param entrySteps what it pays before its process: a root's unwrapping
    */
-  public record Start(Author author, Node site, Rope frame, Stack hand, long entrySteps)
+  public record Start(Author author, int siteIndex, Rope frame, Stack hand, long entrySteps)
       implements Work {
+    public static final int ROOT = 0;
+
     public boolean isRoot() {
-      return author.code().program().sites().getFirst().equals(site);
+      return siteIndex == ROOT;
+    }
+
+    public Node site() {
+      return author.code().site(siteIndex);
     }
 
     @Override

@@ -9,7 +9,7 @@ import tollgate.codec.Hash;
 public final class Author extends Shared {
   private final long serial;
   private final Hash id;
-  private final Code code;
+  private final CodeSource code;
   private final List<Hash> signers;
   private final @Nullable Hash company;
   private final List<String> labels;
@@ -28,7 +28,7 @@ public final class Author extends Shared {
   public Author(
       long serial,
       Hash id,
-      Code code,
+      CodeSource code,
       List<Hash> signers,
       @Nullable Hash company,
       List<String> labels,
@@ -60,6 +60,10 @@ public final class Author extends Shared {
   }
 
   public Code code() {
+    return code.code();
+  }
+
+  public CodeSource codeSource() {
     return code;
   }
 

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -22,7 +23,7 @@ import tollgate.machine.flow.Flow;
  * A program, with what the machine works out about it once and keeps. Once it has its profile and
  * its flow, any threads may run it.
  */
-public final class Code extends Shared {
+public final class Code extends Shared implements CodeSource {
   private final VerifiedProgram program;
   private final long footprint;
   private final Map<Data, Value> constants = Collections.synchronizedMap(new IdentityHashMap<>());
@@ -57,6 +58,26 @@ public final class Code extends Shared {
     return program;
   }
 
+  @Override
+  public Code code() {
+    return this;
+  }
+
+  @Override
+  public Hash programHash() {
+    return program.hash();
+  }
+
+  @Override
+  public int programBytes() {
+    return program.bytes().length;
+  }
+
+  /** One of the program's {@link VerifiedProgram#sites}. */
+  public Node site(int index) {
+    return program.sites().get(index);
+  }
+
   public long footprint() {
     return footprint;
   }
@@ -76,7 +97,8 @@ public final class Code extends Shared {
   }
 
   /** Only the thread that reads the state may ask. */
-  Blueprint blueprint(Expr.Quote quote) {
+  Blueprint blueprint(int site) {
+    Expr.Quote quote = (Expr.Quote) site(site);
     // Each stored quote that is read asks twice, and a capturing lambda would be garbage each time.
     Blueprint known = blueprints.get(quote);
     return known != null

@@ -14,8 +14,18 @@ import tollgate.kernel.Limits;
  * @param owner the deployment whose code made it, and whose program holds its type
  */
 public record Name(
-    Hash origin, long run, long index, Author owner, ChannelType type, boolean published)
+    Hash origin, long run, long index, Author owner, int typeIndex, boolean published)
     implements Value {
+  /** With one of its owner's types. */
+  public Name(
+      Hash origin, long run, long index, Author owner, ChannelType type, boolean published) {
+    this(origin, run, index, owner, owner.code().indexOfType(type), published);
+  }
+
+  /** It loads the owner's program. */
+  public ChannelType type() {
+    return owner.code().type(typeIndex);
+  }
 
   /** What programs see of it, which owes nothing to other deployments. */
   public static Hash id(Hash origin, long index) {

@@ -10,7 +10,6 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Proc;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.WorkingSet.Unpacked;
 
 /**
@@ -25,7 +24,15 @@ public final class Quoted extends Shared implements Value {
   private final boolean isStored;
 
   /** A quote in a program, with the values that it captured. */
-  public record Closure(Author author, Expr.Quote quote, Rope captures) {
+  public record Closure(Author author, int site, Rope captures) {
+    public Closure(Author author, Expr.Quote quote, Rope captures) {
+      this(author, author.code().program().indexOf(quote), captures);
+    }
+
+    public Expr.Quote quote() {
+      return (Expr.Quote) author.code().site(site);
+    }
+
     Value valueOf(Expr atom) {
       return atom instanceof Expr.Var variable
           ? captures.get(variable.slot())
@@ -33,12 +40,11 @@ public final class Quoted extends Shared implements Value {
     }
 
     Value hiddenPart(int ordinal) {
-      VerifiedProgram program = author.code().program();
-      return new Opaque(program.hash(), program.indexOf(quote), ordinal, captures);
+      return new Opaque(author.codeSource().programHash(), site, ordinal, captures);
     }
 
     private Blueprint blueprint() {
-      return author.code().blueprint(quote);
+      return author.code().blueprint(site);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
+import tollgate.machine.Outcome;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Stack;
 
@@ -50,6 +51,7 @@ class OpenRunsTest {
     Counters was = state.counters();
     Counters next =
         new Counters(state.nextSerial(), 0, 0, was.pairings(), was.usage(), was.pacing());
-    state.finish(next).forEach((key, value) -> records.compute(key, (_, _) -> value));
+    Outcome.Change.allOf(state.finish(next))
+        .forEach(it -> records.compute(it.key(), (_, _) -> it.value()));
   }
 }

@@ -47,7 +47,8 @@ class TableTest {
       records
           .takeChanges()
           .forEach(
-              (key, bytes) -> {
+              (key, written) -> {
+                byte[] bytes = written == null ? null : written.bytes().get();
                 assertThat(bytes != null || stored.containsKey(key)).isTrue();
                 stored.compute(key, (_, _) -> bytes);
                 seen.hash(key).bytes(bytes == null ? new byte[0] : bytes);

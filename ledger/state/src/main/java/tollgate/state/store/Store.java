@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -224,6 +225,27 @@ public final class Store {
     for (int i = 0; i < writes.length; i++) {
       writeRest(writes[i], wasFollowed[i]);
     }
+  }
+
+  /** Keeps bytes until the next view. They wait in the log, which forgets them as any old node. */
+  public Supplier<byte[]> setAside(byte[] bytes) {
+    if (!storage.hasDisk()) {
+      return () -> bytes;
+    }
+    int length = bytes.length;
+    long[] places = new long[Math.ceilDiv(length, Part.PAYLOAD_BYTES_MAX)];
+    for (int i = 0, at = 0; i < places.length; i++, at += Part.PAYLOAD_BYTES_MAX) {
+      int size = Math.min(Part.PAYLOAD_BYTES_MAX, length - at);
+      places[i] = Frames.append(storage.log(), Frames.begin(size).put(bytes, at, size));
+    }
+    return () -> {
+      byte[] whole = new byte[length];
+      for (int i = 0, at = 0; i < places.length; i++, at += Part.PAYLOAD_BYTES_MAX) {
+        int size = Math.min(Part.PAYLOAD_BYTES_MAX, length - at);
+        Frames.read(storage.log(), places[i]).get(whole, at, size);
+      }
+      return whole;
+    };
   }
 
   /** Dates the changes that follow, so that a peer can be sent only what it lacks. */
