@@ -343,6 +343,16 @@ final class Arrival {
   }
 
   private boolean matches(Continuation continuation, int bind, Message message) {
+    if (!matchesPatterns(continuation, bind, message, meter)) {
+      return false;
+    }
+    boolean isAdmitted = Callers.admits(continuation, bind, message);
+    wasNotMeant |= !isAdmitted;
+    return isAdmitted;
+  }
+
+  static boolean matchesPatterns(
+      Continuation continuation, int bind, Message message, Meter meter) {
     meter.charge(CANDIDATE_TICKS);
     List<Pattern> fields = continuation.receive().binds().get(bind).patterns();
     Patterns patterns =
@@ -352,9 +362,7 @@ final class Arrival {
         return false;
       }
     }
-    boolean isAdmitted = Callers.admits(continuation, bind, message);
-    wasNotMeant |= !isAdmitted;
-    return isAdmitted;
+    return true;
   }
 
   /** Queues the activation of a continuation whose messages have left their channels. */

@@ -65,6 +65,10 @@ final class DepositPool {
     return run;
   }
 
+  long tokens() {
+    return own.tokens() + freed.stream().mapToLong(it -> it.deposit().tokens()).sum();
+  }
+
   /**
    * Takes in the deposit of a term that has gone.
    *

@@ -76,14 +76,10 @@ final class Deposits {
    * lacks. A token that the run burns counts as one put up, since it costs no less.
    */
   long claim(Activation activation, Task.Work work, long pursesOpened) {
-    long growth = pursesOpened - unitsUsedUpBy(work);
-    for (Effect effect : activation.effects()) {
-      growth += Effect.units(effect);
-    }
+    long growth = growthOf(activation, work, pursesOpened);
     Run run = activation.run();
     DepositPool pool = poolOf(run);
-    long own = pool.spareUnits + tariff.unitsFor(pool.burnt + activation.steps());
-    long borrowed = Math.max(0, growth - Math.max(0, own));
+    long borrowed = Math.max(0, growth - ownRoomAfter(activation.steps(), pool));
     if (borrowed > run.creditUnits()) {
       return borrowed - run.creditUnits();
     }
@@ -91,6 +87,40 @@ final class Deposits {
     pool.burnt += activation.steps();
     pool.spareUnits -= growth - borrowed;
     return 0;
+  }
+
+  /** The units that a run may add once it has taken so many more steps. */
+  long roomAfter(long steps, Run run) {
+    return ownRoomAfter(steps, poolOf(run)) + run.creditUnits();
+  }
+
+  /** Makes credit of the room that has no tokens behind it, which a cut's end would forget. */
+  void keepRoom(Run run) {
+    DepositPool pool = poolOf(run);
+    long units = Math.max(0, ownRoomAfter(0, pool) - tariff.unitsFor(pool.tokens()));
+    pool.spareUnits -= units;
+    run.addCredit(units);
+  }
+
+  /** What a run gains besides a term's own units by taking it. */
+  long spareUnitsIn(Term term) {
+    return spareUnitsIn(term, storage.depositOf(term));
+  }
+
+  private long spareUnitsIn(Term term, Stack deposit) {
+    return Math.max(0, tariff.unitsFor(deposit.tokens()) - term.units());
+  }
+
+  private long ownRoomAfter(long steps, DepositPool pool) {
+    return Math.max(0, pool.spareUnits + tariff.unitsFor(pool.burnt + steps));
+  }
+
+  static long growthOf(Activation activation, Task.Work work, long pursesOpened) {
+    long growth = pursesOpened - unitsUsedUpBy(work);
+    for (Effect effect : activation.effects()) {
+      growth += Effect.units(effect);
+    }
+    return growth;
   }
 
   /** Counted as {@link Effect#units} counted them, or each message passed would earn some room. */
@@ -163,7 +193,7 @@ final class Deposits {
   private void free(Storage.Departure gone, DepositPool pool) {
     Stack deposit = discharge(gone);
     if (deposit.tokens() > 0) {
-      pool.spareUnits += Math.max(0, tariff.unitsFor(deposit.tokens()) - gone.term().units());
+      pool.spareUnits += spareUnitsIn(gone.term(), deposit);
       pool.spareUnits -= tariff.unitsFor(pool.add(gone.term(), deposit, books, queues));
     }
   }
@@ -183,7 +213,7 @@ final class Deposits {
 
   /** Fuel that waits brings the deposit for what its steps could add, as a deployment's does. */
   private long tokensFor(Term term) {
-    long toGrow = Tariff.units(growthOf(term).bytesIn(term.fuel().tokens()));
+    long toGrow = Tariff.units(growthRateOf(term).bytesIn(term.fuel().tokens()));
     return tariff.tokensFor(term.units() + toGrow);
   }
 
@@ -217,7 +247,7 @@ final class Deposits {
     return pool;
   }
 
-  private static Growth growthOf(Term term) {
+  private static Growth growthRateOf(Term term) {
     if (term instanceof Continuation parked) {
       return parked.author().growth();
     }

@@ -30,7 +30,7 @@ import tollgate.machine.value.Value;
 /** Walks the process of one activation, as {@link Proc} specifies, and gathers its effects. */
 final class Interpreter {
   /** Throwing and catching a fault takes as long as dozens of steps. */
-  private static final int FAULT_TICKS = 256;
+  static final int FAULT_TICKS = 256;
 
   private final Activation activation;
   private final Author author;

@@ -49,6 +49,13 @@ final class Precedence {
     return other == null ? oldest : other;
   }
 
+  /** A task of a run's, unless a {@link Rehearsal} has kept the run's room for another. */
+  Task inPlaceOf(Task task, Run run) {
+    long author = run.nextAuthor();
+    Task kept = author == Task.NO_AUTHOR ? null : agenda.underWay(author, run);
+    return kept == null ? task : kept;
+  }
+
   /** An author's timer that fell due before a run began, and has yet to fire. */
   @Nullable Alarm alarmBefore(long author, Run run) {
     Alarm first = timetable.firstOf(author);

@@ -96,12 +96,11 @@ final class Publisher {
     Author author = activation.author();
     switch (effect) {
       case Effect.Send send -> send(send, fuel, activation);
-      case Effect.Park park -> park(park, fuel, activation);
+      case Effect.Park park ->
+          rendezvous.arrive(receiveOf(park, fuel, activation, state.takeSerial()), run);
       case Effect.Start start -> {
-        Stack hand = fuel.join(start.funds());
-        var work = new Task.Start(start.author(), start.site(), start.captures(), hand, 0);
         Task.Turn turn = Strangers.turnOf(start.author(), activation);
-        cut.queues().add(run, start.author().serial(), work, turn);
+        cut.queues().add(run, start.author().serial(), workOf(start, fuel), turn);
       }
       case Effect.Decline left -> {
         books.declined(left, author);
@@ -122,36 +121,42 @@ final class Publisher {
   }
 
   private void send(Effect.Send send, Stack toll, Activation activation) {
-    Run run = activation.run();
-    Message message =
-        new Message(
-            state.takeSerial(),
-            run.serial(),
-            run.deployment(),
-            Callers.sender(send, activation),
-            send.port(),
-            send.fields(),
-            toll,
-            send.term().persistent());
+    Message message = messageOf(send, toll, activation, state.takeSerial());
     if (send.term().timeMs() == null) {
-      rendezvous.arrive(message, run);
+      rendezvous.arrive(message, activation.run());
     } else {
       state.add(new Term.Timer(send.timeMs(), message));
     }
   }
 
-  private void park(Effect.Park park, Stack reserve, Activation activation) {
-    rendezvous.arrive(
-        new Continuation(
-            state.takeSerial(),
-            activation.run().serial(),
-            activation.run().deployment(),
-            activation.author(),
-            activation.author().code().program().indexOf(park.term()),
-            park.ports(),
-            park.captures(),
-            reserve,
-            park.deadlineMs()),
-        activation.run());
+  static Message messageOf(Effect.Send send, Stack toll, Activation activation, long serial) {
+    return new Message(
+        serial,
+        activation.run().serial(),
+        activation.run().deployment(),
+        Callers.sender(send, activation),
+        send.port(),
+        send.fields(),
+        toll,
+        send.term().persistent());
+  }
+
+  static Continuation receiveOf(
+      Effect.Park park, Stack reserve, Activation activation, long serial) {
+    return new Continuation(
+        serial,
+        activation.run().serial(),
+        activation.run().deployment(),
+        activation.author(),
+        activation.author().code().program().indexOf(park.term()),
+        park.ports(),
+        park.captures(),
+        reserve,
+        park.deadlineMs());
+  }
+
+  static Task.Start workOf(Effect.Start start, Stack fuel) {
+    return new Task.Start(
+        start.author(), start.site(), start.captures(), fuel.join(start.funds()), 0);
   }
 }

@@ -95,7 +95,9 @@ final class Worker {
       }
       Run owner = state.agenda().runOf(task);
       Standing before = owner.standing();
-      boolean isDone = perform(task, owner, endTicks - start, mustAdvance && !moved);
+      boolean isDone =
+          perform(
+              precedence.inPlaceOf(task, owner), owner, endTicks - start, mustAdvance && !moved);
       noteWait(run, owner, isDone ? slice.ticks() - start : endTicks - start);
       moved |= isDone || slice.hasAdvanced() || owner.standing() != before;
       if (!isDone) {
@@ -226,7 +228,10 @@ final class Worker {
     slice.advance();
     Set<Hash> opened = fault == null ? cut.placeholders().pursesOpenedBy(activation) : Set.of();
     if (fault == null && cut.deposits().isRationed()) {
-      long lackingUnits = cut.deposits().claim(activation, task.work(), opened.size());
+      long lackingUnits = Rehearsal.lackingUnits(activation, task.work());
+      if (lackingUnits == 0) {
+        lackingUnits = cut.deposits().claim(activation, task.work(), opened.size());
+      }
       fault = lackingUnits > 0 ? credit.refusalOf(run) : null;
       if (lackingUnits > 0 && fault == null) {
         Strangers.release(task, activation.author(), run, cut);
@@ -236,6 +241,7 @@ final class Worker {
       }
     }
     state.remove(task);
+    run.noteActivation(activation.author().serial());
     if (task.work() instanceof Task.Firing firing) {
       leftovers.noteFiring(firing, run);
     }

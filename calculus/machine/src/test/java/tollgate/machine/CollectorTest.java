@@ -58,7 +58,10 @@ class CollectorTest {
   @ParameterizedTest
   @EnumSource
   void callsWaitForStateThatWaitsForRoom(Edition first) {
-    startArchiving(first, JOURNAL);
+    // No rehearsal follows a call through an open name, so the state is out when room runs short.
+    startArchiving(
+        first,
+        JOURNAL.replace("keep!(n, t, by)", "@\"on\"!() | for (<- @\"on\") { keep!(n, t, by) }"));
     if (first == Edition.RULES_4) {
       // Without a caller in its way, the task would keep its place in the contract's queue.
       call("zoe", "size", "");
@@ -75,12 +78,13 @@ class CollectorTest {
   @Test
   void onceThatStateIsLostTheyAreDroppedAndTold() {
     startArchiving(
-        Edition.NEWEST,
+        Edition.RULES_4,
         JOURNAL
             .replace(
                 "| entries!(n, t) }",
                 "| lose!(n, t, by) } | contract lose(@n, @t, @by) = { entries!(n / by, t) }")
             .replace("keep, ", "keep, lose, "));
+    world.switchToRules5();
     Hash waits = call("ann", "add", "");
     assertThat(world.noticesOf(waits)).isEmpty();
     finish();

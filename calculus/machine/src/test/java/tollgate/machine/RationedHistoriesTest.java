@@ -95,6 +95,11 @@ class RationedHistoriesTest {
     List<List<Hash>> calls = new ArrayList<>();
     for (int i = 0; i < COUNTERS; i++) {
       String source = counter(i, random);
+      if (hasListeners && i > 0 && random.nextBoolean()) {
+        // No rehearsal follows this, so a call can be short of room while it has the state.
+        String detour = "@\"on%1$d\"!() | for (<- @\"on%1$d\") { keep!(n, by) }".formatted(i);
+        source = source.replace("keep!(n, by)", detour);
+      }
       world.deploy("owner", source, new Data.Text("x".repeat(random.nextInt(3_000))));
       calls.add(new ArrayList<>());
     }

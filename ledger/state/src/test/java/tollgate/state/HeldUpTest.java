@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -17,10 +18,10 @@ import tollgate.protocol.Receipt;
 class HeldUpTest {
   private static final String JOURNAL =
       """
-      new add, archive, follow, entries, copies, keep in {
-        publish add | publish archive | publish follow | entries!([]) | @"copies"!(*copies) |
+      new add, archive, follow, entries, copies, keep, count in {
+        publish add | publish archive | publish follow | entries!([]) | count!(0) | @"copies"!(*copies) |
         contract add(@entry: String) = { for (@all <- entries) { entries!(all ++ [entry]) | emit(1) } } |
-        contract archive() = { for (@all <- entries) { keep!(all) } } |
+        contract archive() = { for (@all <- entries) { ARCHIVING } } |
         contract keep(@all) = { entries!(all) | copies!(all) } |
         contract follow() = { for (@all <- entries) { @"bell"!() | entries!(all) } }
       }""";
@@ -47,15 +48,54 @@ class HeldUpTest {
     assertThat(receipt.charge().held()).isLessThan(1000 * Tariff.units(30_000));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "keep!(all)",
+        "new a, b in { a!(all) | for (@x <- a) { b!(x) } | for (@y <- b) { keep!(y) } }",
+        "for (@n <- count) { count!(n) | entries!(all) | copies!(all) }"
+      })
+  void aCallThatCopiesGrownStateHoldsNoOtherCallerUp(String archiving) {
+    CheckedCut.Entry journal = fullJournal(archiving);
+    rationRoom();
+    Receipt archived = send(call(journal, "archive", "archive!()", new Data.Int(0)));
+    assertThat(archived.status()).isEqualTo(Receipt.Status.RUNNING);
+
+    assertServesOthers(journal);
+    for (int cuts = 0; archived.status() == Receipt.Status.RUNNING; cuts++) {
+      assertThat(cuts).isLessThan(200);
+      exchange.nowMs += 1_000;
+      archived = receiptOf(archived, exchange.cut());
+      assertServesOthers(journal);
+    }
+    assertThat(archived.status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  void norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile() {
+    CheckedCut.Entry journal = fullJournal();
+    rationRoom();
+    String hoard =
+        """
+        archive!() | let @text <- "%s" in let @fuel <- draw(payer, 99) in
+        {%% new go in { go!() | for (<- go) { %s } } %%}[fuel] else Nil"""
+            .formatted("x".repeat(1_000), String.join(" | ", nCopies(30, "@\"hog\"!(text)")));
+    for (int spareBytes = 0; spareBytes < 60_000; spareBytes += 10_000) {
+      send(call(journal, "archive", hoard, new Data.Int(spareBytes)));
+      assertServesOthers(journal);
+    }
+  }
+
   @Test
   @ExpectedToFail("journal/bugs/strangers-hold-a-contract.md")
-  void aCallThatCopiesGrownStateHoldsNoOtherCallerUp() {
-    CheckedCut.Entry journal = fullJournal();
+  void norDoesOneThatAsksAnotherProgramWhileItHasTheState() {
+    send(exchange.deploy(2, "for (ret <- @\"clock\") { ret!() }"));
+    CheckedCut.Entry journal =
+        fullJournal("new ret in { @\"clock\"!(*ret) | for (<- ret) { keep!(all) } }");
     rationRoom();
     send(call(journal, "archive", "archive!()", new Data.Int(0)));
 
-    Receipt added = send(call(journal, "add", "add!(\"one more\")", new Data.Int(0)));
-    assertThat(added.effects().events()).hasSize(1);
+    assertServesOthers(journal);
   }
 
   @Test
@@ -192,8 +232,17 @@ class HeldUpTest {
         .toArray();
   }
 
+  private void assertServesOthers(CheckedCut.Entry journal) {
+    Receipt added = send(call(journal, "add", "add!(\"one more\")", new Data.Int(0)));
+    assertThat(added.effects().events()).hasSize(1);
+  }
+
   private CheckedCut.Entry fullJournal() {
-    CheckedCut.Entry journal = exchange.deploy(0, JOURNAL);
+    return fullJournal("keep!(all)");
+  }
+
+  private CheckedCut.Entry fullJournal(String archiving) {
+    CheckedCut.Entry journal = exchange.deploy(0, JOURNAL.replace("ARCHIVING", archiving));
     send(journal);
     for (int i = 0; i < 20; i++) {
       send(call(journal, "add", "add!(\"" + "x".repeat(1000) + "\")", new Data.Int(0)));

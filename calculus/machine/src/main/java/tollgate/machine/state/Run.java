@@ -56,6 +56,8 @@ public final class Run implements Term {
   private long lackingUnits;
   private long creditUnits;
   private boolean servesOthers;
+  private long nextAuthor;
+  private long nextActivations;
 
   // The state keeps these up.
   long tasks;
@@ -117,7 +119,10 @@ public final class Run implements Term {
       run.tasks = in.nat();
       run.lackingUnits = in.nat();
       run.creditUnits = in.nat();
-      run.servesOthers = in.remaining() > 0 && in.bool();
+    }
+    if (!isOfRules3 && in.remaining() > 0) {
+      run.servesOthers = in.bool();
+      run.goOnIn(in.nat(), in.nat());
     }
     return run;
   }
@@ -132,8 +137,8 @@ public final class Run implements Term {
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
     out.nat(lackingUnits).nat(creditUnits);
-    if (servesOthers) {
-      out.bool(true);
+    if (servesOthers || nextActivations > 0) {
+      out.bool(servesOthers).nat(nextAuthor).nat(nextActivations);
     }
   }
 
@@ -267,6 +272,21 @@ public final class Run implements Term {
 
   public void noteServesOthers() {
     servesOthers = true;
+  }
+
+  /** Has so many activations of its call in an author's code come before its other tasks. */
+  public void goOnIn(long author, long activations) {
+    nextAuthor = activations > 0 ? author : Task.NO_AUTHOR;
+    nextActivations = activations;
+  }
+
+  /** That author, or else {@link Task#NO_AUTHOR}. */
+  public long nextAuthor() {
+    return nextAuthor;
+  }
+
+  public void noteActivation(long author) {
+    goOnIn(author, author == nextAuthor ? nextActivations - 1 : 0);
   }
 
   public Stage stage() {

@@ -51,10 +51,10 @@ public final class Storage {
   }
 
   /** It does not keep what it reads, or a dry run could spare the next cut a load. */
-  Stack depositOf(Run run) {
-    return run.deposit != null
+  public Stack depositOf(Term term) {
+    return term instanceof Run run && run.deposit != null
         ? run.deposit
-        : terms.stored(Pager.RUNS, run.serial()).depositOrNone();
+        : terms.stored(Terms.homeOf(term), term.serial()).depositOrNone();
   }
 
   /** Notes that a run's record has this deposit. */

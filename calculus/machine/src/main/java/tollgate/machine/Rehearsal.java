@@ -1,0 +1,193 @@
+package tollgate.machine;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Message;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.Task;
+import tollgate.machine.state.Term;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Stack;
+
+/**
+ * Finds out, before a call takes a contract's state, whether it has the room to put that back. If
+ * not it waits at once, and others are served meanwhile.
+ *
+ * <p>It evaluates the activations that would follow in the contract's own code, and publishes
+ * nothing. Where it cannot go on, it goes by what it has seen.
+ */
+final class Rehearsal {
+  private static final Gate BEFORE_TAKING_STATE = Gate.since(5);
+
+  private static final long TICKS_MAX = 1 << 15;
+  private static final long LOAD_TICKS_MAX = 1 << 17;
+
+  private final CutContext cut;
+  private final Run run;
+  private final long author;
+  private final Set<Port.Id> stateOut = new HashSet<>();
+  private final ArrayDeque<Task.Work> due = new ArrayDeque<>();
+  private final List<Message> sent = new ArrayList<>();
+  private final List<Continuation> parked = new ArrayList<>();
+  private final Set<Long> taken = new HashSet<>();
+  private long nextSerial = -1;
+  private long activations;
+  private long steps;
+  private long growth;
+  private long lackingUnits;
+
+  private Rehearsal(Activation first) {
+    this.cut = first.cut();
+    this.run = first.run();
+    this.author = first.author().serial();
+  }
+
+  /**
+   * The room that a run lacks for an activation and those that must follow it. If that is none,
+   * they become the run's next tasks, so that nothing else uses the room up.
+   */
+  static long lackingUnits(Activation first, Task.Work work) {
+    CutContext cut = first.cut();
+    Run run = first.run();
+    if (!cut.has(BEFORE_TAKING_STATE)
+        || first.author().id().equals(run.deployment())
+        || first.author().serial() == run.nextAuthor()) {
+      return 0;
+    }
+    Rehearsal rehearsal = new Rehearsal(first);
+    if (!rehearsal.leavesStateOut(first, work)) {
+      return 0;
+    }
+    long namesBefore = run.namesMade();
+    rehearsal.count(first, work);
+    try {
+      cut.attempt(cut.meter().ticks() + TICKS_MAX, LOAD_TICKS_MAX, () -> rehearsal.playOn(first));
+    } catch (Fault overrun) {
+      cut.meter().count(Interpreter.FAULT_TICKS);
+    }
+    run.addNames(namesBefore - run.namesMade());
+    if (rehearsal.lackingUnits == 0 && rehearsal.activations > 1) {
+      cut.deposits().keepRoom(run);
+      run.goOnIn(rehearsal.author, rehearsal.activations);
+    }
+    return rehearsal.lackingUnits;
+  }
+
+  private Rehearsal playOn(Activation first) {
+    first.effects().forEach(effect -> apply(effect, first));
+    for (Task.Work work = due.poll(); work != null; work = due.poll()) {
+      Activation next = Activation.of(work, run, cut);
+      if (new Interpreter(next).run(work) != null) {
+        break;
+      }
+      count(next, work);
+      if (!leavesStateOut(next, work)) {
+        break;
+      }
+      next.effects().forEach(effect -> apply(effect, next));
+    }
+    return this;
+  }
+
+  private void count(Activation activation, Task.Work work) {
+    long opened = cut.placeholders().pursesOpenedBy(activation).size();
+    activations++;
+    steps += activation.steps();
+    growth += Deposits.growthOf(activation, work, opened);
+    lackingUnits = Math.max(lackingUnits, growth - cut.deposits().roomAfter(steps, run));
+    run.addNames(activation.namesMade());
+  }
+
+  private boolean leavesStateOut(Activation activation, Task.Work work) {
+    Taken messages = work instanceof Task.Firing firing ? Taken.by(firing, cut) : null;
+    if (messages != null && messages.canBeUnpaired()) {
+      for (Message state : messages.state()) {
+        Name name = state.port().anchor();
+        if (name == null || name.run() != run.serial()) {
+          stateOut.add(state.port().id());
+        }
+      }
+    }
+    for (Effect effect : activation.effects()) {
+      if (effect instanceof Effect.Send send) {
+        stateOut.remove(send.port().id());
+      }
+    }
+    return !stateOut.isEmpty();
+  }
+
+  private void apply(Effect effect, Activation activation) {
+    Stack fuel = Stack.of(run.deployment(), run.payer(), effect.fuel());
+    switch (effect) {
+      case Effect.Send send when send.term().timeMs() == null && send.port().owner() == author ->
+          offer(Publisher.messageOf(send, fuel, activation, nextSerial--));
+      case Effect.Park park -> {
+        Continuation receive = Publisher.receiveOf(park, fuel, activation, nextSerial--);
+        parked.add(receive);
+        fires(receive);
+      }
+      case Effect.Start start when start.author().serial() == author ->
+          due.add(Publisher.workOf(start, fuel));
+      default -> {}
+    }
+  }
+
+  private void offer(Message message) {
+    sent.add(message);
+    Predicate<Continuation> takesIt = it -> it.author().serial() != author || fires(it);
+    if (cut.state().space().channel(message.port()).firstWaiting(message.key(), 0, takesIt)
+        == null) {
+      for (int i = 0; i < parked.size() && !taken.contains(message.serial()); i++) {
+        fires(parked.get(i));
+      }
+    }
+  }
+
+  /** Queues a receive's firing if its messages are there. */
+  private boolean fires(Continuation receive) {
+    List<Message> messages = new ArrayList<>();
+    for (int bind = 0; bind < receive.ports().size() && isThere(receive); bind++) {
+      int at = bind;
+      Port port = receive.ports().get(bind);
+      Predicate<Message> fits =
+          it ->
+              isThere(it)
+                  && it.port().id().equals(port.id())
+                  && messages.stream().noneMatch(other -> other.serial() == it.serial())
+                  && Arrival.matchesPatterns(receive, at, it, cut.meter());
+      Message stored = cut.state().space().channel(port).firstMessage(receive.key(bind), 0, fits);
+      Message found = stored != null ? stored : sent.stream().filter(fits).findFirst().orElse(null);
+      if (found == null) {
+        return false;
+      }
+      messages.add(found);
+    }
+    if (messages.isEmpty()) {
+      return false;
+    }
+    Task.Firing firing = new Task.Firing(receive, messages);
+    firing.taken().forEach(this::take);
+    if (!receive.receive().persistent()) {
+      take(receive);
+    }
+    return due.add(firing);
+  }
+
+  private boolean isThere(Term term) {
+    cut.meter().charge(1);
+    return !taken.contains(term.serial());
+  }
+
+  private void take(Term term) {
+    taken.add(term.serial());
+    growth -= term.serial() < 0 ? 0 : cut.deposits().spareUnitsIn(term);
+  }
+}
