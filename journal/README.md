@@ -17,6 +17,7 @@
 - [Bounded cuts: a meter that counts everything, and three buckets](bounded-cuts.md)
 - [The machine on disk: one B+ tree for each deployment](machine-on-disk.md)
 - [A cut's heap is bounded by letting go, and not by charging](working-set.md)
+- [Programs are loaded on demand, and let go](programs-on-demand.md)
 - [Keeping money from going astray](money.md)
 - [Attacking rules 4](attacks.md)
 - [Pools, prices and callers: right, or refused](pools-prices-callers.md)

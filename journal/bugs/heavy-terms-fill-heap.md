@@ -38,7 +38,7 @@ Five of seven histories run 0.4.0 out of a heap of 192 MiB. All seven now give i
 So did 191 worlds of the tester's random programs, given more quotes, and 128 of them again with a working set of 6 KB.
 
 Devnets of 0.4.0 were killed with wrapped quotes, with chained quotes and with open names. Started with this release and the default heap, each paid a transfer within 11 s, and went on to rules 5 with no drift.
-[Two ways remain](rules-4-cut-outgrows-heap.md) until a network has switched.
+[Two more ways](rules-4-cut-outgrows-heap.md) were mended later.
 
 **Cost.** A cut that holds over 48 MiB decodes some values twice. Under rules 5 a program is refused as `no-room` if 32 MiB that rules 4 parked wait on the open names that it declares.
 

@@ -1,14 +1,18 @@
 # Two large programs fill a contract's list of names
 
 - Ids: `programs/known-N15-large-programs-fill-a-list`, N15
-- Status: open
+- Status: fixed
 - Found by: a model tester
-- Test: [`OpenBugsTest.twoLargeProgramsDoNotShutOutAThirdSubscriber`](../../calculus/machine/src/test/java/tollgate/machine/OpenBugsTest.java)
-- Exposed: contracts that keep callers' names in one value
-- Meanwhile: keep one message for each name
+- Test: [`LimitsTest.aListHoldsTheNamesOfAnyProgramsAndACallLoadsFewOfThem`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java)
 
-**How it shows.** Two callers with programs of 64 KB leave their names in one list. The third caller faults with `size-limit`. The state goes back, and no token is lost. Where the state would be lost, the prover refuses the contract.
+**How it showed.** Two callers with programs of 64 KB left their names in one list. The third caller faulted with `size-limit`.
 
-**Cause.** Reading a term loads the programs whose names it holds, so a term may hold only 128 KiB of them. Without that limit one message could stall a cut.
+**Cause.** Reading a term loaded the programs whose names it held, so a term could hold only 128 KiB of them.
 
-**What would fix it.** Names that carry their own types, and load no program. That is a new stored form, and was not tried.
+**Fix.** A name keeps the index of its type, and [its program is loaded when it is used](../programs-on-demand.md). Under rules 5 the limit counts only quotes' programs, which are needed to weigh them.
+Reading a page still counts its first 192 KiB of programs at once, so a call that fitted a slice still does.
+
+**Cost.** One activation can send on the names of at least 256 KiB of programs, and faults past that: use a loop. Filing a name no longer counts the programs in its owner's page.
+A list is still one value of at most 64 KiB, which strangers can fill if anyone may add to it.
+
+**Wrong guess.** That it needed a new stored form.

@@ -1,17 +1,23 @@
-# Under rules 4, a cut can still write or import more than the heap holds
+# Under rules 4, a cut can write or import more than the heap holds
 
 - Ids: N41
-- Status: open
+- Status: fixed
 - Found by: a model developer, looking for more of [this kind](heavy-terms-fill-heap.md)
-- Test: [`HeavyTermsTest.whatACutWritesUnderRules4IsBounded`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java)
-- Exposed: networks that have yet to switch to rules 5
-- Meanwhile: upgrade every validator. If such a cut is final already, run it once with a larger `-Xmx` in `TOLLGATE_NODE_OPTS`
+- Test: [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java)
 
-Rules 5 limit both of these, and rules 4 must keep their results.
+**How it showed.** One user could run validators of 0.4.0 out of heap in two ways, and an upgrade would have left them down.
 
-- Each of a batch's deployments can fire a contract of 4 MiB and leave the firing stored. Sixteen such firings take 55 million ticks and allocate 544 MiB, against 10 million and 69 MiB under rules 5.
-  A full batch would write 600 MB, which the store takes in memory. That size was not run.
-- Each cut loads every program that any delayed deployment imports, and a program stays loaded until the cut ends. This is from reading the code.
+- 400 small deployments each fired one contract that holds 4 MiB, and each left its firing stored.
+- Deployments that wait for a missing import can each import 31 programs of 64 KB, and each cut loaded all of those.
 
-The working set cannot let go of either. What a cut writes is its result, and the analyses of a program are compared by identity, so there may be only one copy.
-A fix would need a store that takes a cut's writes in parts.
+**Causes.** A cut kept all that it wrote in memory three times: as terms' bytes, as records, and in the store. And a program stayed loaded until the cut ended, since terms held its nodes.
+
+**Fix, under any rules.** No result changes.
+
+- Past 32 MiB, a cut's heavy records wait in the state's log, and the store takes them 8 MiB at a time.
+- Terms refer to their code by index, and [programs are let go](../programs-on-demand.md) past a budget.
+
+The test's two histories run the earlier build out of 160 MiB, and now give in that heap the checkpoints that it gives in 6 GiB.
+On a devnet of 0.4.0, the firings killed the three validators that had the default heap. Started from this release, they paid again within 22 s, and agreed with the fourth, which ran 0.4.0 in 10 GiB.
+
+**Cost.** Such a cut is still slow, and writes its heavy records to the log three times. Rules 5 allow neither.

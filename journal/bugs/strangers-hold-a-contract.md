@@ -3,9 +3,9 @@
 - Ids: `ledger/N2-strangers-hold-a-contract`, N2
 - Status: open
 - Found by: known from 0.4.0, and shown by a model tester
-- Test: [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java)
-- Exposed: contracts that take their state in one body and copy it in another, once an eighth of the capacity is unpaid
-- Meanwhile: declare `spareBytes`, and put state back in the body that takes it
+- Test: [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass
+- Exposed: contracts that take their state, wait for another program or loop for long, and then copy it; or whose own timers copy it. Only once an eighth of the capacity is unpaid
+- Meanwhile: declare `spareBytes`, and put state back before asking another program
 
 **How it showed.** A call that copies 20 KB of state in a private contract was `running` for 70 s, and the state was out of its channel meanwhile.
 
@@ -15,5 +15,18 @@
 A payer can buy a run that never waits: a parameter `spareBytes` adds that much to the deposit, and what is not used comes back.
 `roomBytes` was not used for it. 0.4.0 says that it is ignored, so signed deployments may carry any value there.
 
-**What is left.** Nothing that was signed bounds what a run stores, and the disk is finite, so some run must wait. But others need not wait with it.
-Putting the contract's state back needs a transaction over several activations, and has not been tried.
+While room is rationed, a call that takes state and does not put it back in the same body is rehearsed: the activations that would follow in that program are evaluated, and nothing is published.
+If they lack room, the call waits before it takes the state. If not, they are its run's next tasks, so the caller's own code cannot use the room up in between.
+
+**Cost.** While room is rationed, such a call evaluates those bodies twice, for up to 32,768 ticks, and that counts as its work.
+
+**What is left.** Nothing that was signed bounds what a run stores, and the disk is finite, so some run must wait. Others wait with it if the state is out by then.
+A rehearsal cannot foresee another program's answer, which may come days later from another deployment. Nor can such a call be undone, since others have seen its question.
+A longer rehearsal only moves the limit for loops. A program's own runs are not put off, since that would change the order of their output.
+
+| Rejected | Why |
+|---|---|
+| Undoing the call | Its steps are burnt, and the proof does not cover taking them twice |
+| Letting the body that puts state back go through | The copy is then stored for nothing, by any number of calls |
+| One such overdraft for each program | A second call holds the contract as before, and programs are cheap |
+| Asking room for a copy of every call that takes state | Calls that stay within their deposits would wait |
