@@ -18,11 +18,8 @@ validator read what is typed. `vectors/addresses.txt` was written by `@scure/bas
 | Change the JSON | 0.3.0's `verify` compares a receipt's fields with its proof, and its clients parse key and purse files |
 | Accept it where nothing can be lost, and pay it only if it already has tokens | Chosen. A first payment uses the new form, and needs no flag |
 
-A pattern such as `00…01` passes in lists, source and sheets. Tests pay such addresses by the hundred, and the guard is against slips,
-which cannot make one: the chance that a hash has at most eight different bytes is below 10^-33.
-
-A list's items have no sort, so a digest in one looks like an address. Looking only at programs that can move tokens spares a notary.
-A hash lock in a paying program still needs `--accept-hex`, or a `ByteArray` parameter. Typed lists would end that.
+A digest looks like an address. Looking only at code that can move tokens spares a notary, and a hash lock in a paying program is named with `--digest`.
+Patterns such as `00…01`, and `ByteArray` parameters, were let through at first: [that burnt payments](bugs/bare-hexadecimal.md).
 
 `key show --json` did change form, since it is where scripts and people get what they paste. So that a script which splices it into
 `"…".hexToBytes()` goes on working, the prover reads that as the address. The machine would have picked out the digits.

@@ -2,7 +2,6 @@ package tollgate.codec;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * How people write an address or a public key: Bech32m, under a prefix that says which it is.
@@ -15,9 +14,6 @@ public enum TextForm {
   private static final Pattern HEX = Pattern.compile("\\p{XDigit}{64}");
   private static final Pattern ATTEMPT =
       Pattern.compile("(?i)tg(pub)?1\\w{20,}|t\\w{1,5}[02-9ac-hj-np-z]{58}");
-
-  /** Of a hash's 32 bytes about 30 differ. Fewer than one hash in 10^25 has so few that do. */
-  private static final int MADE_UP_VARIETY_MAX = 8;
 
   private final String prefix;
   private final String noun;
@@ -34,16 +30,6 @@ public enum TextForm {
   /** Whether a text looks meant as one of these forms, rightly typed or not. */
   public static boolean resembles(String text) {
     return ATTEMPT.matcher(text).matches();
-  }
-
-  /**
-   * Whether a value is a pattern such as 00…01, which tests pay. No slip turns a real address or
-   * key into one, so it needs no checksum.
-   */
-  public static boolean isMadeUp(Hash value) {
-    byte[] bytes = value.toBytes();
-    return IntStream.range(0, bytes.length).map(i -> bytes[i]).distinct().count()
-        <= MADE_UP_VARIETY_MAX;
   }
 
   public String format(Hash value) {

@@ -56,11 +56,4 @@ class TextFormTest {
       }
     }
   }
-
-  @Test
-  void onlyAPatternCountsAsMadeUp() {
-    assertThat(TextForm.isMadeUp(new Hash(0, 0, 0, 900))).isTrue();
-    assertThat(TextForm.isMadeUp(Hash.fromHex("ab".repeat(32)))).isTrue();
-    assertThat(TextForm.isMadeUp(VALUE)).isFalse();
-  }
 }

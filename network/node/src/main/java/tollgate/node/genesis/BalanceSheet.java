@@ -124,7 +124,7 @@ public final class BalanceSheet {
 
   private static Hash cell(String text, TextForm form, boolean acceptsHex) {
     Hash value = form.parseOrHex(text);
-    if (TextForm.isHex(text) && !acceptsHex && !TextForm.isMadeUp(value)) {
+    if (TextForm.isHex(text) && !acceptsHex) {
       throw new MalformedException(
           text
               + " has no checksum, so neither a slip nor a mix-up of address and public key would"

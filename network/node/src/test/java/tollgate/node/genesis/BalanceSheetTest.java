@@ -49,7 +49,7 @@ class BalanceSheetTest {
   @Test
   void anOwnerAndALabelNameAPurse() throws IOException {
     Policy policy = Policy.ownedBy(new PublicKey(Bytes.fromHex(A)));
-    assertThat(read("owner,label,balance\n$A,,1\n$A,épargne,2\n"))
+    assertThat(read("owner,label,balance\n$K,,1\n$K,épargne,2\n"))
         .containsExactly(
             new Amount(new Purse(policy, "").address(), 1),
             new Amount(new Purse(policy, "épargne").address(), 2));
@@ -73,7 +73,7 @@ class BalanceSheetTest {
           purse,balance/$A,2.50         | not a whole number
           purse,balance/$A,"5           | EOF
           purse,balance,balance/$A,1,2  | two columns
-          purse,owner,balance/$A,$B,1   | the owner and label give
+          purse,owner,balance/$A,$K,1   | the owner and label give
           """)
   void refusesWhatItCannotBeSureOf(String rows, String complaint) {
     assertThatThrownBy(() -> read(rows.replace('/', '\n') + "\n"))
@@ -95,6 +95,7 @@ class BalanceSheetTest {
             "," + address, "is an address, not a public key",
             address.substring(0, 60) + ",", "is mistyped",
             key + ",", "--accept-hex",
+            A + ",", "--accept-hex",
             "," + purse, "--accept-hex")
         .forEach(
             (row, complaint) ->
@@ -142,7 +143,11 @@ class BalanceSheetTest {
 
   private List<Amount> read(String text) throws IOException {
     Path file = folder.resolve("balances.csv");
-    Files.writeString(file, text.replace("$A", A).replace("$B", B));
+    Files.writeString(
+        file,
+        text.replace("$A", TextForm.ADDRESS.format(Hash.fromHex(A)))
+            .replace("$B", TextForm.ADDRESS.format(Hash.fromHex(B)))
+            .replace("$K", TextForm.PUBLIC_KEY.format(Hash.fromHex(A))));
     return BalanceSheet.read(file, Optional.empty(), /* acceptsHex= */ false);
   }
 }

@@ -2,7 +2,6 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,17 +68,14 @@ final class ArgumentOptions {
     }
   }
 
-  /** The arguments in which an address may lie. A String or a ByteArray says that it is none. */
-  List<String> literals(Header header) throws IOException {
-    Map<String, String> given = given();
-    return header.parameters().stream()
-        .filter(it -> it.sort() != Sort.Basic.TEXT && it.sort() != Sort.Basic.BYTES)
-        .map(it -> given.getOrDefault(it.name(), ""))
-        .toList();
-  }
-
-  Collection<String> all() throws IOException {
-    return given().values();
+  /** An Address has been looked at already, as it was read. */
+  void showTo(PayableHex hex, Header header, List<Data> values) throws IOException {
+    for (int i = 0; i < header.parameters().size(); i++) {
+      Header.Parameter parameter = header.parameters().get(i);
+      if (parameter.sort() != Sort.Basic.ADDRESS) {
+        hex.lookInArgument(values.get(i), given().getOrDefault(parameter.name(), ""));
+      }
+    }
   }
 
   static String list(Header header) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -38,6 +39,13 @@ final class DeployCommand implements Action {
       parameterConsumer = Pairs.class)
   Map<String, String> purses = new LinkedHashMap<>();
 
+  @Option(
+      names = "--digest",
+      paramLabel = "HEX",
+      split = ",",
+      description = "32 bytes in its arguments or source that are no address, such as a hash lock.")
+  List<String> digests = List.of();
+
   @Mixin Linking linking;
 
   @Mixin Signing signing;
@@ -51,6 +59,7 @@ final class DeployCommand implements Action {
       linking.addTo(draft, built, target, party.caller(), signing.recipients);
       Deployment deployment = draft.build();
       Call call = Call.of(deployment.intent(), built.program()).orThrow();
+      signing.recipients.add(linking.payableHex(call, file), digests, call);
       linking.fuel.check(call, built.markup());
       boolean isChecked = !linking.proving.allowsFaults && !signing.sending.isDryRun;
       if (isChecked) {

@@ -8,9 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +22,9 @@ import tollgate.client.Published;
 import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Program;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
@@ -33,13 +36,6 @@ import tollgate.syntax.Source;
 /** Proves a program against the names that are on a network, and pins the ones that it imports. */
 final class Linking {
   private static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
-
-  /** In a program without these words, 32 bytes are a digest or a key, and are never paid. */
-  private static final Pattern MAY_PAY = Pattern.compile("\\b(deposit|rehome|draw|import)\\b");
-
-  /** Such a program can make an address of a String, and pay it after any dry run has ended. */
-  private static final Pattern CONVERTS_A_VARIABLE =
-      Pattern.compile("[^\"\\s]\\s*\\.\\s*hexToBytes\\b");
 
   @Mixin ArgumentOptions arguments;
 
@@ -80,19 +76,33 @@ final class Linking {
       }
     }
     arguments.addTo(draft, built.header(), recipients);
-    String source = built.program().program().source();
-    if (source.isEmpty() || MAY_PAY.matcher(source).find()) {
-      recipients.findIn(source);
-      arguments.literals(built.header()).forEach(recipients::findIn);
-      boolean mayConvert = CONVERTS_A_VARIABLE.matcher(source).find();
-      arguments.all().forEach(text -> recipients.findInArgument(text, mayConvert));
-    }
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
       String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);
       Hash pin = given.length == 2 ? References.id(given[1]) : pinOf(label, name, target);
       draft.importing(label.name(), new Import(name, pin));
     }
+  }
+
+  /** The hexadecimal in a call's source and arguments that it could pay. */
+  Set<Hash> payableHex(Call call, Path file) throws IOException {
+    Program program = call.program().program();
+    List<Optional<Program>> imported =
+        call.intent().imports().stream()
+            .map(
+                each ->
+                    Optional.ofNullable(names.get(each.name()))
+                        .filter(
+                            it -> it.deployment().equals(each.pin()) && !it.type().isUpgradable())
+                        .flatMap(Published::program)
+                        .map(VerifiedProgram::program))
+            .toList();
+    PayableHex hex = new PayableHex(program, imported);
+    boolean isLeftOut =
+        program.source().isEmpty() && !file.toString().endsWith(BuiltProgram.EXTENSION);
+    hex.lookInProgram(isLeftOut ? TextFile.read(file) : program.source());
+    arguments.showTo(hex, program.header(), call.instance().arguments());
+    return hex.found();
   }
 
   private Hash pinOf(BuiltProgram.Label label, Name name, Target target) throws IOException {

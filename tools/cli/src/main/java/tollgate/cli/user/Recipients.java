@@ -2,17 +2,17 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
-import tollgate.protocol.Deployment;
+import tollgate.protocol.Call;
 import tollgate.protocol.Purse;
 import tollgate.schema.Balances;
 
@@ -21,11 +21,6 @@ import tollgate.schema.Balances;
  * only if it already has tokens, which a slip or a public key has not.
  */
 final class Recipients {
-  private static final Pattern HEX_LITERAL =
-      Pattern.compile("\"(\\p{XDigit}{64})\"\\s*\\.\\s*hexToBytes\\s*\\(\\s*\\)");
-
-  private static final Pattern HEX = Pattern.compile("\\b\\p{XDigit}{64}\\b");
-
   @Option(
       names = {"--accept-hex", "--new-address"},
       description =
@@ -34,9 +29,6 @@ final class Recipients {
 
   private final Set<Hash> unchecked = new LinkedHashSet<>();
 
-  /** Those that may as well be digests, and so count only if the deployment is seen to pay them. */
-  private final Set<Hash> doubtful = new LinkedHashSet<>();
-
   Hash address(String reference) throws IOException {
     if (TextForm.isHex(reference)) {
       unchecked.add(Hash.fromHex(reference));
@@ -44,29 +36,22 @@ final class Recipients {
     return References.address(reference);
   }
 
-  /** Notes whatever could be an address in some Rholang. */
-  void findIn(String rholang) {
-    HEX_LITERAL
-        .matcher(rholang)
-        .results()
-        .map(literal -> Hash.fromHex(literal.group(1)))
-        .filter(value -> !TextForm.isMadeUp(value))
-        .forEach(unchecked::add);
-  }
-
-  /** Notes hexadecimal in an argument of any sort, such as a String that the program converts. */
-  void findInArgument(String text, boolean mayBeConverted) {
-    HEX.matcher(text)
-        .results()
-        .map(digits -> Hash.fromHex(digits.group()))
-        .filter(value -> !TextForm.isMadeUp(value))
-        .forEach((mayBeConverted ? unchecked : doubtful)::add);
-  }
-
-  void check(Deployment deployment, Target target) throws IOException {
-    if (!acceptsHex && !unchecked.containsAll(doubtful)) {
-      payeesOf(deployment, target).stream().filter(doubtful::contains).forEach(unchecked::add);
+  /** A value that is said to be a digest is let through, unless the code plainly pays it. */
+  void add(Set<Hash> payable, List<String> digests, Call call) {
+    Set<Hash> harmless = new HashSet<>();
+    for (String digest : digests) {
+      if (!TextForm.isHex(digest)) {
+        throw Failure.usage("--digest takes 64 hexadecimal digits, not " + digest);
+      }
+      harmless.add(Hash.fromHex(digest));
     }
+    if (!harmless.isEmpty()) {
+      DepositQuote.needOf(call).payees().forEach(harmless::remove);
+    }
+    payable.stream().filter(value -> !harmless.contains(value)).forEach(unchecked::add);
+  }
+
+  void check(Target target) throws IOException {
     if (acceptsHex || unchecked.isEmpty()) {
       return;
     }
@@ -74,21 +59,12 @@ final class Recipients {
     try {
       empty = firstEmpty(target.session());
     } catch (Failure failure) {
-      throw failure.explained("Addresses in hexadecimal are looked up. Offline, give them as tg1…");
+      throw failure.explained(
+          "Addresses in hexadecimal are looked up. Offline, give them as tg1…, and name digests with --digest");
     }
     if (empty.isPresent()) {
       throw refusal(empty.get(), target.session());
     }
-  }
-
-  /** Those that its code shows, and if a validator is in reach, those that a dry run pays. */
-  private static List<Hash> payeesOf(Deployment deployment, Target target) throws IOException {
-    List<Hash> payees =
-        new ArrayList<>(DepositQuote.needOf(DeploymentFile.callOf(deployment)).payees());
-    target
-        .askIfInReach(client -> client.dryRun(deployment))
-        .ifPresent(it -> it.movements().credits().forEach(credit -> payees.add(credit.purse())));
-    return payees;
   }
 
   private Optional<Hash> firstEmpty(Session session) {
@@ -119,6 +95,8 @@ final class Recipients {
         .with("address", hex)
         .explained(
             "Nothing was sent. Ask its owner for the tg1… that `tollgate key show` prints.\n"
-                + "If a program wrote it, or it is not meant as an address, add --accept-hex.");
+                + "If it is a digest in a deployment, add --digest "
+                + hex
+                + "\nTo pay it all the same, because a program wrote it, add --accept-hex.");
   }
 }

@@ -136,7 +136,7 @@ final class Signing {
             .explained("Name them with --key, or with --signer if they will sign later.");
       }
     }
-    recipients.check(deployment, sending.target);
+    recipients.check(sending.target);
     if (out == null && sending.isDryRun) {
       return sending.dryRun(deployment, console);
     }

@@ -3,12 +3,20 @@ package tollgate.cli.user;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import tollgate.cli.Failure;
+import tollgate.client.ApiException;
+import tollgate.client.Published;
 import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
 import tollgate.prover.Inspection;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
 
 /**
  * Tries a deployment out before it is sent, if it may meet a toll that no type shows: that of a
@@ -18,6 +26,14 @@ final class TollProbe {
   /** How the machine words an offer that is too low, under rules 4 and under rules 3. */
   private static final List<String> UNDERPAID =
       List.of("and the offer is", "higher toll", "was reserved");
+
+  private static final Set<ErrorCode> UNANSWERED =
+      Set.of(
+          ErrorCode.UNREACHABLE,
+          ErrorCode.NOT_READY,
+          ErrorCode.BUSY,
+          ErrorCode.INTERNAL,
+          ErrorCode.FALSE_ANSWER);
 
   private TollProbe() {}
 
@@ -47,27 +63,44 @@ final class TollProbe {
     }
   }
 
-  /** The programs of all its imports, or none if any is not to be had. */
+  /** The programs of all its imports, or none if a name or its code is not there. */
   private static List<VerifiedProgram> imported(Deployment deployment, Session session) {
-    try {
-      List<Optional<VerifiedProgram>> programs =
-          deployment.intent().imports().stream()
-              .map(each -> session.published(each.name()).program())
-              .toList();
-      return programs.contains(Optional.empty())
-          ? List.of()
-          : programs.stream().flatMap(Optional::stream).toList();
-    } catch (Failure _) {
-      return List.of();
-    }
+    List<Optional<VerifiedProgram>> programs =
+        deployment.intent().imports().stream()
+            .map(each -> answerTo(session.client().published(each.name())))
+            .map(published -> published.flatMap(Published::program))
+            .toList();
+    return programs.contains(Optional.empty())
+        ? List.of()
+        : programs.stream().flatMap(Optional::stream).toList();
   }
 
-  /** A validator that is too busy to try it does not stop it from being sent. */
+  /** Validators need agree only on the faults, since the rest changes while a contract is busy. */
   private static List<Effects.Fault> faults(Deployment deployment, Session session) {
+    return answerTo(
+            session
+                .client()
+                .borneOut(
+                    validator ->
+                        validator.dryRun(deployment).thenApply(it -> it.effects().faults()),
+                    Function.identity()))
+        .orElse(List.of());
+  }
+
+  /**
+   * Empty if validators deny the question, as they will the deployment. Silence fails the check.
+   */
+  private static <T> Optional<T> answerTo(CompletableFuture<T> question) {
     try {
-      return Session.await(session.client().dryRun(deployment)).effects().faults();
-    } catch (Failure _) {
-      return List.of();
+      return Optional.of(question.join());
+    } catch (CompletionException e) {
+      Problem problem = ApiException.problemOf(e);
+      if (!UNANSWERED.contains(problem.code())) {
+        return Optional.empty();
+      }
+      throw Session.failureOf(problem)
+          .explained(
+              "Nothing was sent, since its tolls could not be tried. To send it all the same, add --allow-faults.");
     }
   }
 }

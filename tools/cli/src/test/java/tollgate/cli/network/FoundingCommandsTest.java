@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.protocol.Amount;
@@ -196,7 +197,10 @@ class FoundingCommandsTest {
   }
 
   private Call genesis(Path out, Path... cards) throws IOException {
-    Path sheet = Files.writeString(dir.resolve("b.csv"), "purse;balance\n" + PURSE + ";1.500.000");
+    Path sheet =
+        Files.writeString(
+            dir.resolve("b.csv"),
+            "purse;balance\n" + TextForm.ADDRESS.format(Hash.fromHex(PURSE)) + ";1.500.000");
     return call(List.of("genesis", "--balances", sheet, "--out", out), (Object[]) cards);
   }
 

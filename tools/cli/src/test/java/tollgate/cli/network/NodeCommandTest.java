@@ -47,7 +47,7 @@ class NodeCommandTest {
         Files.writeString(dir.resolve("b.csv"), "purse,balance\n" + "ab".repeat(32) + ",1");
     Path own = dir.resolve("own");
     succeed("validator-key", "--dir", own, "--region", "here", "--peer", peer, "--api", api);
-    succeed("genesis", "--balances", sheet, "--out", own, own.resolve("card.json"));
+    succeed("genesis", "--accept-hex", "--balances", sheet, "--out", own, own.resolve("card.json"));
     succeed("format", "--config", own.resolve("config.json"));
     return own.resolve("config.json");
   }

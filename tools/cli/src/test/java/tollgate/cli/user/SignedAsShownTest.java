@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -169,13 +168,22 @@ class SignedAsShownTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/bare-hexadecimal.md")
   void aPlaceholderInAListIsNotPaid() {
     String rows = "[(\"" + "00".repeat(31) + "01\".hexToBytes(),5)]";
     assertThat(
             desk.run("deploy examples/payout.rho --out out.json --timeout 1 --arg rows=" + rows)
                 .exitCode())
         .isOne();
+  }
+
+  @Test
+  void aDeploymentWhoseTollsCannotBeTriedIsNotSent() throws IOException {
+    Path built = Desk.ROOT.resolve("tools/cli/src/test/resources/customer-of-0.3.0.json");
+    Files.copy(built, folder.resolve("customer.json"));
+    String pin = "dev:1@" + Hash.ofText("kiosk");
+    assertThat(desk.run("deploy customer.json --timeout 1 --import open=" + pin).err())
+        .contains("could not be tried")
+        .doesNotContain("sending");
   }
 
   @Test

@@ -27,6 +27,7 @@ import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.protocol.Receipt;
@@ -217,6 +218,59 @@ class UserCommandsTest {
         .isEqualTo("new-address");
     assertThat(desk.run("deploy digest.rho --key dev:72 --arg to=" + hex).exitCode()).isZero();
     assertThat(desk.run("balance " + hex).out()).doesNotContain("tg1");
+  }
+
+  @Test
+  void hexadecimalThatAnotherContractCouldPayLaterIsRefused() throws IOException {
+    String desks =
+        "new keep, c in { publish keep as \"%s\" | contract keep(@to: ByteArray) = { %s } }";
+    String later =
+        "new t in { t!() at now() + 60000 | for (<- t) { deposit(draw(payer, 1, 5), to) } }";
+    String hex = Hash.ofText("a payee or a digest").toString();
+    String call = "deploy use.rho --key dev:72 --json --arg to=\"%s\".hexToBytes()".formatted(hex);
+    for (String label : List.of("notary", "cashier")) {
+      Files.writeString(
+          folder.resolve("desk.rho"),
+          desks.formatted(label, label.equals("notary") ? "emit(to)" : later));
+      assertThat(desk.run("deploy desk.rho --key dev:72 --allow-faults").exitCode()).isZero();
+      Files.writeString(
+          folder.resolve("use.rho"),
+          "param to: ByteArray\nimport keep = \"%s\"\nkeep!(to)".formatted(label));
+      assertThat(desk.run(call).exitCode()).isEqualTo(label.equals("notary") ? 0 : 1);
+    }
+    assertThat(desk.run(call).errorCode()).isEqualTo("new-address");
+    assertThat(desk.run(call + " --dry-run --digest " + hex).exitCode()).isZero();
+  }
+
+  @Test
+  void aDigestExcusesNoOtherHexadecimal() throws IOException {
+    Files.writeString(
+        folder.resolve("lock.rho"),
+        """
+        param terms: List
+        let @s <- draw(payer, 8) in { emit(terms.nth(0)) | deposit(s, terms.nth(1)) }""");
+    Hash lock = Hash.ofText("a lock");
+    String call =
+        "deploy lock.rho --key dev:72 --json --digest %s --arg terms=[\"%1$s\".hexToBytes(),%s]";
+    String slip = "\"%s\".hexToBytes()".formatted(Hash.ofText("a slip"));
+    assertThat(desk.run(call.formatted(lock, slip)).errorCode()).isEqualTo("new-address");
+    String payee = TextForm.ADDRESS.format(Hash.ofText("a payee"));
+    assertThat(desk.run(call.formatted(lock, payee)).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "let @h <- \"%s\" in { deposit(s, h.hexToBytes()) }",
+        "new c in { c!(\"%.8s-%1$.56s\") | for (@h <- c) { deposit(s, h.hexToBytes()) } }",
+        "new c in { c!(\"%.63s\") | for (@h <- c) { deposit(s, h.hexToBytes()) } }"
+      })
+  void hexadecimalInSourceIsFoundHoweverItIsWritten(String paying) throws IOException {
+    String source =
+        "let @s <- draw(payer, 8) in { %s }".formatted(paying.formatted(Hash.ofText("typed")));
+    Files.writeString(folder.resolve("hidden.rho"), source);
+    assertThat(desk.run("deploy hidden.rho --no-source --json").errorCode())
+        .isEqualTo("new-address");
   }
 
   @Test
