@@ -58,6 +58,6 @@ class EventsFromZeroTest {
     } finally {
       validator.stop(0);
     }
-    assertThat(asked).anyMatch(target -> target.endsWith("cursor=0.0"));
+    assertThat(asked).as("what follows height 4").anyMatch(target -> target.endsWith("cursor=4"));
   }
 }

@@ -222,8 +222,6 @@ class UserCommandsTest {
 
   @Test
   void hexadecimalThatAnotherContractCouldPayLaterIsRefused() throws IOException {
-    String desks =
-        "new keep, c in { publish keep as \"%s\" | contract keep(@to: ByteArray) = { %s } }";
     String later =
         "new t in { t!() at now() + 60000 | for (<- t) { deposit(draw(payer, 1, 5), to) } }";
     String hex = Hash.ofText("a payee or a digest").toString();
@@ -231,7 +229,8 @@ class UserCommandsTest {
     for (String label : List.of("notary", "cashier")) {
       Files.writeString(
           folder.resolve("desk.rho"),
-          desks.formatted(label, label.equals("notary") ? "emit(to)" : later));
+          "new keep, c in { publish keep as \"%s\" | contract keep(@to: ByteArray) = { %s } }"
+              .formatted(label, label.equals("notary") ? "emit(to)" : later));
       assertThat(desk.run("deploy desk.rho --key dev:72 --allow-faults").exitCode()).isZero();
       Files.writeString(
           folder.resolve("use.rho"),
