@@ -1,6 +1,6 @@
 # A split that found too few tokens still emptied the item of a collection
 
-- Ids: `contracts/failed-split-empties-item`
+- Ids: `contracts/failed-split-empties-item`, `break-prover/second-split-empties-item`
 - Status: fixed
 - Found by: a model tester, who wrote contracts of its own
 - Test: [`RightPartyTest.aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java)
@@ -9,6 +9,6 @@
 
 **Cause.** The rewrite took the item out of its box before the split.
 
-**Fix.** If the `else` does not use the stack, it goes back in its box. A first try took the `count` that the prover hoists into both branches for a use.
+**Fix.** On each path of the `else` that does not move the stack, it goes back in its box. A first try took the `count` that the prover hoists into both branches for a use. A second was all or nothing, and a tester emptied the item with a second split that failed too.
 
 **Cost.** Such a source proves to other bytes.

@@ -1,6 +1,6 @@
 # The prover missed places where a fault loses something
 
-- Ids: `contracts/close-in-a-contract-voided`, `contracts/item-payment-half-commits`, `contracts/private-join-bounces-entry`, `contracts/empty-entry-hides-custody`, `contracts/poisoned-state-locks-pot`
+- Ids: `contracts/close-in-a-contract-voided`, `contracts/item-payment-half-commits`, `contracts/private-join-bounces-entry`, `contracts/empty-entry-hides-custody`, `contracts/poisoned-state-locks-pot`, `break-prover/second-key-hides-custody`, `break-prover/full-log-locks-pot`
 - Status: fixed
 - Found by: a model tester, who wrote contracts of its own
 - Test: [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt)
@@ -20,6 +20,8 @@
 
 **Fix.** `Chances` follows the machine's rule, and each of these gets the checks of a timer's close. The last gets them only for operations on which the present call has no bearing, or the manual's `owed.get(caller())` would be refused.
 
-**Cost.** More safe programs are refused. Of some 300 sources (the examples, the manual's and every tester's), only these finds changed their verdicts for the worse.
+A second tester got round two of these. A key may now be any field, a literal or part of a tuple. And a call has no bearing on a divisor in the state, or on whether a full log takes one more entry, so a payout may not add to a collection that anyone can fill.
 
-**What remains.** A stranger can fill a collection, so that no one can add to it. That loses nothing, and the manual says to keep a message for each entry.
+**Cost.** More safe programs are refused. Of some 300 sources (the examples, the manual's and every tester's), only these finds changed their verdicts for the worse, and one control that a stranger could indeed lock.
+
+**What remains.** A stranger can fill a collection, so that no one can add to it. No payout needs that, and the manual says to keep a message for each entry.

@@ -1,6 +1,6 @@
 # The prover missed values that a stranger can choose, and operations that they can break
 
-- Ids: `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`
+- Ids: `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes`
 - Status: fixed
 - Found by: a model tester, who wrote contracts of its own
 - Test: [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java)
@@ -16,6 +16,9 @@
 | `toList` and `toSet` of a map, and a quote | No heavier than their operands |
 | The values of `%%`, and a stack's hidden name in an event | Fit to be written |
 | A count of tokens times a literal or an argument | Unable to overflow. `deploy` now tries the network's supply |
+
+A second tester hid growth, a product and a literal 0 in tuples and maps. `Origins` stopped at a pattern or a `get`, and some checks read that dead end as safe. It now follows a path into a collection, back to the term that was put there.
+The wider checks had also made 30 contracts on one state take minutes, since each question walked the program anew for every origin. It is one walk now.
 
 A first try also doubted the names that an import hands back, and so refused a shop's customer. Those are priced by the import's program, and are left alone.
 

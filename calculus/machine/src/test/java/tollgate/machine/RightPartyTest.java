@@ -119,14 +119,22 @@ class RightPartyTest {
     assertThat(outputs).containsExactly(List.of(), List.of("1"));
   }
 
-  @Test
-  void aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "state!(all)",
+        "split s at n + 1 into a, b { state!({0: b}) } else { state!(all) }",
+        "if (n == 60) { deposit(s, payer) | state!({}) } else { emit(count(s)) | state!(all) }",
+        "state!(all) | match n { 60 => deposit(s, payer) }"
+      })
+  void aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection(String otherwise) {
     World world = new World();
     String escrow =
         """
         new out(`rho:io:stdout`), claim, state in { publish claim | state!({0: draw(payer, 50)}) |
           contract claim(@n: Nat) = { for (@all <- state) {
-            let @s <- all.get(0) in split s at n into a, b { out!(count(a)) | state!({0: b}) } else { state!(all) } } } }""";
+            let @s <- all.get(0) in split s at n into a, b { out!(count(a)) | state!({0: b}) } else { %s } } } }"""
+            .formatted(otherwise);
     run(world, "ada", escrow);
     assertThat(world.outputOf(run(world, "eve", "import claim\nclaim!(51)"))).isEmpty();
     assertThat(world.outputOf(run(world, "bob", "import claim\nclaim!(50)"))).containsExactly("50");

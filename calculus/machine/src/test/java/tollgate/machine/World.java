@@ -21,6 +21,7 @@ import tollgate.machine.state.Migration;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.state.Written;
 import tollgate.machine.value.Fault;
+import tollgate.prover.Attempt;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
@@ -102,12 +103,16 @@ final class World {
 
   /** Proves a program against the names that are published now. */
   VerifiedProgram prove(String source) {
-    Imports imports = Imports.NONE.orLookup(spec -> published(spec.label()).map(Publication::type));
-    Options options =
-        Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls().withoutSource();
     return source.contains("import ")
-        ? Prover.prove(source, options).orThrow().program()
-        : PROVED.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program());
+        ? attempt(source).orThrow().program()
+        : PROVED.computeIfAbsent(source, _ -> attempt(source).orThrow().program());
+  }
+
+  Attempt attempt(String source) {
+    Imports imports = Imports.NONE.orLookup(spec -> published(spec.label()).map(Publication::type));
+    return Prover.prove(
+        source,
+        Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls().withoutSource());
   }
 
   Hash deploy(String signer, String source, Data... arguments) {

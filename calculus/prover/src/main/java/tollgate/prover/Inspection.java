@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
+import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -36,6 +37,11 @@ public final class Inspection {
   public static Optional<Unproved> objectionToArguments(Instance deployment, LongSupplier supply) {
     return objection(
         () -> Audit.checkArguments(deployment.program(), deployment.arguments(), supply));
+  }
+
+  /** Why it should not be deployed with its imports pinned to these deployments, in order. */
+  public static Optional<Unproved> objectionToPins(VerifiedProgram program, List<Hash> pins) {
+    return objection(() -> Audit.checkPins(program, pins));
   }
 
   private static Optional<Unproved> objection(Runnable check) {

@@ -18,6 +18,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
 
 /** What a program means does not depend on its layout, nor on how it is spread over deployments. */
 class MeaningTest {
@@ -123,6 +124,21 @@ class MeaningTest {
         .isInstanceOfSatisfying(
             Unproved.class, it -> assertThat(it.code()).isEqualTo("caller-lost"));
     assertThat(verdict(upgrade.formatted("other = \"note\" from \"notes\""))).isEqualTo("proves");
+  }
+
+  @Test
+  void andUnlessItIsPinnedToAnotherDeployment() {
+    String upgrade =
+        """
+        import save from "first"
+        import note from "notes"
+        upgrade contract save(@parts, @money: Stack) keeps pot = { note!(caller()) }""";
+    VerifiedProgram program = prove(upgrade).orThrow().program();
+    assertThat(Inspection.objectionToPins(program, List.of(Hash.ZERO, Hash.ofText("other"))))
+        .isEmpty();
+    assertThat(Inspection.objectionToPins(program, List.of(Hash.ZERO, Hash.ZERO)))
+        .map(Unproved::code)
+        .contains("caller-lost");
   }
 
   @Test

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 
 /**
@@ -47,13 +46,6 @@ public record Keeping(Predicate<Proc> isTaker, UnaryOperator<Proc> served, Suppl
         break;
       }
     }
-    Proc kept = Terms.withChildren(proc, children);
-    if (kept instanceof Proc.Match match
-        && match.cases().stream().noneMatch(it -> Terms.matchesAll(it.pattern()))) {
-      List<Proc.Case> cases = new ArrayList<>(match.cases());
-      cases.add(new Proc.Case(Pattern.WILDCARD, putBack.get()));
-      return new Proc.Match(match.at(), match.target(), cases);
-    }
-    return kept;
+    return Terms.orElse(Terms.withChildren(proc, children), putBack);
   }
 }

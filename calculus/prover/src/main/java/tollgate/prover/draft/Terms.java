@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
@@ -328,6 +329,27 @@ public final class Terms {
     return proc instanceof Proc.Split split
         ? List.of(split.slot(), split.slot() + 1)
         : patterns(proc).stream().flatMap(it -> wholeBinders(it).stream()).toList();
+  }
+
+  /** Whether some expressions do more with a stack than count it. */
+  public static boolean moves(List<Expr> exprs, int stack) {
+    return exprs.stream()
+        .anyMatch(
+            it ->
+                it instanceof Expr.Apply apply
+                    ? apply.op() != Op.STACK_COUNT && moves(apply.operands(), stack)
+                    : it.equals(new Expr.Var(stack)));
+  }
+
+  /** Gives a {@code match} that may find no case a last one. Any other process stays as it is. */
+  public static Proc orElse(Proc proc, Supplier<Proc> otherwise) {
+    if (proc instanceof Proc.Match match
+        && match.cases().stream().noneMatch(it -> matchesAll(it.pattern()))) {
+      List<Proc.Case> cases = new ArrayList<>(match.cases());
+      cases.add(new Proc.Case(Pattern.WILDCARD, otherwise.get()));
+      return new Proc.Match(match.at(), match.target(), cases);
+    }
+    return proc;
   }
 
   public static boolean matchesAll(Pattern pattern) {

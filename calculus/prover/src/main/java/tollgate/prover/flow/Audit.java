@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Linear;
@@ -47,6 +48,13 @@ public final class Audit {
     Declines.check(audit.flow, audit.routes, false);
     CertainFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
     CallerFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
+  }
+
+  /** Objects to an upgrade that calls its first version for a stranger, under any import's name. */
+  public static void checkPins(VerifiedProgram program, List<Hash> pins) {
+    if (Set.copyOf(pins).size() < pins.size()) {
+      LostCallers.checkPins(new Audit(program, List.of()).flow, pins);
+    }
   }
 
   /**

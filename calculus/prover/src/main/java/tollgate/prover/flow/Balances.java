@@ -14,8 +14,8 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
-import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
+import tollgate.prover.flow.Origins.Site;
 
 /**
  * Finds the splits for which the machine knows whose tokens to take. Their pool lies in one message
@@ -24,20 +24,19 @@ import tollgate.prover.draft.Terms;
  * <p>The machine takes for the books the first map in which the activation found a balance that
  * covers the amount, and gives away that party's tokens. So it must be shown that this is the map
  * beside the pool. Where the amount may be more than the balance, the prover adds a look-up that
- * does cover it.
+ * does cover it. The {@link Books} say whether that is safe for the other parties.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class Balances {
   /** How many look-ups of an activation the machine keeps. */
   private static final int LOOK_UPS_MAX = 16;
 
-  private static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
-
   /** A variable that holds a field of a message. */
   private record Taken(Proc.Receive receive, Proc.Bind bind, int field) {}
 
   private final Flow flow;
   private final Routes routes;
+  private final Books entries;
   private final Map<Expr, Taken> taken = new HashMap<>();
 
   private final Map<Expr, Proc.Split> rests = new HashMap<>();
@@ -48,6 +47,7 @@ public final class Balances {
   Balances(Flow flow, Routes routes) {
     this.flow = flow;
     this.routes = routes;
+    this.entries = new Books(flow, routes);
     note(flow.draft.body(), new ArrayList<>());
   }
 
@@ -125,7 +125,8 @@ public final class Balances {
       if (!lookUp.operands().getFirst().equals(made.getFirst().operands().getFirst())) {
         return false;
       }
-      if (covers(lookUp, split)) {
+      if (ownTokensIn(split).stream()
+          .anyMatch(it -> it.lookUp() == lookUp && it.column() == Books.WHOLE)) {
         return true;
       }
     }
@@ -141,15 +142,15 @@ public final class Balances {
         == 1;
   }
 
-  private boolean covers(Expr.Apply balance, Proc.Split split) {
-    Nesting nesting = flow.nesting();
-    return nesting.resolve(split.amount()) == balance
-        || nesting.facts(split).stream()
-            .anyMatch(
-                it ->
-                    ORDERS.contains(it.op())
-                        && nesting.isSame(it.left(), split.amount())
-                        && nesting.resolve(it.right()) == balance);
+  /** The balances which show that a split takes no more than its party's own tokens. */
+  private List<Books.Balance> ownTokensIn(Proc.Split split) {
+    List<Books.Write> writes = Objects.requireNonNull(writesBeside(split));
+    List<Expr> asked = Objects.requireNonNull(onlyParty(split)).operands().subList(0, 2);
+    return entries.covering(split).stream()
+        .filter(it -> it.lookUp().operands().subList(0, 2).equals(asked))
+        .filter(
+            it -> writes.stream().allMatch(write -> entries.neverOverstates(write, it.column())))
+        .toList();
   }
 
   /** The machine gives away the rest, and not the part, if it sees only the part kept. */
@@ -177,50 +178,72 @@ public final class Balances {
   }
 
   private boolean isKeptInStep(Proc.Split split) {
+    List<Books.Write> writes = writesBeside(split);
+    if (writes == null || mayGiveRest(split)) {
+      return false;
+    }
+    // The machine fills the part with the party's tokens, so the part must be that party's share.
+    boolean isItsShare =
+        entries.growsFromBalance(split.amount())
+            || writes.stream().anyMatch(it -> it.paidOut() == split);
+    return !ownTokensIn(split).isEmpty()
+        || (isItsShare && writes.stream().allMatch(entries::countsTokens));
+  }
+
+  /** All that change an entry, or null if one may change but as its party pays or is paid. */
+  private @Nullable List<Books.Write> writesBeside(Proc.Split split) {
     Taken pool = taken.get(variableOf(split.stack()));
     Expr.Apply lookUp = onlyParty(split);
     Taken books = lookUp == null ? null : taken.get(lookUp.operands().getFirst());
     if (pool == null || books == null || !routes.of(books.bind()).equals(routes.of(pool.bind()))) {
-      return false;
+      return null;
     }
     Route route = routes.of(pool.bind());
+    List<Books.Write> writes = new ArrayList<>();
     return routes.isClosed(route)
-        && !mayGiveRest(split)
-        && route.sends.stream()
-            .allMatch(
-                send ->
-                    keepsThemInStep(
-                        resolve(send.arguments().get(books.field())),
-                        resolve(send.arguments().get(pool.field())),
-                        send));
+            && route.sends.stream().allMatch(send -> keepsThemInStep(send, books, pool, writes))
+        ? writes
+        : null;
   }
 
-  private boolean keepsThemInStep(Expr books, Expr pool, Proc.Send send) {
-    Route route = routes.of(send);
+  private boolean keepsThemInStep(
+      Proc.Send send, Taken booksField, Taken poolField, List<Books.Write> writes) {
+    Expr books = resolve(send.arguments().get(booksField.field()));
+    Expr pool = resolve(send.arguments().get(poolField.field()));
     if (!(books instanceof Expr.Apply write && (write.op() == Op.PUT || write.op() == Op.DELETE))) {
       boolean isNew = books instanceof Expr.Const(Data.MapOf map) && map.entries().isEmpty();
       // Tokens may come in that are owed to no one, such as a reserve for interest.
-      return isNew || (isFrom(route, books) && (isFrom(route, pool) || isWholeOrJoin(pool, send)));
+      return isNew
+          || (isFrom(booksField, books) && (isFrom(poolField, pool) || isWholeOrJoin(pool, send)));
     }
     Expr party = write.operands().get(1);
-    if (!isFrom(route, resolve(write.operands().getFirst()))) {
-      return false;
-    }
     Proc.Split split = rests.get(pool);
-    if (split != null) {
-      Expr.Apply lookUp = onlyParty(split);
-      return lookUp != null && lookUp.operands().get(1).equals(party);
-    }
-    return pool instanceof Expr.Apply join
-        && join.op() == Op.STACK_JOIN
-        && join.operands().stream()
-            .map(it -> taken.get(variableOf(it)))
-            .anyMatch(it -> it != null && party.equals(callerOf(it.receive())));
+    Expr.Apply lookUp = split == null ? null : onlyParty(split);
+    Proc.Split paidOut = lookUp != null && lookUp.operands().get(1).equals(party) ? split : null;
+    Expr paidIn = paymentIn(pool, party);
+    writes.add(new Books.Write(new Site(write, send), paidIn, paidOut));
+    return isFrom(booksField, resolve(write.operands().getFirst()))
+        && (paidIn != null || paidOut != null);
   }
 
-  private boolean isFrom(Route route, Expr variable) {
-    Taken field = taken.get(variable);
-    return field != null && routes.of(field.bind()).equals(route);
+  /** The stack that a party is paying into a pool. */
+  private @Nullable Expr paymentIn(Expr pool, Expr party) {
+    if (pool instanceof Expr.Apply join && join.op() == Op.STACK_JOIN) {
+      for (Expr operand : join.operands()) {
+        Taken payment = taken.get(variableOf(operand));
+        if (payment != null && party.equals(callerOf(payment.receive()))) {
+          return resolve(operand);
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isFrom(Taken field, Expr variable) {
+    Taken other = taken.get(variable);
+    return other != null
+        && other.field() == field.field()
+        && routes.of(other.bind()).equals(routes.of(field.bind()));
   }
 
   private boolean isWholeOrJoin(Expr pool, Proc.Send send) {

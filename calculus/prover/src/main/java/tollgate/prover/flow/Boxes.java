@@ -1,24 +1,18 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import tollgate.kernel.Body;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
-import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
-import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
-import tollgate.prover.draft.Keeping;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.draft.Variables;
@@ -37,12 +31,13 @@ public final class Boxes {
   private final Routes routes;
   private final Variables variables;
   private final Predicate<Expr> isStack;
-  private final List<Proc.Receive> openings = new ArrayList<>();
+  private final Openings openings;
 
   private Boxes(Flow flow, Map<Integer, ChannelType> imports) {
     this.flow = flow;
     this.routes = Routes.of(flow, false);
     this.variables = flow.draft.variables();
+    this.openings = new Openings(flow);
     flow.procs.forEach(this::forgetItemsSorts);
     this.isStack = Sorts.stacks(flow, routes, imports);
   }
@@ -103,7 +98,7 @@ public final class Boxes {
   }
 
   private void check(Flow boxed) {
-    for (Proc.Receive opening : openings) {
+    for (Proc.Receive opening : openings.receives) {
       if (boxed.values(opening.binds().getFirst().channel()).isEmpty()) {
         throw new Objection(
             "stack-misuse",
@@ -129,10 +124,12 @@ public final class Boxes {
     if (inner instanceof Proc.Match let
         && let.target() instanceof Expr.Apply count
         && countsItem(count)) {
-      return counted(proc, let, count);
+      return openings.counted(proc, let, count);
     }
-    if (inner instanceof Proc.Split split && leavesItem(split)) {
-      return splitInPlace(proc, split);
+    if (inner instanceof Proc.Split split
+        && !isStack.test(split.stack())
+        && Openings.mayLeave(split)) {
+      return openings.split(proc, split);
     }
     Operands operands = new Operands(proc);
     return operands.around(
@@ -168,105 +165,6 @@ public final class Boxes {
         });
   }
 
-  /** Whether it splits an item, and at most counts that where it has too few tokens. */
-  private boolean leavesItem(Proc.Split split) {
-    Expr whole = new Expr.Var(split.slot());
-    List<Expr> parts = new ArrayList<>();
-    Terms.forEachProc(split.tooFew(), it -> parts.addAll(Terms.parts(it)));
-    long counts =
-        parts.stream()
-            .filter(
-                it ->
-                    it instanceof Expr.Apply apply
-                        && apply.op() == Op.STACK_COUNT
-                        && apply.operands().contains(whole))
-            .count();
-    return !isStack.test(split.stack()) && Collections.frequency(parts, whole) == counts;
-  }
-
-  /** Such an item stays in its box. */
-  private Proc splitInPlace(Proc original, Proc.Split split) {
-    int at = split.at();
-    Expr empty = new Expr.Apply(at, Op.STACK_EMPTY, List.of());
-    return opened(
-        original,
-        at,
-        split.stack(),
-        (box, stack) ->
-            new Proc.Split(
-                at,
-                stack,
-                split.amount(),
-                split.slot(),
-                new Proc.Par(List.of(send(at, box, empty), split.enough())),
-                new Proc.Par(List.of(split.tooFew(), send(at, box, new Expr.Var(split.slot()))))));
-  }
-
-  /** Counting a box's tokens puts them back, unless the same activation goes on to take them. */
-  private Proc counted(Proc original, Proc.Match let, Expr.Apply count) {
-    Proc.Case only = let.cases().getFirst();
-    return opened(
-        original,
-        count.at(),
-        count.operands().getFirst(),
-        (box, stack) -> {
-          Proc body =
-              new Keeping(
-                      it -> opens(it, count.operands().getFirst()),
-                      it -> alreadyOpen((Proc.Match) it, stack),
-                      () -> send(count.at(), box, stack))
-                  .in(only.body());
-          return new Proc.Match(
-              let.at(),
-              new Expr.Apply(count.at(), Op.STACK_COUNT, List.of(stack)),
-              List.of(new Proc.Case(only.pattern(), body)));
-        });
-  }
-
-  private boolean opens(Proc proc, Expr item) {
-    return proc instanceof Proc.Match match
-        && match.target().equals(item)
-        && Terms.bound(match).stream().anyMatch(variables::isBox);
-  }
-
-  /** The code of an opening, for a stack that is in hand. */
-  private static Proc alreadyOpen(Proc.Match opening, Expr stack) {
-    Proc.Receive take = (Proc.Receive) opening.cases().getFirst().body();
-    Proc body = Terms.let(take.at(), stack, Terms.bound(take).getFirst(), take.body().proc());
-    return Terms.withChildren(opening, List.of(body));
-  }
-
-  /** Runs some code on a box and its stack. That is a new activation, so some code may not. */
-  private Proc opened(Proc original, int at, Expr item, BiFunction<Expr, Expr, Proc> use) {
-    if (flow.isTried(original) || asksForCaller(original)) {
-      throw new Objection(
-          "stack-misuse",
-          at,
-          "a stack cannot be taken out of a collection under `try`, or before `caller()` is read",
-          "Keep one message for each entry, with its key first: `escrows!(id, s)`. Take one out with `for (@=id, @s <- escrows) { ... } until now() else { ... }`.");
-    }
-    int box = variables.addBox(at);
-    int stack = variables.add("the stack", at);
-    variables.declare(stack, Sort.Basic.STACK);
-    Proc.Bind bind =
-        new Proc.Bind(new Expr.Var(box), Shape.plain(1), List.of(new Pattern.Bind(stack)), false);
-    Proc body = use.apply(new Expr.Var(box), new Expr.Var(stack));
-    openings.add(
-        new Proc.Receive(at, List.of(bind), false, Linear.ZERO, new Body(List.of(), body), null));
-    return new Proc.Match(
-        at, item, List.of(new Proc.Case(new Pattern.Bind(box), openings.getLast())));
-  }
-
-  static boolean asksForCaller(Proc proc) {
-    List<Expr> parts = new ArrayList<>();
-    Terms.forEachInActivation(proc, inner -> parts.addAll(Terms.parts(inner)));
-    return parts.stream().anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.CALLER);
-  }
-
-  private static Proc send(int at, Expr box, Expr stack) {
-    return new Proc.Send(at, box, Shape.plain(1), List.of(stack));
-  }
-
   /** The operands of one process, and the boxes that must be made or opened before it runs. */
   private final class Operands {
     private final Proc original;
@@ -296,34 +194,19 @@ public final class Boxes {
     }
 
     private Expr boxed(int at, Expr stack) {
-
       int box = variables.addBox(at);
       before.add(
           proc ->
               new Proc.New(
                   box,
                   List.of(ChannelType.PLAIN),
-                  new Proc.Par(List.of(send(at, new Expr.Var(box), stack), proc))));
+                  new Proc.Par(List.of(Openings.send(at, new Expr.Var(box), stack), proc))));
       return new Expr.Var(box);
     }
 
     private Expr takenOut(int at, Expr item) {
       int taken = variables.add("the stack", at);
-      Expr empty = new Expr.Apply(at, Op.STACK_EMPTY, List.of());
-      before.add(
-          proc ->
-              opened(
-                  original,
-                  at,
-                  item,
-                  (box, stack) ->
-                      new Proc.Par(
-                          List.of(
-                              send(at, box, empty),
-                              new Proc.Match(
-                                  at,
-                                  stack,
-                                  List.of(new Proc.Case(new Pattern.Bind(taken), proc)))))));
+      before.add(proc -> openings.taken(original, at, item, taken, proc));
       return new Expr.Var(taken);
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Op;
@@ -26,11 +27,11 @@ import tollgate.prover.draft.Terms;
  * {@link Hazards} of a caller's own values count. Where more is <b>at stake</b> in a program that
  * handles tokens, so do those of any other deployment's values, the {@link Sizes} and the {@link
  * Doubts}. Those two also count where state with tokens goes back, if the state alone causes the
- * fault: it would come again on every call.
+ * fault, or if a payout must add to it: the fault would come again on every call.
  */
 public final class CallerFaults {
   private static final String ADVICE =
-      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender; or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do, and for the size of a text a test such as `note.length() <= 1000`. Emit a long list by itself. To accept the risk, prove with --allow-faults.";
+      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do, and for the size of a text a test such as `note.length() <= 1000`. Emit a long list by itself, and a stack's `count` in its place. Keep what callers add to in one message for each entry, or in events. To accept the risk, prove with --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
@@ -83,6 +84,7 @@ public final class CallerFaults {
       for (Proc proc : flow.procs) {
         if (!flow.isTried(proc)) {
           faults.stakeAt(proc).ifPresent(what -> object(products.of(proc), what));
+          faults.checkForLocks(proc, () -> products.of(proc));
         }
       }
     }
@@ -101,12 +103,15 @@ public final class CallerFaults {
               object(sizes.of(proc, withTokens(lostAt(proc)).isPresent()).stream(), what);
               object(doubts.of(proc), what);
             });
-    withTokens(held)
+    checkForLocks(proc, () -> Stream.concat(sizes.of(proc, false).stream(), doubts.of(proc)));
+  }
+
+  private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards) {
+    withTokens(custody.at(proc).held())
         .ifPresent(
             state ->
                 object(
-                    Stream.concat(sizes.of(proc, false).stream(), doubts.of(proc))
-                        .filter(it -> chances.isOfTheStateAlone(it.cause(), proc)),
+                    hazards.get().filter(it -> chances.comesAgain(it.cause(), proc)),
                     taken(state)));
   }
 
@@ -114,9 +119,9 @@ public final class CallerFaults {
   private Optional<String> stakeAt(Proc proc) {
     Set<Route> lost = lostAt(proc);
     return withTokens(lost)
-        .or(() -> lost.stream().findFirst())
         .map(CallerFaults::taken)
-        .or(() -> othersStack(proc));
+        .or(() -> othersStack(proc))
+        .or(() -> lost.stream().findFirst().map(CallerFaults::taken));
   }
 
   private Set<Route> lostAt(Proc proc) {

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
+import tollgate.prover.lower.Allowances;
 
 /** Whether a fault puts the state back, and whether another call could then succeed. */
 final class Chances {
@@ -25,12 +27,21 @@ final class Chances {
   /** What any collection may hold, such as the boxes of its stacks. */
   private final Set<Value> collected = new HashSet<>();
 
+  /** The values that anyone at all can add to. */
+  private final Set<Value> filled = new HashSet<>();
+
   Chances(Flow flow, Routes routes, Function<Route, Shape> shapes, Triggers triggers) {
     this.shapes = shapes;
     this.flow = flow;
     this.routes = routes;
     this.triggers = triggers;
+    Triggers unchecked = new Triggers(flow, routes, flow.trust::checksItsCaller);
     for (Proc proc : flow.procs) {
+      for (Expr part : Terms.parts(proc)) {
+        if (Sizes.adds(flow, part) && unchecked.isForOthers(proc)) {
+          filled.addAll(flow.values(((Expr.Apply) part).operands().getFirst()));
+        }
+      }
       for (Value value : flow.within(Terms.parts(proc))) {
         collected.addAll(value instanceof Value.Collection it ? it.items : Set.of());
       }
@@ -115,8 +126,61 @@ final class Chances {
                                 && !routes.of(send).listeners.isEmpty())));
   }
 
+  /** Whether a fault that a value causes would keep the state's tokens in for ever. */
+  boolean comesAgain(Expr cause, Proc proc) {
+    return isOfTheStateAlone(cause, proc)
+        || (Sizes.adds(flow, cause)
+            && isOfTheStateAlone(((Expr.Apply) cause).operands().getFirst(), proc)
+            && !Collections.disjoint(flow.values(cause), filled)
+            && paysOutBeside((Expr.Apply) cause, proc));
+  }
+
+  /** Whether its path pays from the state, and it does more than replace an entry that was read. */
+  private boolean paysOutBeside(Expr.Apply adding, Proc proc) {
+    List<Proc> path = new ArrayList<>(List.of(proc));
+    for (Nesting.Step step : flow.nesting().around(proc)) {
+      if (step.taker() != null) {
+        break;
+      }
+      if (step.around() instanceof Proc.Par par) {
+        Terms.forEachInActivation(par, path::add);
+      } else {
+        path.add(step.around());
+      }
+    }
+    boolean replaces =
+        adding.op() == Op.PUT
+            && flow.within(List.of(adding.operands().getLast())).stream()
+                .noneMatch(it -> it.kind() == Kind.TEXT || it.kind() == Kind.LIST)
+            && path.stream()
+                .flatMap(it -> Terms.parts(it).stream())
+                .anyMatch(it -> reads(it, adding));
+    return !replaces
+        && path.stream()
+            .filter(it -> it instanceof Proc.Deposit || it instanceof Proc.Split)
+            .anyMatch(
+                it ->
+                    isOfTheStateAlone(Terms.operands(it).getFirst(), proc)
+                        && takesFromAMessage(it));
+  }
+
+  private boolean reads(Expr term, Expr.Apply put) {
+    return term instanceof Expr.Apply(_, Op op, List<Expr> operands)
+        && (op == Op.GET || op == Op.GET_OR_ELSE)
+        && flow.nesting().isSame(operands.get(0), put.operands().get(0))
+        && flow.nesting().isSame(operands.get(1), put.operands().get(1));
+  }
+
+  private boolean takesFromAMessage(Proc payout) {
+    Expr stack = flow.nesting().resolve(Terms.operands(payout).getFirst());
+    return !Allowances.isDraw(payout)
+        && flow.nesting().takers(payout).stream()
+            .flatMap(it -> it.binds().stream())
+            .anyMatch(it -> Terms.fieldOf(stack, it) >= 0);
+  }
+
   /** Whether a value comes from the state, and the present call has no bearing on it. */
-  boolean isOfTheStateAlone(Expr value, Proc proc) {
+  private boolean isOfTheStateAlone(Expr value, Proc proc) {
     Set<Integer> ofTheCall = new HashSet<>();
     for (Proc.Receive taker : flow.nesting().takers(proc)) {
       for (List<Proc.Bind> calls :

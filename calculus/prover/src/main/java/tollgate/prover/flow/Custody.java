@@ -5,6 +5,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
@@ -121,21 +123,45 @@ final class Custody {
     }
   }
 
-  /** Whether the entry in hand was taken by its key, and this message has another. */
+  /** Whether each entry in hand was taken by its key, and this message has another. */
   private boolean isAnotherEntry(Proc.Send send) {
-    List<Proc.Bind> taken =
-        flow.nesting().takers(send).stream()
-            .flatMap(it -> it.binds().stream())
-            .filter(
-                it -> !it.peek() && routes.of(it) == routes.of(send) && !it.patterns().isEmpty())
-            .toList();
-    return !taken.isEmpty()
-        && taken.stream()
-            .allMatch(
-                it ->
-                    it.patterns().getFirst() instanceof Pattern.Same key
-                        && !flow.nesting()
-                            .isSame(new Expr.Var(key.slot()), send.arguments().getFirst()));
+    boolean holdsAny = false;
+    for (Proc.Receive taker : flow.nesting().takers(send)) {
+      for (Proc.Bind bind : taker.binds()) {
+        if (!bind.peek() && routes.of(bind) == routes.of(send)) {
+          // A literal that changes is a phase, unless the body goes on to take a second message.
+          boolean takesMore =
+              routes.of(send).receives().stream()
+                  .anyMatch(
+                      it -> flow.nesting().takers(it).stream().anyMatch(outer -> outer == taker));
+          if (!differ(bind.patterns(), send.arguments(), takesMore)) {
+            return false;
+          }
+          holdsAny = true;
+        }
+      }
+    }
+    return holdsAny;
+  }
+
+  private boolean differ(List<Pattern> keys, List<Expr> sent, boolean countsLiterals) {
+    return IntStream.range(0, Math.min(keys.size(), sent.size()))
+        .anyMatch(i -> differs(keys.get(i), sent.get(i), countsLiterals));
+  }
+
+  private boolean differs(Pattern key, Expr sent, boolean countsLiterals) {
+    return switch (key) {
+      case Pattern.Same same -> !flow.nesting().isSame(new Expr.Var(same.slot()), sent);
+      case Pattern.Literal(Data value) ->
+          countsLiterals && !flow.nesting().isSame(new Expr.Const(value), sent);
+      case Pattern.And(Pattern left, Pattern right) ->
+          differs(left, sent, countsLiterals) || differs(right, sent, countsLiterals);
+      case Pattern.Compound compound ->
+          flow.nesting().resolve(sent) instanceof Expr.Apply made
+              && made.op().name().equals(compound.form().name())
+              && differ(compound.items(), made.operands(), countsLiterals);
+      default -> false;
+    };
   }
 
   private Set<Route> handedOn(Object routeOrQuote) {

@@ -29,7 +29,7 @@ import tollgate.prover.lower.Allowances;
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class Declines {
   private static final String ADVICE =
-      "Take the state, draw and put the state back in one block. Or put the state back in a block of its own, which does not depend on the draw. Or keep the allowance yourself: `pot!(draw(payer, total))`, and `split` it for each charge.";
+      "Take the state, draw, answer, emit and put the state back in one block. Or put the state back in a block of its own, which does not depend on the draw. Or keep the allowance yourself: `pot!(draw(payer, total))`, and `split` it for each charge.";
 
   private final Flow flow;
   private final Routes routes;
@@ -197,7 +197,7 @@ public final class Declines {
     }
   }
 
-  /** Whether code may do more than tell of what it sees, or answer its caller with data. */
+  /** Whether code may do more than print. Others may pay on an answer or an event. */
   private boolean acts(Proc code) {
     List<Proc> inside = new ArrayList<>();
     Terms.forEachProc(code, inside::add);
@@ -205,16 +205,13 @@ public final class Declines {
         .anyMatch(
             proc ->
                 switch (proc) {
-                  case Proc.Send send -> !allowances.contains(routes.of(send)) && !onlyTells(send);
+                  case Proc.Send send ->
+                      !allowances.contains(routes.of(send))
+                          && !flow.values(send.channel()).equals(Set.of(Value.Given.PRINTER));
+                  case Proc.Emit emit -> !Allowances.saysUsedUp(emit);
                   case Proc.Deposit _, Proc.Eval _, Proc.Fund _ -> true;
                   default -> false;
                 });
-  }
-
-  private boolean onlyTells(Proc.Send send) {
-    return !routes.of(send).sorts.contains(Sort.Basic.STACK)
-        && flow.values(send.channel()).stream()
-            .allMatch(it -> it == Value.Given.PRINTER || Flow.isFromCaller(it));
   }
 
   private boolean isTakenAround(Proc.Split draw, Route route) {
@@ -245,12 +242,22 @@ public final class Declines {
             .anyMatch(call -> !allowances.contains(call) && maySend(body, call, draw));
   }
 
-  /** What has run beside the draw since a message was taken. */
+  /** What has run beside the draw since it took the first of a route's messages that go back. */
   private List<Proc> beside(Proc.Split draw, Route taken) {
+    List<Proc> undoing = new ArrayList<>();
+    Terms.forEachInActivation(draw.tooFew(), undoing::add);
+    long inHand =
+        undoing.stream()
+            .filter(it -> it instanceof Proc.Send send && routes.of(send) == taken)
+            .count();
     List<Proc> others = new ArrayList<>();
     for (Nesting.Step step : flow.nesting().around(draw)) {
-      if (step.taker() != null && takes(step.taker(), taken)) {
-        break;
+      Proc.Receive taker = step.taker();
+      if (taker != null && takes(taker, taken)) {
+        inHand -= taker.binds().stream().filter(it -> routes.of(it) == taken).count();
+        if (inHand <= 0) {
+          break;
+        }
       }
       if (step.around() instanceof Proc.Par par) {
         IntStream.range(0, par.parts().size())

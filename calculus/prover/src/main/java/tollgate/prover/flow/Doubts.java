@@ -70,13 +70,22 @@ final class Doubts {
                 it ->
                     it instanceof Expr.Apply apply
                         ? of(apply, new Site(it, proc)).stream()
-                            .map(doubt -> new Hazard(doubt.at(), apply, doubt.how()))
+                            .map(
+                                doubt ->
+                                    divides(apply)
+                                        ? doubt
+                                        : new Hazard(doubt.at(), apply, doubt.how()))
                         : Stream.empty()));
+  }
+
+  /** Only then does one operand alone decide whether it faults. */
+  private static boolean divides(Expr.Apply apply) {
+    return apply.op() == Op.DIVIDE || apply.op() == Op.REMAINDER;
   }
 
   private Optional<Hazard> of(Hazards.Need need, Proc proc) {
     Site operand = new Site(need.operand(), proc);
-    if (mayBeMissing(operand)) {
+    if (!need.kinds().contains(Kind.NIL) && mayBeMissing(operand)) {
       return doubt(need.at(), operand, "may be Nil, for a key that is not in its map");
     }
     if (mayBeOtherThan(need.kinds(), operand, false)
@@ -140,10 +149,13 @@ final class Doubts {
                           at,
                           last,
                           "may hold what is no String, Int, Bool or Uri"));
-      case HEX_TO_BYTES, TO_MAP -> unless(origins.isFixed(first), at, first, "may be malformed");
+      case HEX_TO_BYTES -> unless(origins.isFixed(first), at, first, "may be malformed");
+      case TO_MAP ->
+          unless(origins.isFixed(first) && mayBePairs(first), at, first, "may be malformed");
       case LOOKUP ->
           unless(
-              flow.isWithin(first.expr(), Kind.URI) || origins.isFixed(first),
+              flow.isWithin(first.expr(), Kind.URI)
+                  || (origins.isFixed(first) && flow.mayBe(first.expr(), Kind.URI)),
               at,
               first,
               "may not be a URI");
@@ -203,6 +215,13 @@ final class Doubts {
           REGISTER ->
           Optional.empty();
     };
+  }
+
+  private boolean mayBePairs(Site collection) {
+    return flow.values(collection.expr()).stream()
+        .filter(it -> it.kind() != Kind.MAP)
+        .flatMap(it -> Store.items(it).stream())
+        .allMatch(it -> it.mayBe(Kind.TUPLE));
   }
 
   /** Whether a value may be what {@code get} gave for a caller's key, with no test for that. */
@@ -314,7 +333,8 @@ final class Doubts {
 
   /** The terms that built a value's operands, and their operands in turn. */
   private List<Site> parts(Site whole) {
-    return built.computeIfAbsent(whole.expr(), _ -> origins.beneath(whole, this::builds));
+    return built.computeIfAbsent(
+        whole.expr(), _ -> origins.beneath(whole.operands(), this::builds));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
@@ -338,9 +358,7 @@ final class Doubts {
   private boolean comesFrom(Site site, Site term) {
     Predicate<Site> isArithmetic =
         it -> it.expr() instanceof Expr.Apply apply && ARITHMETIC.contains(apply.op());
-    return origins.of(site).stream()
-        .filter(isArithmetic)
-        .flatMap(it -> Stream.concat(Stream.of(it), origins.beneath(it, isArithmetic).stream()))
+    return origins.beneath(List.of(site), isArithmetic).stream()
         .anyMatch(it -> isSameTerm(it, term));
   }
 

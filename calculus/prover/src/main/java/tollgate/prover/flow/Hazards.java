@@ -103,9 +103,7 @@ final class Hazards {
       case Proc.Split split -> expect(split.at(), split.amount(), Kind.NAT);
       case Proc.Deposit deposit -> expect(deposit.at(), deposit.address(), Kind.ADDRESS);
       case Proc.Emit emit -> {
-        expect(emit.at(), emit.audience(), Kind.ADDRESS);
-        needs.removeLast();
-        certain.removeIf(it -> it.at() == emit.at() && flow.mayBe(emit.audience(), Kind.NIL));
+        expect(emit.at(), emit.audience(), Kind.ADDRESS, Kind.NIL);
         if (mayHideName(flow.values(emit.value()), new HashSet<>())) {
           found.add(
               new Hazard(
@@ -196,7 +194,11 @@ final class Hazards {
       case NOT, AND, OR -> operands.forEach(operand -> expect(at, operand, Kind.BOOL));
       case LENGTH ->
           expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES, Kind.SET, Kind.MAP, Kind.TUPLE);
-      case SLICE, TAKE -> {
+      case TAKE -> {
+        expect(at, first, Kind.LIST);
+        expect(at, operands.getLast(), Kind.INT);
+      }
+      case SLICE -> {
         expect(at, first, Kind.LIST, Kind.TEXT, Kind.BYTES);
         operands.subList(1, operands.size()).forEach(index -> expect(at, index, Kind.INT));
       }
@@ -210,12 +212,25 @@ final class Hazards {
       case STACK_REHOME -> expect(at, operands.get(1), Kind.ADDRESS);
       case NTH -> {
         operands.forEach(operand -> never(at, operand, "may put the index out of range"));
+        expect(at, first, Kind.LIST, Kind.TUPLE, Kind.BYTES);
+        expect(at, operands.getLast(), Kind.INT);
         if (isPastTheEnd(first, flow.literals(operands.subList(1, 2)))) {
           certain.add(new Certainty(at, "the index is out of range", false));
         }
       }
-      case HEX_TO_BYTES, TO_MAP, INTERPOLATE ->
-          operands.forEach(operand -> never(at, operand, "may be malformed"));
+      case TO_MAP -> {
+        never(at, first, "may be malformed");
+        expect(at, first, Kind.LIST, Kind.SET, Kind.MAP, Kind.TUPLE);
+      }
+      case HEX_TO_BYTES -> {
+        never(at, first, "may be malformed");
+        expect(at, first, Kind.TEXT);
+      }
+      case INTERPOLATE -> {
+        operands.forEach(operand -> never(at, operand, "may be malformed"));
+        expect(at, first, Kind.TEXT);
+        expect(at, operands.getLast(), Kind.MAP);
+      }
       default -> {}
     }
   }

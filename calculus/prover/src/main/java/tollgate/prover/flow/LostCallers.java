@@ -1,12 +1,15 @@
 package tollgate.prover.flow;
 
-import java.io.File;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
@@ -27,29 +30,39 @@ public final class LostCallers {
   private final CallerPaths paths;
   private final Flow flow;
 
-  /** Built bytes do not say where their imports came from. */
-  private final boolean knowsFiles;
+  /** Whether two imports may be one deployment's. */
+  private final BiPredicate<Draft.Import, Draft.Import> mayBeOne;
 
-  private LostCallers(Flow flow, boolean knowsFiles) {
-    this.knowsFiles = knowsFiles;
+  private LostCallers(Flow flow, BiPredicate<Draft.Import, Draft.Import> mayBeOne) {
+    this.mayBeOne = mayBeOne;
     this.flow = flow;
     this.paths = new CallerPaths(flow);
   }
 
   /** Checks a program before its {@link CallerFields} are added. */
   public static void check(Flow flow) {
-    check(flow, true);
+    check(flow, (one, other) -> !areApart(one, other));
   }
 
-  private static void check(Flow flow, boolean knowsFiles) {
+  /** Checks an upgrade, given the deployment that each of its imports is pinned to. */
+  static void checkPins(Flow flow, List<Hash> pins) {
+    List<Draft.Import> imports = flow.draft.imports();
+    if (!flow.successions().upgraded.isEmpty()) {
+      check(
+          flow,
+          (one, other) -> pins.get(imports.indexOf(one)).equals(pins.get(imports.indexOf(other))));
+    }
+  }
+
+  private static void check(Flow flow, BiPredicate<Draft.Import, Draft.Import> mayBeOne) {
     if (flow.uses(Op.CALLER) || !flow.successions().upgraded.isEmpty()) {
-      new LostCallers(flow, knowsFiles).check();
+      new LostCallers(flow, mayBeOne).check();
     }
   }
 
   /** Checks a finished program, which an earlier release may have built. */
   public static void checkBuilt(Flow flow) {
-    check(flow, false);
+    check(flow, Objects::equals);
     CallerPaths paths = new CallerPaths(flow);
     for (Flow.Listener listener : flow.listeners) {
       Proc.Receive receive = listener.receive();
@@ -90,7 +103,7 @@ public final class LostCallers {
             send.at(),
             "anyone can set this send off, and `%s` would take it for a call by the deployer"
                 .formatted(paths.routes.of(send).name()),
-            "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one. Or send only under `if (caller() == who)`, where `who` is `deployer()`, a parameter or a literal. In an upgrade, an import counts as the first version's unless `from` gives the two different sources.");
+            "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one. Or send only under `if (caller() == who)`, where `who` is `deployer()`, a parameter or a literal. In an upgrade, an import counts as the first version's unless `from` gives the two different sources, and two deployments publish them.");
       }
     }
   }
@@ -157,17 +170,17 @@ public final class LostCallers {
     Set<Expr> names = new HashSet<>();
     for (Draft.Import upgraded : flow.successions().upgraded) {
       flow.draft.imports().stream()
-          .filter(it -> it.equals(upgraded) || (knowsFiles && !areApart(it, upgraded)))
+          .filter(it -> it.equals(upgraded) || mayBeOne.test(it, upgraded))
           .forEach(it -> names.add(new Expr.Var(it.variable())));
     }
     return flow.sends.stream().filter(it -> names.contains(flow.nesting().resolve(it.channel())));
   }
 
-  /** Only sources of different names show that two imports are not one deployment's. */
+  /** Different sources are taken for different deployments, until the pins are known. */
   private static boolean areApart(Draft.Import one, Draft.Import other) {
     return one.file() != null
         && other.file() != null
-        && !new File(one.file()).getName().equals(new File(other.file()).getName());
+        && !Path.of(one.file()).normalize().equals(Path.of(other.file()).normalize());
   }
 
   /**

@@ -19,7 +19,7 @@ final class Numbers {
 
   private static final int STEPS_MAX = 4096;
 
-  private static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
+  static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
 
   private final Flow flow;
   private final Nesting nesting;

@@ -11,30 +11,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Terms;
 
-/** Follows a value back through {@code let}s and private messages, to the terms that made it. */
+/** Follows a value back through patterns and private messages, to the terms that made it. */
 final class Origins {
   /** An expression, and the process that works it out. */
   record Site(Expr expr, Proc proc) {
     Site operand(int index) {
       return new Site(((Expr.Apply) expr).operands().get(index), proc);
     }
+
+    List<Site> operands() {
+      return ((Expr.Apply) expr).operands().stream().map(it -> new Site(it, proc)).toList();
+    }
   }
+
+  /** Collections can nest without end, so a longer path into one is not followed. */
+  private static final int PATH_MAX = 8;
 
   private final Flow flow;
 
   /** Where each variable gets its values, if all of those places are in sight. */
   private final Map<Integer, List<Site>> sources = new HashMap<>();
 
+  /** The same, for the variables inside compound patterns. */
+  private final Map<Integer, List<Part>> parts = new HashMap<>();
+
   /** The value that a pattern took each of these variables out of. */
   private final Map<Expr, Site> wholes = new HashMap<>();
 
   /** The fields that were tested for the sort Nat. */
   private final Set<Expr> naturals = new HashSet<>();
+
+  private final IdentityHashMap<Expr, List<Site>> behind = new IdentityHashMap<>();
 
   Origins(Flow flow, Routes routes) {
     this.flow = flow;
@@ -44,6 +58,9 @@ final class Origins {
         match.cases().stream()
             .flatMap(it -> Terms.binders(it.pattern()).stream())
             .forEach(it -> wholes.put(new Expr.Var(it), new Site(match.target(), match)));
+        match
+            .cases()
+            .forEach(it -> noteParts(it.pattern(), List.of(new Site(match.target(), match))));
       }
     }
     for (Flow.Listener listener : flow.listeners) {
@@ -61,8 +78,17 @@ final class Origins {
         List<Site> sent =
             sends.stream().map(it -> new Site(it.arguments().get(field), it)).toList();
         Terms.wholeBinders(bind.patterns().get(i)).forEach(it -> sources.put(it, sent));
+        noteParts(bind.patterns().get(i), sent);
       }
     }
+  }
+
+  private void noteParts(Pattern pattern, List<Site> matched) {
+    Part.forEachIn(
+        pattern,
+        List.of(),
+        (variable, path) ->
+            parts.put(variable, matched.stream().map(it -> new Part(it, path)).toList()));
   }
 
   /** The terms that may have made a value. A variable among them is an input, or is not known. */
@@ -72,20 +98,58 @@ final class Origins {
 
   /** The same, but for the values that pass a test anywhere on their way. */
   List<Site> of(Site site, Predicate<Site> isSettled) {
+    return follow(site, isSettled, false);
+  }
+
+  /** The same, and for what is read from a collection, the terms that made what was put in. */
+  List<Site> behind(Site site) {
+    return site.expr() instanceof Expr.Var || Part.isRead(site.expr())
+        ? behind.computeIfAbsent(site.expr(), _ -> follow(site, _ -> false, true))
+        : List.of(site);
+  }
+
+  /** A part of a term, and the variable or the read that it is being followed for. */
+  private record Lead(Part part, Site asked) {}
+
+  private List<Site> follow(Site site, Predicate<Site> isSettled, boolean entersReads) {
     List<Site> found = new ArrayList<>();
-    Set<Integer> seen = new HashSet<>();
-    for (Deque<Site> due = new ArrayDeque<>(List.of(site)); !due.isEmpty(); ) {
-      Site next = due.remove();
-      if (isSettled.test(next)) {
+    Set<Expr> unknown = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<List<Object>> seen = new HashSet<>();
+    Deque<Lead> due = new ArrayDeque<>(List.of(new Lead(new Part(site, List.of()), site)));
+    while (!due.isEmpty()) {
+      Lead lead = due.remove();
+      Part part = lead.part();
+      boolean isWhole = part.path().isEmpty();
+      Site asked = isWhole ? part.whole() : lead.asked();
+      Expr term = part.whole().expr();
+      if (isWhole && isSettled.test(asked)) {
         continue;
       }
-      if (next.expr() instanceof Expr.Var(int variable) && sources.containsKey(variable)) {
-        due.addAll(seen.add(variable) ? sources.get(variable) : List.of());
-      } else {
-        found.add(next);
+      List<Part> before = null;
+      if (term instanceof Expr.Var(int variable)) {
+        before = before(variable, part);
+        if (before != null && !seen.add(List.of(variable, part.path()))) {
+          continue;
+        }
+      } else if (!isWhole || (entersReads && Part.isRead(term))) {
+        before = part.before(flow);
+      }
+      if (before != null && part.path().size() <= PATH_MAX) {
+        before.forEach(it -> due.add(new Lead(it, asked)));
+      } else if (isWhole || unknown.add(asked.expr())) {
+        found.add(asked);
       }
     }
     return found;
+  }
+
+  private @Nullable List<Part> before(int variable, Part part) {
+    if (sources.containsKey(variable)) {
+      return sources.get(variable).stream().map(it -> new Part(it, part.path())).toList();
+    }
+    return parts.containsKey(variable)
+        ? parts.get(variable).stream().map(part::within).toList()
+        : null;
   }
 
   boolean isOfSortNat(Expr expr) {
@@ -117,16 +181,18 @@ final class Origins {
     return isOneOfFixed(site) && of(site).stream().map(Site::expr).distinct().count() <= 1;
   }
 
-  /** The terms of some kind that a term's operands were made by, and their operands in turn. */
-  List<Site> beneath(Site whole, Predicate<Site> isOfKind) {
+  /**
+   * The terms of some kind that a value was made by, and those that made their operands in turn.
+   */
+  List<Site> beneath(List<Site> values, Predicate<Site> isOfKind) {
     List<Site> found = new ArrayList<>();
     Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (int next = -1; next < found.size(); next++) {
-      Site each = next < 0 ? whole : found.get(next);
-      for (int i = 0; i < ((Expr.Apply) each.expr()).operands().size(); i++) {
-        of(each.operand(i)).stream()
-            .filter(it -> isOfKind.test(it) && seen.add(it.expr()))
-            .forEach(found::add);
+    for (Deque<Site> due = new ArrayDeque<>(values); !due.isEmpty(); ) {
+      for (Site origin : behind(due.remove())) {
+        if (seen.add(origin.expr()) && isOfKind.test(origin)) {
+          found.add(origin);
+          due.addAll(origin.operands());
+        }
       }
     }
     return found;

@@ -6,7 +6,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Draft;
@@ -134,20 +133,13 @@ public final class PooledRefunds {
 
   /** Whether every path moves a stack. */
   private static boolean moves(Proc proc, int stack) {
-    if (Terms.isUnreachable(proc)
-        || Terms.operands(proc).stream().anyMatch(it -> moves(it, stack))) {
+    if (Terms.isUnreachable(proc) || Terms.moves(Terms.operands(proc), stack)) {
       return true;
     }
     List<Proc> children = Terms.children(proc);
     return proc instanceof Proc.Par
         ? children.stream().anyMatch(it -> moves(it, stack))
         : !children.isEmpty() && children.stream().allMatch(it -> moves(it, stack));
-  }
-
-  private static boolean moves(Expr expr, int stack) {
-    return expr instanceof Expr.Apply apply
-        ? apply.op() != Op.STACK_COUNT && apply.operands().stream().anyMatch(it -> moves(it, stack))
-        : expr instanceof Expr.Var(int slot) && slot == stack;
   }
 
   /** Looks for a way to {@code retire()} that has not first taken a waiting piece. */
@@ -218,6 +210,6 @@ public final class PooledRefunds {
         piece.splitAt(),
         "this splits what several parties paid in, and a piece goes home if it %s: nothing says whose tokens are in it"
             .formatted(how),
-        "Pay each piece out with `deposit`, or name its owner with `rehome(rest, address)`. With a map of balances, look up no other map before the split. Or keep a stack for each party: `shares!(who, rehome(join(share, money), who))`, and take from that with `for (@=who, @share <- shares)`.");
+        "Pay each piece out with `deposit`, or name its owner with `rehome(rest, address)`. With a map of balances, let each entry be the tokens that its party has paid in and not taken out, pay interest from a stack of its own, and look up no other map before the split. Or keep a stack for each party: `shares!(who, rehome(join(share, money), who))`, and take from that with `for (@=who, @share <- shares)`.");
   }
 }

@@ -48,7 +48,7 @@ final class Products {
   /** The most that a number may be, in multiples of a count of tokens. It is 0 if none is in it. */
   private double factorOfACount(Site site, Set<Expr> seen) {
     double most = 0;
-    for (Site origin : origins.of(site)) {
+    for (Site origin : origins.behind(site)) {
       if (!(origin.expr() instanceof Expr.Apply apply) || !seen.add(apply)) {
         continue;
       }

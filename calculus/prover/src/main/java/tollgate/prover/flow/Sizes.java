@@ -32,7 +32,11 @@ final class Sizes {
           Op.INTERPOLATE,
           Op.TO_TEXT,
           Op.TO_BYTE_ARRAY,
-          Op.BYTES_TO_HEX);
+          Op.BYTES_TO_HEX,
+          Op.BUNDLE,
+          Op.BUNDLE_SEND,
+          Op.BUNDLE_RECEIVE,
+          Op.BUNDLE_NONE);
   private static final Set<Kind> SMALL =
       EnumSet.of(Kind.NIL, Kind.BOOL, Kind.NAT, Kind.INT, Kind.ADDRESS);
 

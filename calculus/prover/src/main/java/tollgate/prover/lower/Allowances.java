@@ -64,9 +64,11 @@ public final class Allowances {
         && par.parts().getFirst() instanceof Proc.Send) {
       addStatements(par, declined);
     }
-    return declined.size() > 1
-        && declined.get(1) instanceof Proc.Emit emit
-        && emit.value().equals(USED_UP);
+    return declined.size() > 1 && declined.get(1) instanceof Proc.Emit emit && saysUsedUp(emit);
+  }
+
+  public static boolean saysUsedUp(Proc.Emit emit) {
+    return emit.value().equals(USED_UP);
   }
 
   /** The stack of one draw, given how to draw the total. */

@@ -21,6 +21,7 @@ import tollgate.client.Draft;
 import tollgate.codec.Hash;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
 
@@ -63,7 +64,10 @@ final class DeployCommand implements Action {
       linking.fuel.check(call, built.markup());
       boolean isChecked = !linking.proving.allowsFaults && !signing.sending.isDryRun;
       if (isChecked) {
-        audit(call, () -> supplyOf(target));
+        audit(
+            call,
+            deployment.intent().imports().stream().map(Import::pin).toList(),
+            () -> supplyOf(target));
       }
       if (signing.out == null) {
         if (isChecked) {
@@ -88,14 +92,17 @@ final class DeployCommand implements Action {
     }
   }
 
-  /** The prover saw neither the arguments, nor a program that came built. */
-  private void audit(Call call, LongSupplier supply) {
+  /** The prover saw neither the arguments, nor the pins, nor a program that came built. */
+  private void audit(Call call, List<Hash> pins, LongSupplier supply) {
     Optional<Unproved> built =
         file.toString().endsWith(BuiltProgram.EXTENSION)
             ? Inspection.objectionToBuilt(call.program())
             : Optional.empty();
     Unproved why =
-        built.or(() -> Inspection.objectionToArguments(call.instance(), supply)).orElse(null);
+        built
+            .or(() -> Inspection.objectionToPins(call.program(), pins))
+            .or(() -> Inspection.objectionToArguments(call.instance(), supply))
+            .orElse(null);
     if (why != null) {
       throw Failure.of(why.code(), "in line " + why.line() + ", " + why.message())
           .with("line", why.line())
