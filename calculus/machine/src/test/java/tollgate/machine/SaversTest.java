@@ -86,7 +86,7 @@ class SaversTest {
     pay(world, "bank", "fund", RESERVE);
     for (int call = 0; call < 8; call++) {
       String saver = pick(SAVERS, random);
-      long amount = 100 * (1 + random.nextInt(9));
+      long amount = 100L * (1 + random.nextInt(9));
       long change =
           random.nextInt(3) == 0 ? pay(world, saver, "save", amount) : -take(world, saver, amount);
       inPool.put(saver, Math.max(0, inPool.get(saver) + change));
