@@ -14,5 +14,5 @@ A large rope is therefore replaced by a stand-in that holds only its sums: size,
 Its items are in the `WorkingSet`, with a recipe that reads them from the page's bytes again. That is done for a term's values together and for each of them alone, and no deeper,
 since reading a level again reads all below it. A stand-in goes with its value into frames and new terms, so those pin nothing either.
 
-The oldest go first. Under rules 5 each reading counts, or a run could cycle through 49 MiB for a few ticks a turn. That makes the set's size and order part of those rules.
+The set holds 48 MiB under rules 4, and 96 MiB under rules 5, where the heaviest firing must fit. The oldest go first. Under rules 5 each reading counts, or a run could cycle through 49 MiB for a few ticks a turn. That makes the set's size and order part of those rules.
 They depend on nothing but the cut: the set starts empty, and no cache feeds it.

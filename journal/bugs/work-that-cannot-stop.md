@@ -1,21 +1,20 @@
-# Some of a cut's work cannot stop, so the dearest cut takes several times its limit
+# One firing or one term takes a cut several times past its limit
 
 - Ids: N41, `break-heap/heavy-deadlines-stall`
-- Status: open
+- Status: fixed
 - Found by: earlier reviews by models, a model developer and a model tester
-- Test: [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java)
-- Exposed: everyone waits, for up to seconds, while someone moves terms of many MiB
-- Meanwhile: nothing; the work is counted and bounded, and loses nothing
+- Test: [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java)
 
-| Part of N41 | Now |
-|---|---|
-| A page loads every program of its names | [Fixed](heavy-terms-fill-heap.md) |
-| The delayed queue is examined whole in each cut | The programs that it loads are limited. Its look-ups are bounded by the queue's size, as before |
-| Nodes that cost no ticks | [Fixed](unmetered-nodes.md) |
-| One firing is indivisible | Open. A join of 16 messages of 1 MiB of nested lists makes a cut of 50 million ticks, where the limit is 8 million. The heap holds |
-| One term is decoded and stored whole | Open. The deadline of a receive that holds 4 MiB of nested lists makes two cuts of 12 and 14 million ticks. With 24 due at once, other deployments waited up to 3.4 s on a busy machine |
-| Filing a term's names writes to each owner's table, without a stop | Open. It is counted, and a term can name about 2,600 owners |
-| Disk waits, and the balances of an isolated deployment's 32-byte arguments | Open: as they were |
+**How it showed.** With 24 deadlines of 4 MiB due at once, other deployments waited up to 3.4 s on a busy machine. The buckets were in debt for what those cuts had done.
 
-A limit on the weight of one firing would close the join. It would also turn away joins that run today, so it was not added.
-The deadlines need a term that moves by copying its bytes, and whose values are decoded only when they are used. There was no time to try that.
+| Part of N41, under rules 5 | Dearest cut before, in million ticks | Now | How |
+|---|---|---|---|
+| The deadline of a receive that holds 4 MiB of nested lists | 14 | 5 | The term was just too large for the working set, so it was decoded again to be run and again to be stored. The set now holds 96 MiB |
+| A join of 16 messages of 1 MiB of nested lists | 50 | 8 | A join and its messages may weigh 5 MiB, as any other receive with its message can. Past that the arrival is turned away |
+| Filing 80 names whose owners have programs of 45 KB | 28 | 6 | A page that is read only for its index counts no program |
+
+[Pages' programs](heavy-terms-fill-heap.md), the delayed queue's imports and [nodes that cost no ticks](unmetered-nodes.md) were mended before. [Filing itself](filing-names-cannot-stop.md) still cannot stop.
+
+**Cost.** Up to 48 MiB more heap. A join of over 5 MiB is `size-limit`. Rules 4 served one of up to 8 MiB, and a heavier one if the same cut had loaded its messages.
+
+**Rejected.** Values that stay encoded until they are used, and move by copying: one name in each would force them open, to be filed.

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Shape;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Patterns;
 import tollgate.machine.state.Channel;
@@ -41,6 +42,11 @@ final class Arrival {
 
   /** A firing counts once more for each so many bytes of its messages. */
   private static final int FIRING_BYTES = 4096;
+
+  /** A firing is not divided, so a join may weigh no more than any other receive with a message. */
+  private static final Gate LIMITS_JOINS = Gate.since(5);
+
+  private static final long JOIN_BYTES_MAX = 5 << 20;
 
   private static final int ARRIVAL_TICKS = 24;
   private static final int CANDIDATE_TICKS = 6;
@@ -280,6 +286,7 @@ final class Arrival {
         return stop;
       }
       List<Message> messages = new ArrayList<>(fromSerials.length);
+      long bytes = continuation.values().bytes();
       for (int bind = 0; bind < fromSerials.length; bind++) {
         Message found = oldestMatch(continuation, bind, fromSerials[bind], messages);
         if (found == null) {
@@ -287,6 +294,10 @@ final class Arrival {
         }
         if (offered == null && hasTimerFirst(found.sender().author())) {
           return queueUnder(found.sender().author());
+        }
+        bytes += found.values().bytes();
+        if (bind > 0 && bytes > JOIN_BYTES_MAX && cut.has(LIMITS_JOINS)) {
+          return turnAway(Fault.Reason.SIZE_LIMIT, "a join and its messages may weigh 5 MiB");
         }
         fromSerials[bind] = found.serial();
         messages.add(found);

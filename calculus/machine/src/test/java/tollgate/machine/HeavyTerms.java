@@ -50,6 +50,9 @@ enum HeavyTerms {
   DEADLINES,
   /** Joins take 16 messages each of deeply nested lists. */
   JOINS,
+
+  /** The same with 5 messages, which is as much as a join may weigh. */
+  LIGHTER_JOINS,
   /** More names, texts and quotes than stay decoded are passed over, and then all are used. */
   READ_TWICE;
 
@@ -65,7 +68,8 @@ enum HeavyTerms {
       case CROWD -> crowd(stage);
       case FIRINGS -> firings(stage);
       case DEADLINES -> deadlines(stage);
-      case JOINS -> joins(stage);
+      case JOINS -> joins(stage, FIELDS);
+      case LIGHTER_JOINS -> joins(stage, 5);
       case READ_TWICE -> readTwice(stage);
     }
   }
@@ -171,17 +175,17 @@ enum HeavyTerms {
     }
   }
 
-  private static void joins(Stage stage) {
-    for (int first = 0; first < 2 * FIELDS; first += FIELDS) {
+  private static void joins(Stage stage, int width) {
+    for (int first = 0; first < 2 * width; first += width) {
       List<Proc.Bind> binds =
-          IntStream.range(first, first + FIELDS)
+          IntStream.range(first, first + width)
               .mapToObj(i -> new Proc.Bind(text("n" + i), Shape.plain(FIELDS), wildcards(), false))
               .toList();
       Body body = new Body(List.of(), Proc.NIL);
       stage.deploy(program(2, new Proc.Receive(0, binds, false, Linear.of(1), body, null)));
     }
     stage.settle();
-    for (int i = 0; i < 2 * FIELDS; i++) {
+    for (int i = 0; i < 2 * width; i++) {
       Proc message = send(text("n" + i), Shape.plain(FIELDS), copies(FIELDS, slot(1)));
       stage.deploy(program(3, let(nestedLists(), binder(1), message)));
     }

@@ -9,8 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.edition.Edition;
+import tollgate.machine.value.Fault;
 
 /** Reading terms back takes a bounded heap under any rules, and bounded work under the newest. */
 class HeavyTermsTest {
@@ -64,14 +67,55 @@ class HeavyTermsTest {
     assertThat(stage.notices).hasSize(terms == HeavyTerms.WRAPPED_QUOTES ? 1 : 0);
   }
 
-  @Test
-  @ExpectedToFail("journal/bugs/work-that-cannot-stop.md")
-  void aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit() {
-    assertThat(play(HeavyTerms.JOINS, Edition.NEWEST).mostTicks).isLessThan(CUT_TICKS_MAX);
+  @ParameterizedTest
+  @CsvSource({"JOINS, 2", "LIGHTER_JOINS, 0"})
+  void aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit(HeavyTerms joins, int turnedAway) {
+    Stage stage = play(joins, Edition.NEWEST);
+    assertThat(stage.mostTicks).isLessThan(CUT_TICKS_MAX);
+    assertThat(stage.notices).hasSize(turnedAway);
+    assertThat(stage.notices).allMatch(it -> it.reason() == Fault.Reason.SIZE_LIMIT);
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/work-that-cannot-stop.md")
+  void filingNamesCountsNoneOfTheirOwnersPrograms() {
+    assertThat(mostTicksToList(80, "for (<- me) { emit(\"%s\") }")).isLessThan(CUT_TICKS_MAX);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/filing-names-cannot-stop.md")
+  void aListOfManyOwnersNamesKeepsACutWithinItsLimit() {
+    assertThat(mostTicksToList(1_600, "for (<- me) { emit(text) }")).isLessThan(CUT_TICKS_MAX);
+  }
+
+  /** The dearest cut of a run that gathers the names of so many deployments in one list. */
+  private static long mostTicksToList(int guests, String listening) {
+    World world = new World().recounting(false);
+    world.deploy(
+        "club",
+        """
+        new enter, list, guests in {
+          publish enter | publish list | contract enter(who) = { guests!([*who]) } |
+          contract list() = { for (@a: List <= guests & @b: List <= guests) { guests!(a ++ b) } }
+        }""");
+    world.settle();
+    String guest =
+        "param text: String\nimport enter\nnew me in { enter!(*me) | " + listening + " }";
+    Data text = new Data.Text("x".repeat(16_000));
+    VerifiedProgram shared = world.prove(guest);
+    for (int i = 0; i < guests; i++) {
+      String own = guest.replace("%s", (i + "x").repeat(15_000));
+      world.deploy("guest", own.equals(guest) ? shared : world.prove(own), text);
+    }
+    world.settle();
+    world.deploy("club", "import list\nlist!()");
+    long most = 0;
+    do {
+      most = Math.max(most, world.cutAt(world.timeMs + 60_000).ticks());
+    } while (world.machine.carried() > 0);
+    return most;
+  }
+
+  @Test
   void theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit() {
     assertThat(play(HeavyTerms.DEADLINES, Edition.NEWEST).mostTicks).isLessThan(CUT_TICKS_MAX);
   }

@@ -87,7 +87,7 @@ final class Pager {
 
   Pager(Edition edition, Records records, Cache cache, Tally tally) {
     this.chargesUnpacking = edition.has(CHARGES_UNPACKING);
-    this.workingSet = new WorkingSet(this::checkUnpacking, this::countUnpacking);
+    this.workingSet = new WorkingSet(edition, this::checkUnpacking, this::countUnpacking);
     this.records = records;
     this.tally = tally;
     this.namesLoadOnUse = edition.has(ForeignCode.NAMES_LOAD_ON_USE);

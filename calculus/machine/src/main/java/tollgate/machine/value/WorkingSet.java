@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 
 /**
  * The large things that have been unpacked from records, and that can be unpacked again. Past a
@@ -13,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * the budget, the order and every estimate of bytes are part of those rules.
  */
 public final class WorkingSet {
-  private static final long BYTES_MAX = 48 << 20;
+  /** The heaviest firing fits, or it would be decoded again to be run, and again to be stored. */
+  private static final Gate HOLDS_ONE_FIRING = Gate.since(5);
+
+  private static final long BYTES_MAX = 96 << 20;
+  private static final long BYTES_MAX_BEFORE = 48 << 20;
 
   /** What one value or one node of a rope takes of the heap, on average and at most. */
   public static final int NODE_BYTES = 56;
@@ -45,7 +51,7 @@ public final class WorkingSet {
     }
 
     void fill(Unpacked<T> fresh) {
-      while (bytes + fresh.heapBytes() > BYTES_MAX && !filled.isEmpty()) {
+      while (bytes + fresh.heapBytes() > bytesMax && !filled.isEmpty()) {
         filled.remove().empty();
       }
       unpacked = fresh;
@@ -59,6 +65,7 @@ public final class WorkingSet {
     }
   }
 
+  private final long bytesMax;
   private final Runnable beforeWork;
   private final LongConsumer afterWork;
   private final ArrayDeque<Place<?>> filled = new ArrayDeque<>(0);
@@ -70,7 +77,8 @@ public final class WorkingSet {
    * @param beforeWork may fault, and then nothing is unpacked
    * @param afterWork told of the ticks that unpacking took
    */
-  public WorkingSet(Runnable beforeWork, LongConsumer afterWork) {
+  public WorkingSet(Edition edition, Runnable beforeWork, LongConsumer afterWork) {
+    this.bytesMax = edition.has(HOLDS_ONE_FIRING) ? BYTES_MAX : BYTES_MAX_BEFORE;
     this.beforeWork = beforeWork;
     this.afterWork = afterWork;
   }

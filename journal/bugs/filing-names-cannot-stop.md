@@ -1,0 +1,17 @@
+# Filing the names of over a thousand deployments takes a cut past its limit
+
+- Ids: N41
+- Status: open
+- Found by: earlier reviews by models, and a model developer
+- Test: [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java)
+- Exposed: everyone's long runs and timers wait, for up to seconds, while someone moves such lists
+- Meanwhile: keep one message for each name; the work is counted and bounded, and loses nothing
+
+Each name in a term is filed in its owner's table, for the collector. A list of 1,600 names whose owners each have a page of 16 KB makes a cut of 16 million ticks, where the limit is 8 million.
+The machine's part of it took 38 ms. A term can name 2,600 owners, and one activation can take 17 terms. Waits for the disk, and the balances of an isolated deployment's 32-byte arguments, cannot stop either.
+
+| Considered | Why not |
+|---|---|
+| Filing over several cuts | Until a term is filed the collector may drop what it holds, so one user could keep the collector waiting for everyone |
+| One table for all names in others' terms | Smaller pages gain a factor of under three, and every search would read two ranges |
+| Fewer owners in a term | It would break lists that work today, and bring [N15](large-programs-fill-a-list.md) back |
