@@ -9,12 +9,12 @@
 
 **Cause.** Code that a run wakes is part of that run. It shares the deposit, and one task that lacks room stops them all.
 
-**Fix (rules 5).** While room is rationed, code that a contract wakes without having chosen it is set aside, with all that follows from it: it runs once the run has nothing else to do.
+**Fix (rules 5).** Code that a contract wakes without having chosen it is set aside, with all that follows from it: it runs once the run has nothing else to do.
 If it then lacks room, the deployment gets its final receipt. The rest goes on as a timer's run does, in the stranger's share, and reports in `follow-up` receipts.
-The mark is a high bit of the task's serial, so no stored form changes.
+The mark is a high bit of the task's serial. The first version had [two holes](listener-holds-call-or-refunds.md).
 
 An import, a name that was looked up by a literal URI, an upgrade, an answer to a receive of the same run and whatever the deployment's own code wakes all count as chosen. So `executed` does not come before their effect.
 
-**Cost.** While room is rationed, a listener's output comes after the contract's. What it stores still takes the caller's deposit, up to the amount shown.
+**Cost.** A listener's output comes after the contract's. What it stores still takes the caller's deposit, up to the amount shown.
 
 **Rejected.** A run of its own from the start: each would get a first slice, and hold every timer meanwhile. Deciding by the author of the task that lacks room: a stranger would call a second program.

@@ -148,6 +148,11 @@ final class Deposits {
     }
   }
 
+  /** Refunds the terms that have just gone, so that their run cannot use their deposits. */
+  void sendFreedHome() {
+    storage.takeDepartures().forEach(gone -> books.sendHome(discharge(gone)));
+  }
+
   /** Sends home what a run that is ending did not keep. */
   void end(Run run) {
     settle(run);

@@ -31,7 +31,10 @@ final class ExpectedCalls {
   void note(Run run, List<Publication> imports) {
     if (cut.has(HOLD_DEADLINES) && run.hasTasks() && run.account() != null) {
       for (Publication imported : imports) {
-        importers.add(run, imported.author());
+        importers.add(run, imported.author().serial());
+        if (imported.type().isUpgradable()) {
+          importers.add(run, keyOf(Alarm.signerOf(imported.author().deployer())));
+        }
         notedInThisCut.add(run.serial());
       }
     }
@@ -48,6 +51,13 @@ final class ExpectedCalls {
 
   boolean holds(Alarm alarm) {
     long fromMs = cut.timeMs() - Precedence.PATIENCE_MS + 1;
-    return cut.has(HOLD_DEADLINES) && importers.hasAny(alarm.author(), fromMs, alarm.dueMs());
+    return cut.has(HOLD_DEADLINES)
+        && (importers.hasAny(alarm.author(), fromMs, alarm.dueMs())
+            || importers.hasAny(keyOf(alarm.signer()), fromMs, alarm.dueMs()));
+  }
+
+  /** Any deployment of its publisher's may be an upgrade. No serial is negative. */
+  private static long keyOf(long signer) {
+    return ~signer;
   }
 }

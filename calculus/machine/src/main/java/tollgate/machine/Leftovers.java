@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import tollgate.kernel.Proc;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Made;
@@ -91,7 +92,7 @@ final class Leftovers {
     Term.Retired retired = directory.retired(author);
     if (retired != null
         && (retired.byRun() == run.serial() || state.agenda().run(retired.byRun()) == null)) {
-      run.retiring().add(author.serial());
+      run.retiring().add(cut.queues().turn().serial(author.serial()));
     }
   }
 
@@ -198,8 +199,38 @@ final class Leftovers {
     run.setStage(Run.Stage.SWEPT);
   }
 
+  static boolean hasCallToWindUp(Run run, Agenda agenda) {
+    return hasRetiredInCall(run) || agenda.firstFreed(run) != null;
+  }
+
+  /**
+   * Clears the programs that retired in a run's call, and refunds the deposits that it kept. What
+   * the run made is still in use, so that is left to the collector.
+   */
+  void windUpCall(Run run) {
+    while (hasCallToWindUp(run, state.agenda())) {
+      if (!cut.slice().hasRoom()) {
+        cut.queues().addAhead(run, new Task.WindingUp());
+        return;
+      }
+      Task refund = state.agenda().firstFreed(run);
+      if (refund == null) {
+        clearNext(run);
+      } else {
+        state.remove(refund);
+        refund.stacks().forEach(cut.books()::sendHome);
+      }
+      cut.deposits().sendFreedHome();
+      cut.slice().advance();
+    }
+  }
+
+  private static boolean hasRetiredInCall(Run run) {
+    return !run.retiring().isEmpty() && Task.Turn.of(run.retiring().first()) == Task.Turn.USUAL;
+  }
+
   private void clearNext(Run run) {
-    Term owned = state.space().firstOwnedBy(run.retiring().first());
+    Term owned = state.space().firstOwnedBy(Task.Turn.plain(run.retiring().first()));
     if (owned == null) {
       run.retiring().removeFirst();
     } else {

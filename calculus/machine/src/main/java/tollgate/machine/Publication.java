@@ -3,6 +3,7 @@ package tollgate.machine;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Name;
@@ -35,9 +36,8 @@ public final class Publication {
     return name.owner().growth();
   }
 
-  /** The serial of that deployment. */
-  long author() {
-    return name.owner().serial();
+  Author author() {
+    return name.owner();
   }
 
   Value sendOnly() {

@@ -30,10 +30,20 @@ final class Queues {
 
   /** What follows from work that was set aside is set aside too. */
   void add(Run run, long author, Task.Work work, Task.Turn turn) {
-    boolean followsAside = serving != null && serving.turn() == Task.Turn.ASIDE;
-    long serial =
-        (turn == Task.Turn.USUAL && followsAside ? Task.Turn.ASIDE : turn)
-            .serial(state.takeSerial());
+    add(run, author, work, (turn == Task.Turn.USUAL ? turn() : turn).serial(state.takeSerial()));
+  }
+
+  /** Queues a chore before all that was set aside. */
+  void addAhead(Run run, Task.Chore chore) {
+    add(run, Task.NO_AUTHOR, chore, state.takeSerial());
+  }
+
+  /** Whether what is being served was set aside. */
+  Task.Turn turn() {
+    return serving != null && serving.turn() == Task.Turn.ASIDE ? Task.Turn.ASIDE : Task.Turn.USUAL;
+  }
+
+  private void add(Run run, long author, Task.Work work, long serial) {
     boolean isUnderWay = isServing(author);
     long call = isUnderWay ? serving().call() : serial;
     state.add(new Task(serial, run.serial(), author, call, isUnderWay, work));

@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Run;
@@ -12,9 +13,8 @@ import tollgate.machine.value.Author;
  * wakes without having chosen it: a listener on an open name or on one that it was handed, or
  * another's quote.
  *
- * <p>While room is rationed such code runs after all else in its run, so it cannot use up the
- * deposit first. If it then lacks room the call is over, and the rest goes on as a timer's run
- * does.
+ * <p>Such code runs after all else in its run, so it cannot use up the deposit first. If it then
+ * lacks room the call is wound up, and the rest goes on as a timer's run does.
  */
 final class Strangers {
   private static final Gate WAIT_ALONE = Gate.since(5);
@@ -47,19 +47,33 @@ final class Strangers {
         activation.cut());
   }
 
-  /** Call it when a task lacks room. */
-  static void release(Task task, Author author, Run run, CutContext cut) {
-    if (task.turn() == Task.Turn.ASIDE
-        && run.account() != null
-        && cut.state().agenda().oldestTask(run).turn() != Task.Turn.USUAL) {
-      cut.expectedCalls().forget(run);
-      cut.state().agenda().handOver(run, author.deployer());
+  /**
+   * Call it when a task lacks room. It returns false if the run has more to do before it may wait,
+   * and has seen that this comes first.
+   */
+  static boolean mayWait(Task task, Author author, Run run, CutContext cut) {
+    if (task.turn() != Task.Turn.ASIDE) {
+      return true;
     }
+    Agenda agenda = cut.state().agenda();
+    if (agenda.oldestTask(run).turn() == Task.Turn.USUAL) {
+      // Another run found it in the way.
+      cut.state().remove(task);
+      cut.queues().add(run, Task.NO_AUTHOR, task.work());
+      return false;
+    }
+    if (Leftovers.hasCallToWindUp(run, agenda)) {
+      cut.queues().addAhead(run, new Task.WindingUp());
+      return false;
+    }
+    if (run.account() != null) {
+      cut.expectedCalls().forget(run);
+      agenda.handOver(run, author.deployer());
+    }
+    return true;
   }
 
   private static Task.Turn turnIf(boolean isStranger, CutContext cut) {
-    return isStranger && cut.has(WAIT_ALONE) && cut.deposits().isRationed()
-        ? Task.Turn.ASIDE
-        : Task.Turn.USUAL;
+    return isStranger && cut.has(WAIT_ALONE) ? Task.Turn.ASIDE : Task.Turn.USUAL;
   }
 }

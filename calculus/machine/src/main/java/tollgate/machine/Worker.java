@@ -196,6 +196,10 @@ final class Worker {
         slice.advance();
         cut.books().resume(release);
       }
+      case Task.WindingUp _ -> {
+        state.remove(task);
+        leftovers.windUpCall(run);
+      }
       case Task.Cleanup _ -> {
         state.remove(task);
         leftovers.cleanUp(run);
@@ -234,9 +238,10 @@ final class Worker {
       }
       fault = lackingUnits > 0 ? credit.refusalOf(run) : null;
       if (lackingUnits > 0 && fault == null) {
-        Strangers.release(task, activation.author(), run, cut);
-        putOff(task, run);
-        credit.await(run, lackingUnits);
+        if (Strangers.mayWait(task, activation.author(), run, cut)) {
+          putOff(task, run);
+          credit.await(run, lackingUnits);
+        }
         return;
       }
     }

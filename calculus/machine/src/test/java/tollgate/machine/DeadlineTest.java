@@ -127,6 +127,29 @@ class DeadlineTest {
   }
 
   @Test
+  void andOneThatImportsWhatHasBeenUpgraded() {
+    world.deploy(
+        "shipper",
+        """
+        new confirm, delivered in {
+          publish confirm | upgradable<20> contract confirm(@key: Int) keeps delivered = { Nil }
+        }""");
+    world.cut();
+    world.deploy(
+        "shipper",
+        """
+        import confirm
+        new out(`rho:io:stdout`), delivered in {
+          upgrade contract confirm(@key) keeps unused = { delivered!() } | %s
+        }"""
+            .formatted(UNTIL));
+    world.cut();
+    world.deploy("consignee", SLOW_CALL, new Data.Int(100_000));
+    world.cutAt(DEADLINE_MS - 1);
+    assertThat(verdictWithin(Precedence.PATIENCE_MS)).isEqualTo(IN_TIME);
+  }
+
+  @Test
   void butOnlyForAWhileAfterItWasAccepted() {
     open(UNTIL);
     world.deploy("vandal", SLOW_CALL, new Data.Int(1 << 24));

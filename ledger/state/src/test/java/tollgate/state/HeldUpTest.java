@@ -101,12 +101,57 @@ class HeldUpTest {
   @Test
   void aStrangersCodeThatACallWakesDoesNotStopIt() {
     CheckedCut.Entry journal = fullJournal();
-    String listener = "param text: String\nfor (<- @\"bell\") { " + HOARD + " }";
-    send(exchange.sendTo(6, listener, new Data.Text("x".repeat(20_000))));
+    listenAndHoard();
     rationRoom();
 
     assertThat(send(call(journal, "follow", "follow!()", new Data.Int(0))).status())
         .isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  void notEvenIfThatCodeIsWhatStartsTheRationing() {
+    CheckedCut.Entry journal = fullJournal();
+    listenAndHoard();
+
+    Receipt last = send(call(journal, "follow", "follow!()", new Data.Int(0)));
+    for (int cuts = 0; cuts < 20 && last.status() == Receipt.Status.RUNNING; cuts++) {
+      last = receiptOf(last, exchange.cut());
+    }
+    assertThat(last.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(exchange.cut().hasCarriedWork()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retire()", "close!() at now() + 100", "clear!(150)"})
+  void norDoesItHoldWhatTheCallSendsHome(String ending) {
+    exchange = new Exchange(Budget.DEFAULT, 1L << 50, new Tariff(1000, 4 << 20));
+    String source =
+        """
+        new back, cancel, pledges, close, clear in {
+          publish back | publish cancel | contract back(@n: Int) = { pledges!(n) } |
+          contract close() = { @"bell"!() | retire() } |
+          contract clear(@n) = { if (n > 0) { for (_ <- pledges) { clear!(n - 1) } } } |
+          contract cancel() = { %s | %s }
+        }"""
+            .formatted(ending, ending.startsWith("close") ? "Nil" : "@\"bell\"!()");
+    CheckedCut.Entry fund = exchange.deploy(0, source);
+    send(fund);
+    String pledges = "import back\n" + String.join(" | ", nCopies(150, "back!(1)"));
+    send(exchange.callOf(2, pledges, fund, "back"));
+    exchange.settle();
+    long held = heldByUsers()[2];
+    listenAndHoard();
+    rationRoom();
+
+    send(call(fund, "cancel", "cancel!()", new Data.Int(0)));
+    IntStream.range(0, 10).forEach(_ -> exchange.cut());
+    // The last 32 deposits that a call frees are its run's to use.
+    assertThat(heldByUsers()[2]).isLessThanOrEqualTo(ending.startsWith("clear") ? held / 4 : 0);
+  }
+
+  private void listenAndHoard() {
+    String listener = "param text: String\nfor (<- @\"bell\") { " + HOARD + " }";
+    send(exchange.sendTo(6, listener, new Data.Text("x".repeat(20_000))));
   }
 
   @Test

@@ -236,6 +236,11 @@ public final class Agenda {
     file(run, 1);
   }
 
+  /** The oldest of a run's tasks that hold freed deposits. */
+  public @Nullable Task firstFreed(Run run) {
+    return queues.firstFreed(run);
+  }
+
   /** A task of a run's that holds a freed deposit with this mark, or else with its channel. */
   public @Nullable Task freed(Run run, DepositMark mark, boolean isExact) {
     return queues.freed(run, mark, isExact);

@@ -85,7 +85,7 @@ public final class Cost {
       case Task.Delivery delivery -> bytesOfAll(delivery.terms());
       case Task.Payment payment -> TERM_BYTES + bytesOf(payment.stack());
       case Task.Release release -> TERM_BYTES + bytesOf(release.stack());
-      case Task.Cleanup _ -> TERM_BYTES;
+      case Task.Cleanup _, Task.WindingUp _ -> TERM_BYTES;
     };
   }
 

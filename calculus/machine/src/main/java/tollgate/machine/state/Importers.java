@@ -3,7 +3,10 @@ package tollgate.machine.state;
 import java.util.Iterator;
 import tollgate.machine.state.TableKey.Part;
 
-/** The index of the open runs that import each deployment, by when they were accepted. */
+/**
+ * The index of the open runs that import each deployment or its upgrades, by when they were
+ * accepted.
+ */
 public final class Importers {
   private final Pager pager;
 

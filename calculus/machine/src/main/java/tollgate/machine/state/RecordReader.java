@@ -284,6 +284,7 @@ final class RecordReader {
       case PAYMENT -> new Task.Payment(new Stack(rope()), optional());
       case RELEASE -> new Task.Release(new Stack(rope()), in.bool());
       case CLEANUP -> new Task.Cleanup();
+      case WINDING_UP -> new Task.WindingUp();
     };
   }
 

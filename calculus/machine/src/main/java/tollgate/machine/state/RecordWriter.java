@@ -42,7 +42,8 @@ final class RecordWriter {
     DELIVERY,
     PAYMENT,
     CLEANUP,
-    RELEASE
+    RELEASE,
+    WINDING_UP
   }
 
   enum PortForm {
@@ -256,6 +257,7 @@ final class RecordWriter {
         yield stack(release.stack()).bool(release.isSpent());
       }
       case Task.Cleanup _ -> out.tag(WorkForm.CLEANUP);
+      case Task.WindingUp _ -> out.tag(WorkForm.WINDING_UP);
     };
   }
 

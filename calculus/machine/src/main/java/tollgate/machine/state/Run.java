@@ -187,7 +187,10 @@ public final class Run implements Term {
     namesMade += count;
   }
 
-  /** The serials of the retired authors whose names are to be cleared when this run ends. */
+  /**
+   * The serials of the retired authors whose names are to be cleared when this run ends, each with
+   * the {@link Task.Turn} in which its code ran.
+   */
   public SortedSet<Long> retiring() {
     return retiring;
   }

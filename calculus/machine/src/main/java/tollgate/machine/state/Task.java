@@ -42,10 +42,19 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
     public long serial(long fresh) {
       return bit | fresh;
     }
+
+    public static Turn of(long serial) {
+      return serial < ASIDE.bit ? USUAL : serial < LAST.bit ? ASIDE : LAST;
+    }
+
+    /** The reverse of {@link #serial}. */
+    public static long plain(long serial) {
+      return serial & (ASIDE.bit - 1);
+    }
   }
 
   public Turn turn() {
-    return serial < Turn.ASIDE.bit ? Turn.USUAL : serial < Turn.LAST.bit ? Turn.ASIDE : Turn.LAST;
+    return Turn.of(serial);
   }
 
   public sealed interface Work {
@@ -194,6 +203,9 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
 
   /** What is left of clearing up after a run. */
   public record Cleanup() implements Chore {}
+
+  /** What a call leaves for its run's end, done early since a stranger's code must wait. */
+  public record WindingUp() implements Chore {}
 
   /** Work that holds no tokens. */
   public sealed interface Chore extends Work {

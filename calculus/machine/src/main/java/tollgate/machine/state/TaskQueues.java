@@ -123,6 +123,11 @@ final class TaskQueues {
     return first;
   }
 
+  @Nullable Task firstFreed(Run run) {
+    Table.Entry first = firstFiled(run.serial(), Part.TASK.at(Task.Turn.LAST.serial(0)), 0);
+    return first == null ? null : terms.task(run.serial(), first.key().a());
+  }
+
   @Nullable Task freed(Run run, DepositMark mark, boolean isExact) {
     TableKey key = mark.key(0);
     Table.Entry first =

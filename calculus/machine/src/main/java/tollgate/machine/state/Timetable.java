@@ -22,6 +22,10 @@ public final class Timetable {
       return new Alarm(dueMs, 0, 0, 0);
     }
 
+    public static long signerOf(Hash deployer) {
+      return deployer.w0() >>> 2;
+    }
+
     public Alarm pastAuthor() {
       return new Alarm(dueMs, signer, author + 1, 0);
     }
@@ -52,7 +56,7 @@ public final class Timetable {
     }
 
     private static Alarm of(Term timed, long dueMs, Hash signer, long author) {
-      return new Alarm(dueMs, signer.w0() >>> 2, author, timed.serial());
+      return new Alarm(dueMs, signerOf(signer), author, timed.serial());
     }
 
     private TableKey key() {
