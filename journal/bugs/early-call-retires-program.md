@@ -1,8 +1,8 @@
 # A stranger's bad call retires a program, if the program's own timer wakes it
 
-- Ids: `contracts/early-call-retires-program`
+- Ids: `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program`
 - Status: fixed
-- Found by: a model tester
+- Found by: two model testers
 - Test: [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java)
 
 **How it showed.** A stranger redeemed a bad code before a voucher opened, and the call waited for the pot. When a timer sent the pot, the call faulted, the voucher retired, and its 5,000 tokens went home.
@@ -11,5 +11,8 @@
 
 **Fix (rules 5).** A run stops counting as the deployment's own once its code has taken up another's call: a receive that another's call parked, or another's message to a contract or a published name.
 The mark is on the run and not the firing, since the woken call may fault in a later body.
+
+That was not enough: the call could wait again, for a second timer, and what it parked then passed for the program's own. So what such a call sends, parks or times is marked as well.
+Giving those terms the caller's id as their cause would have needed no mark, but a listener that calls from inside the program's run has none to give.
 
 **Cost.** After that, a fault in the timer's own work retires the program only if a caller's would.

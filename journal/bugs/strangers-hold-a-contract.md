@@ -1,6 +1,6 @@
 # Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer
 
-- Ids: `ledger/N2-strangers-hold-a-contract`, N2
+- Ids: `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2
 - Status: open
 - Found by: known from 0.4.0, and shown by a model tester
 - Test: [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass
@@ -17,6 +17,7 @@ A payer can buy a run that never waits: a parameter `spareBytes` adds that much 
 
 While room is rationed, a call that takes state and does not put it back in the same body is rehearsed: the activations that would follow in that program are evaluated, and nothing is published.
 If they lack room, the call waits before it takes the state. If not, they are its run's next tasks, so the caller's own code cannot use the room up in between.
+The first version took any send on a state's channel for all of it, and a model tester took two rows and put one back. Rows now go by their keys.
 
 **Cost.** While room is rationed, such a call evaluates those bodies twice, for up to 32,768 ticks, and that counts as its work.
 

@@ -63,6 +63,7 @@ final class Activation implements Patterns.Slots {
   private @Nullable Hash caller;
   private @Nullable Caller served;
   private Proc term = Proc.NIL;
+  private boolean servesAnother;
   private long steps;
   private long promised;
   private long namesMade;
@@ -180,6 +181,16 @@ final class Activation implements Patterns.Slots {
   Rope withServed(Rope captures) {
     Caller outer = served();
     return outer == null ? captures : outer.keptAfter(captures);
+  }
+
+  /** Whether it is part of another's call, though it is in its own program's run. */
+  boolean servesAnother() {
+    return servesAnother;
+  }
+
+  void noteServesAnother() {
+    servesAnother = true;
+    run.noteServesOthers();
   }
 
   /** Whether it asked who was calling, and that was not its own deployer. */

@@ -136,7 +136,7 @@ final class Interpreter {
     Value time = send.timeMs() == null ? null : evaluator.evaluate(send.timeMs());
     activation.step(send.at(), Steps.SEND);
     Port port = Ports.forSend(channel, send.shape(), activation);
-    String shortfall = Prices.ofSend(send.shape(), port.shape(), fields);
+    String shortfall = Prices.ofSend(send.shape(), port.shape(), fields, cut);
     if (shortfall != null) {
       decline(send, send.at(), shortfall, Rope.of(fields));
       return;

@@ -96,12 +96,13 @@ final class Leftovers {
     }
   }
 
-  /** Notes a firing that is about to be published or unwound. */
-  void noteFiring(Task.Firing firing, Run run) {
+  /** Notes whose call an activation is, before it is published or unwound. */
+  void noteCall(Activation activation, Task.Work work) {
+    Run run = activation.run();
     if (cut.has(TELLS_CALLS_IN_OWN_RUNS)
-        && isOwn(run, firing.continuation().author())
-        && isAnothersCall(firing)) {
-      run.noteServesOthers();
+        && run.deployment().equals(activation.author().id())
+        && (work instanceof Task.Firing firing ? isAnothersCall(firing) : run.servesOthers())) {
+      activation.noteServesAnother();
     }
   }
 
@@ -113,12 +114,16 @@ final class Leftovers {
     Continuation fired = firing.continuation();
     Author author = fired.author();
     Predicate<Message> isAnothers =
-        it -> it.sender().author() != author.serial() || !it.cause().equals(author.id());
+        it ->
+            it.servesAnother()
+                || it.sender().author() != author.serial()
+                || !it.cause().equals(author.id());
     if (fired.receive().persistent()) {
       return firing.messages().stream().anyMatch(isAnothers)
           && Taken.by(firing, cut).calls().stream().anyMatch(isAnothers);
     }
-    return !fired.cause().equals(author.id())
+    return fired.servesAnother()
+        || !fired.cause().equals(author.id())
         || firing.messages().stream()
             .anyMatch(it -> it.port().published() != null && isAnothers.test(it));
   }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Quoted;
@@ -15,13 +16,19 @@ import tollgate.machine.value.Value;
  * on without it: a price that only a run can learn aborts nothing.
  */
 final class Prices {
+  /** A toll may have no value for some fields. If the proof did not know it, that faulted. */
+  private static final Gate DECLINES_NO_TOLL = Gate.since(5);
+
   private Prices() {}
 
   /** An offer need only cover the toll of this message, and not that of every one. */
-  static @Nullable String ofSend(Shape assumed, Shape real, Value[] fields) {
+  static @Nullable String ofSend(Shape assumed, Shape real, Value[] fields, CutContext cut) {
     if (!assumed.toll().covers(real.toll())) {
       long offered = Math.max(0, assumed.toll().at(field -> fields[field].size()));
       long toll = real.toll().at(field -> fields[field].size());
+      if (toll == Linear.NOT_NATURAL && cut.has(DECLINES_NO_TOLL)) {
+        return "a counter that this name's toll depends on is negative";
+      }
       if (toll > offered) {
         return shortfall("this name takes a toll of", toll, offered);
       }

@@ -138,7 +138,8 @@ final class Publisher {
         send.port(),
         send.fields(),
         toll,
-        send.term().persistent());
+        send.term().persistent(),
+        activation.servesAnother());
   }
 
   static Continuation receiveOf(
@@ -152,7 +153,8 @@ final class Publisher {
         park.ports(),
         park.captures(),
         reserve,
-        park.deadlineMs());
+        park.deadlineMs(),
+        activation.servesAnother());
   }
 
   static Task.Start workOf(Effect.Start start, Stack fuel) {

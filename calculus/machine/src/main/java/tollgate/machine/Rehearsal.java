@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Channel;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
@@ -15,6 +16,7 @@ import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
+import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 
 /**
@@ -33,7 +35,7 @@ final class Rehearsal {
   private final CutContext cut;
   private final Run run;
   private final long author;
-  private final Set<Port.Id> stateOut = new HashSet<>();
+  private final List<Message> stateOut = new ArrayList<>();
   private final ArrayDeque<Task.Work> due = new ArrayDeque<>();
   private final List<Message> sent = new ArrayList<>();
   private final List<Continuation> parked = new ArrayList<>();
@@ -112,16 +114,32 @@ final class Rehearsal {
       for (Message state : messages.state()) {
         Name name = state.port().anchor();
         if (name == null || name.run() != run.serial()) {
-          stateOut.add(state.port().id());
+          stateOut.add(state);
         }
       }
     }
     for (Effect effect : activation.effects()) {
       if (effect instanceof Effect.Send send) {
-        stateOut.remove(send.port().id());
+        notePutBack(send);
       }
     }
     return !stateOut.isEmpty();
+  }
+
+  /** A row of a book is known by its key, and a channel's only message may change in any way. */
+  private void notePutBack(Effect.Send send) {
+    cut.meter().count(stateOut.size());
+    List<Message> out =
+        stateOut.stream().filter(it -> it.port().id().equals(send.port().id())).toList();
+    boolean isSole = out.size() == 1 && !cut.state().space().channel(send.port()).hasMessages();
+    out.stream()
+        .filter(it -> isSole || keyOf(it.values()) == keyOf(send.fields()))
+        .findFirst()
+        .ifPresent(back -> stateOut.removeIf(it -> it.serial() == back.serial()));
+  }
+
+  private static long keyOf(Rope fields) {
+    return fields.isEmpty() ? 0 : Channel.quickNumber(fields.get(0));
   }
 
   private void apply(Effect effect, Activation activation) {

@@ -247,9 +247,7 @@ final class Worker {
     }
     state.remove(task);
     run.noteActivation(activation.author().serial());
-    if (task.work() instanceof Task.Firing firing) {
-      leftovers.noteFiring(firing, run);
-    }
+    leftovers.noteCall(activation, task.work());
     if (fault == null) {
       opened.forEach(cut.placeholders()::open);
       publisher.publish(activation);

@@ -101,6 +101,7 @@ class RightPartyTest {
       delimiter = '#',
       value = {
         "for (@x: Nat <- @\"sold\") { Nil }# @\"sold\"!(\"lot\")",
+        "contract @\"sold\"(@n) = { if (n != 1000) { @\"sold\"!(n - 1) } }# @\"sold\"!(5)",
         "@\"sold\"!(\"lot\")# for (@x: Nat <- @\"sold\") { Nil }"
       })
   void aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater(String squat, String use) {
@@ -219,6 +220,13 @@ class RightPartyTest {
         contract redeem(@n: Int) = { for (<- open) { open!() | ask!(n) } } |
         contract ask(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | retire() } }""",
         """
+        contract redeem(@n: Int) = {
+          for (<- open) { open!() | for (<- late) { late!() | for (@all: Stack <- pot) { out!(count(all) / n) | retire() } } }
+        }""",
+        """
+        contract redeem(@n: Int) = { for (<- open) { open!() | ask!(n) at 95000 } } |
+        contract ask(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | retire() } }""",
+        """
         contract redeem(@n: Int) = { ask!(n) } |
         for (@n: Int <= ask & @all: Stack <= pot) {
           if (n > 9) { pot!(all) } else { out!(count(all) / n) | retire() }
@@ -228,19 +236,22 @@ class RightPartyTest {
     World world = new World(new Budget(10, 40, 0, 40, 9, 200)).restartingAfterEachCut();
     String voucher =
         """
-        new redeem, ask, open, pot, ring, out(`rho:io:stdout`) in {
-          publish redeem | ring!() at 90000 | %s |
+        new redeem, ask, open, late, pot, ring, out(`rho:io:stdout`) in {
+          publish redeem | ring!() at 90000 | late!() at 95000 | %s |
           let @money <- draw(payer, 500) in for (<- ring) { pot!(money) | open!() }
         }"""
             .formatted(redeem);
     run(world, "ada", voucher);
     run(world, "eve", "import redeem\nredeem!(0)");
-    world.cutAt(90_000);
-    world.settle();
+    for (long timeMs : List.of(90_000L, 95_000L)) {
+      world.cutAt(timeMs);
+      world.settle();
+    }
     assertThat(world.history).flatMap(Progress::notices).isNotEmpty();
 
     assertThat(world.machine.published(World.address("ada"), "redeem")).isPresent();
     Hash good = run(world, "bob", "import redeem\nredeem!(1)");
+    world.settle();
     assertThat(world.outputOf(good)).containsExactly("500");
   }
 

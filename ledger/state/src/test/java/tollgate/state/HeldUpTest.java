@@ -72,6 +72,23 @@ class HeldUpTest {
   }
 
   @Test
+  void norDoesOneThatPutsOneOfTwoRowsBackAtOnce() {
+    String source =
+        """
+        new add, archive, rows, keep, copies in {
+          publish add | publish archive | rows!(1, []) | rows!(2, []) | @"copies"!(*copies) |
+          contract add(@entry: String) = { for (@2, @all <- rows) { rows!(2, all ++ [entry]) | emit(1) } } |
+          contract archive() = { for (@1, @a <- rows & @2, @b <- rows) { rows!(1, a) | keep!(b) } } |
+          contract keep(@b) = { rows!(2, b) | copies!(b) }
+        }""";
+    CheckedCut.Entry book = filled(source);
+    rationRoom();
+    send(call(book, "archive", "archive!()", new Data.Int(0)));
+
+    assertServesOthers(book);
+  }
+
+  @Test
   void norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile() {
     CheckedCut.Entry journal = fullJournal();
     rationRoom();
@@ -287,7 +304,11 @@ class HeldUpTest {
   }
 
   private CheckedCut.Entry fullJournal(String archiving) {
-    CheckedCut.Entry journal = exchange.deploy(0, JOURNAL.replace("ARCHIVING", archiving));
+    return filled(JOURNAL.replace("ARCHIVING", archiving));
+  }
+
+  private CheckedCut.Entry filled(String source) {
+    CheckedCut.Entry journal = exchange.deploy(0, source);
     send(journal);
     for (int i = 0; i < 20; i++) {
       send(call(journal, "add", "add!(\"" + "x".repeat(1000) + "\")", new Data.Int(0)));

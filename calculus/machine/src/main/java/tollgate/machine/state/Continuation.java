@@ -17,6 +17,7 @@ import tollgate.machine.value.Stack;
  * @param siteIndex that of the receive in its program
  * @param ports one for each of the receive's binds
  * @param deadlineMs meaningful only if the receive has a deadline
+ * @param servesAnother as for a {@link Message}
  */
 public record Continuation(
     long serial,
@@ -27,13 +28,14 @@ public record Continuation(
     List<Port> ports,
     Rope values,
     Stack fuel,
-    long deadlineMs)
+    long deadlineMs,
+    boolean servesAnother)
     implements Term {
 
   /** The same, as if it had been parked only now. */
   public Continuation as(long newSerial) {
     return new Continuation(
-        newSerial, run, cause, author, siteIndex, ports, values, fuel, deadlineMs);
+        newSerial, run, cause, author, siteIndex, ports, values, fuel, deadlineMs, servesAnother);
   }
 
   public Proc.Receive receive() {

@@ -10,6 +10,7 @@ import tollgate.machine.value.Stack;
  * A message, with its fields and its toll.
  *
  * @param cause the deployment that set off the send, whose receipt tells of a bounce
+ * @param servesAnother whether its cause is its own program, whose run had taken up another's call
  */
 public record Message(
     long serial,
@@ -19,7 +20,8 @@ public record Message(
     Port port,
     Rope values,
     Stack fuel,
-    boolean persistent)
+    boolean persistent,
+    boolean servesAnother)
     implements Term {
 
   /**
@@ -34,7 +36,8 @@ public record Message(
 
   /** The same as a new message: when its timer fires, or when a fault gives it back. */
   public Message arriving(long newSerial, long newRun) {
-    return new Message(newSerial, newRun, cause, sender, port, values, fuel, persistent);
+    return new Message(
+        newSerial, newRun, cause, sender, port, values, fuel, persistent, servesAnother);
   }
 
   /** What a channel files it under. */

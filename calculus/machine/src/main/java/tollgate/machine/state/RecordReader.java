@@ -289,8 +289,16 @@ final class RecordReader {
   }
 
   private Message message() {
+    long serial = in.nat();
+    long run = in.nat();
+    Hash cause = hash();
+    Message.Sender sender = sender();
+    Port port = port();
+    Rope values = values();
+    Stack fuel = new Stack(rope());
+    int flags = in.natUpTo(3);
     return new Message(
-        in.nat(), in.nat(), hash(), sender(), port(), values(), new Stack(rope()), in.bool());
+        serial, run, cause, sender, port, values, fuel, (flags & 1) != 0, (flags & 2) != 0);
   }
 
   Message.Sender sender() {
@@ -303,10 +311,19 @@ final class RecordReader {
     long run = in.nat();
     Hash cause = hash();
     Author author = next(Author.class);
-    int receive = index();
+    int site = index();
     List<Port> ports = in.list(Limits.JOIN_MAX, _ -> port());
     return new Continuation(
-        serial, run, cause, author, receive, ports, values(), new Stack(rope()), in.nat());
+        serial,
+        run,
+        cause,
+        author,
+        site & ~RecordWriter.SERVES_ANOTHER,
+        ports,
+        values(),
+        new Stack(rope()),
+        in.nat(),
+        site >= RecordWriter.SERVES_ANOTHER);
   }
 
   private Port port() {

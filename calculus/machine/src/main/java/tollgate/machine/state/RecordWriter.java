@@ -26,6 +26,9 @@ final class RecordWriter {
   /** A hash that is among the last so many is written as its place. */
   static final int RECALLED_HASHES = 16;
 
+  /** Set in a receive's site. No program has so many. */
+  static final int SERVES_ANOTHER = 1 << 20;
+
   /** How a rope's node is written. */
   enum RopeForm {
     LEAF,
@@ -275,13 +278,15 @@ final class RecordWriter {
     optional(sender.company()).bool(sender.isMeant());
     port(message.port());
     rope(message.values());
-    return stack(message.fuel()).bool(message.persistent());
+    return stack(message.fuel())
+        .u8((message.persistent() ? 1 : 0) | (message.servesAnother() ? 2 : 0));
   }
 
   private Encoder continuation(Continuation parked) {
     out.nat(parked.serial()).nat(parked.run());
     hash(parked.cause());
-    site(parked.author(), parked.siteIndex()).list(parked.ports(), (port, _) -> port(port));
+    site(parked.author(), parked.siteIndex() | (parked.servesAnother() ? SERVES_ANOTHER : 0))
+        .list(parked.ports(), (port, _) -> port(port));
     rope(parked.values());
     return stack(parked.fuel()).nat(parked.deadlineMs());
   }
