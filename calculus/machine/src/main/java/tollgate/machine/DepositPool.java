@@ -118,6 +118,17 @@ final class DepositPool {
     return takeAny(Stack.EMPTY, Long.MAX_VALUE, false);
   }
 
+  /** Takes in a deposit that waits in a task, if there is one, and returns its tokens. */
+  long recall(DepositMark mark, boolean isExact) {
+    Task refund = marksChannels && run.hasTasks() ? state.agenda().freed(run, mark, isExact) : null;
+    if (refund == null) {
+      return 0;
+    }
+    state.remove(refund);
+    sortOut(refund.stacks().getFirst());
+    return refund.tokens();
+  }
+
   private Stack takeAny(Stack soFar, long tokens, boolean keepsMarks) {
     return takeFreed(takeOwn(soFar, tokens), _ -> true, tokens, keepsMarks);
   }
@@ -126,13 +137,7 @@ final class DepositPool {
     Predicate<@Nullable DepositMark> fits =
         other -> other != null && (isExact ? mark.equals(other) : mark.hasChannelOf(other));
     Stack taken = takeFreed(soFar, fits, tokens, false);
-    while (marksChannels && taken.tokens() < tokens && run.hasTasks()) {
-      Task refund = state.agenda().freed(run, mark, isExact);
-      if (refund == null) {
-        break;
-      }
-      state.remove(refund);
-      sortOut(refund.stacks().getFirst());
+    while (taken.tokens() < tokens && recall(mark, isExact) > 0) {
       taken = takeFreed(taken, fits, tokens, false);
     }
     return taken;

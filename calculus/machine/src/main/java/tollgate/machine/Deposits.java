@@ -79,6 +79,13 @@ final class Deposits {
     long growth = growthOf(activation, work, pursesOpened);
     Run run = activation.run();
     DepositPool pool = poolOf(run);
+    // What it puts back may have its deposit in a task, which does not count as room until then.
+    for (Effect effect : activation.effects()) {
+      if (effect instanceof Effect.Send send && growth > ownRoomAfter(activation.steps(), pool)) {
+        long tokens = pool.recall(send.mark(), true);
+        pool.spareUnits += tariff.unitsFor(tokens > 0 ? tokens : pool.recall(send.mark(), false));
+      }
+    }
     long borrowed = Math.max(0, growth - ownRoomAfter(activation.steps(), pool));
     if (borrowed > run.creditUnits()) {
       return borrowed - run.creditUnits();

@@ -4,6 +4,7 @@ import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.Proc;
 import tollgate.machine.state.Cost;
+import tollgate.machine.state.DepositMark;
 import tollgate.machine.state.Port;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
@@ -57,7 +58,11 @@ sealed interface Effect {
   }
 
   /** The time is meaningful only if the term has one. */
-  record Send(Proc.Send term, Port port, Rope fields, long fuel, long timeMs) implements Effect {}
+  record Send(Proc.Send term, Port port, Rope fields, long fuel, long timeMs) implements Effect {
+    DepositMark mark() {
+      return DepositMark.of(port.id(), fields);
+    }
+  }
 
   record Park(Proc.Receive term, List<Port> ports, Rope captures, long fuel, long deadlineMs)
       implements Effect {}

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import tollgate.machine.edition.Gate;
-import tollgate.machine.state.Channel;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.DepositMark;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
@@ -16,7 +16,6 @@ import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
-import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 
 /**
@@ -104,6 +103,12 @@ final class Rehearsal {
     activations++;
     steps += activation.steps();
     growth += Deposits.growthOf(activation, work, opened);
+    for (Effect effect : activation.effects()) {
+      if (effect instanceof Effect.Send send
+          && cut.state().agenda().freed(run, send.mark(), false) != null) {
+        growth -= Effect.units(send);
+      }
+    }
     lackingUnits = Math.max(lackingUnits, growth - cut.deposits().roomAfter(steps, run));
     run.addNames(activation.namesMade());
   }
@@ -133,13 +138,9 @@ final class Rehearsal {
         stateOut.stream().filter(it -> it.port().id().equals(send.port().id())).toList();
     boolean isSole = out.size() == 1 && !cut.state().space().channel(send.port()).hasMessages();
     out.stream()
-        .filter(it -> isSole || keyOf(it.values()) == keyOf(send.fields()))
+        .filter(it -> isSole || send.mark().equals(DepositMark.of(it, true)))
         .findFirst()
         .ifPresent(back -> stateOut.removeIf(it -> it.serial() == back.serial()));
-  }
-
-  private static long keyOf(Rope fields) {
-    return fields.isEmpty() ? 0 : Channel.quickNumber(fields.get(0));
   }
 
   private void apply(Effect effect, Activation activation) {

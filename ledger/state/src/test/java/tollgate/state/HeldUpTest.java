@@ -237,11 +237,8 @@ class HeldUpTest {
           contract read() = { %s %s %s }
         }"""
             .formatted(
-                String.join(
-                    " ",
-                    IntStream.range(0, 40).mapToObj("for (@r%d <- rows) {"::formatted).toList()),
-                String.join(
-                    " | ", IntStream.range(0, 40).mapToObj("rows!(r%d)"::formatted).toList()),
+                forEach(40, "for (@r%d <- rows) {", " "),
+                forEach(40, "rows!(r%d)", " | "),
                 "}".repeat(40));
     CheckedCut.Entry board = exchange.deploy(0, source);
     send(board);
@@ -280,6 +277,38 @@ class HeldUpTest {
     }
     before[2] = 0;
     assertThat(heldByUsers()).isEqualTo(before);
+  }
+
+  @Test
+  void aReaderOfManyRowsThatAddsNothingDoesNotWaitForRoom() {
+    String source =
+        """
+        new add, read, rows in {
+          publish add | publish read | contract add(@key: Int, @text: String) = { rows!(key, text) } |
+          contract read() = { %s %s %s }
+        }"""
+            .formatted(
+                forEach(60, "for (@%1$d, @r%1$d <- rows) {", " "),
+                forEach(60, "rows!(%1$d, r%1$d)", " | "),
+                "}".repeat(60));
+    CheckedCut.Entry board = exchange.deploy(0, source);
+    send(board);
+    for (int key = 0; key < 60; key++) {
+      String add = "param key: Int, text: String\nimport add\nadd!(key, text)";
+      Data text = new Data.Text("x".repeat(8_000));
+      send(exchange.callOf(2, add, board, "add", new Data.Int(key), text));
+    }
+    rationRoom();
+
+    Receipt last = send(call(board, "read", "read!()", new Data.Int(0)));
+    for (int cuts = 0; cuts < 40; cuts++) {
+      last = receiptOf(last, exchange.cut());
+    }
+    assertThat(last.status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  private static String forEach(int count, String format, String between) {
+    return String.join(between, IntStream.range(0, count).mapToObj(format::formatted).toList());
   }
 
   private void finish(int user, CheckedCut.Entry callee, String label, int argument) {

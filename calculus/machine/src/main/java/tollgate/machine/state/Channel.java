@@ -78,7 +78,7 @@ public final class Channel {
   }
 
   /** Equal values have the same, and anyone can find others that do. */
-  public static long quickNumber(Value value) {
+  static long quickNumber(Value value) {
     return value.bytes() > KEYED_BYTES_MAX ? UNKEYED : numberInRules4(value);
   }
 

@@ -3,6 +3,7 @@ package tollgate.machine.state;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.state.TableKey.Part;
+import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 
 /**
@@ -16,8 +17,11 @@ public record DepositMark(Hash words) {
     if (term.ports().isEmpty()) {
       return null;
     }
-    Port.Id id = term.ports().getFirst().id();
-    long key = hasKey && !term.values().isEmpty() ? Channel.quickNumber(term.values().get(0)) : 0;
+    return of(term.ports().getFirst().id(), hasKey ? term.values() : Rope.EMPTY);
+  }
+
+  public static DepositMark of(Port.Id id, Rope values) {
+    long key = values.isEmpty() ? 0 : Channel.quickNumber(values.get(0));
     return new DepositMark(new Hash(id.w0() + id.arity(), key, id.w2(), id.w3()));
   }
 
