@@ -88,7 +88,6 @@ final class Ports {
           Fault.Reason.WRONG_TYPE, "anyone may listen on an open name: it takes no stack");
     }
     Port port = new Port(id, Port.anchorOf(name), new Port.OpenShape(shape));
-    Port inUse = activation.cut().state().space().openPort(id);
-    return inUse == null ? port : inUse;
+    return activation.cut().state().space().inUse(port);
   }
 }

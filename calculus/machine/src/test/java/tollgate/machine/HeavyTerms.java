@@ -40,6 +40,9 @@ enum HeavyTerms {
   EMPTY_CODE,
   /** The shapes of open names on which receives of 4 MiB wait. */
   OPEN_NAMES,
+
+  /** One activation sends on twelve such names. */
+  SQUATTERS,
   /** Each of a cut's many small deployments loads a receive of 4 MiB. */
   CROWD,
   /**
@@ -65,6 +68,7 @@ enum HeavyTerms {
       case CHAINED_QUOTES -> chainedQuotes(stage);
       case EMPTY_CODE -> emptyCode(stage);
       case OPEN_NAMES -> openNames(stage);
+      case SQUATTERS -> squatters(stage);
       case CROWD -> crowd(stage);
       case FIRINGS -> firings(stage);
       case DEADLINES -> deadlines(stage);
@@ -132,6 +136,16 @@ enum HeavyTerms {
     stage.settle();
     stage.beginCut();
     IntStream.range(0, 12).forEach(i -> stage.readShapes("n" + i));
+    stage.settle();
+  }
+
+  private static void squatters(Stage stage) {
+    IntStream.range(0, 12)
+        .forEach(i -> stage.deploy(waiter(i, listOf(64, text("x".repeat(1_000))))));
+    stage.settle();
+    Proc[] sends = new Proc[12];
+    Arrays.setAll(sends, i -> send(text("n" + i), Shape.plain(0)));
+    stage.deploy(program(12, par(sends)));
     stage.settle();
   }
 

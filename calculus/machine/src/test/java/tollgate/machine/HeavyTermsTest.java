@@ -77,6 +77,11 @@ class HeavyTermsTest {
   }
 
   @Test
+  void heavyReceivesOnOpenNamesFaultNoOneWhoSendsThere() {
+    assertThat(play(HeavyTerms.SQUATTERS, Edition.NEWEST).notices).isEmpty();
+  }
+
+  @Test
   void filingNamesCountsNoneOfTheirOwnersPrograms() {
     assertThat(mostTicksToList(80, "for (<- me) { emit(\"%s\") }")).isLessThan(CUT_TICKS_MAX);
   }

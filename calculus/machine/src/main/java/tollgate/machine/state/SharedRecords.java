@@ -105,6 +105,19 @@ final class SharedRecords {
     }
   }
 
+  /** Returns a shape's key, under which {@link #shapeAt} finds it even before it is stored. */
+  Hash keep(Port.OpenShape shape) {
+    loaded.putIfAbsent(keyOf(shape), shape);
+    return keyOf(shape);
+  }
+
+  Port.OpenShape shapeAt(Hash key) {
+    if (!loaded.containsKey(key)) {
+      touch(key);
+    }
+    return (Port.OpenShape) load(key);
+  }
+
   Hash keyOf(Shared shared) {
 
     Hash key = shared.recordHash();

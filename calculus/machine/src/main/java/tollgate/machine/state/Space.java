@@ -11,7 +11,7 @@ import tollgate.machine.value.Name;
 
 /** The index of what waits: messages and continuations by port, timers and deadlines by time. */
 public final class Space {
-  /** The merge then learns an open name's type from its index, and loads no term. */
+  /** An open name's type is then learnt from its index, and loads no term. */
   private static final Gate FILES_SHAPES = Gate.since(5);
 
   private final Edition edition;
@@ -34,16 +34,26 @@ public final class Space {
             edition, terms, pager.table(port.owner()), name.run(), name.index(), port.id().arity());
   }
 
-  /** The port of an open name, with the shape of what waits on it, if anything does. */
-  public @Nullable Port openPort(Port.Id id) {
-    Channel channel = channel(id);
-    return channel.isEmpty() ? null : channel.port(id);
+  /** A port of an open name, with the shape of what waits on it if anything does. */
+  public Port inUse(Port wanted) {
+    Channel channel = channel(wanted.id());
+    if (channel.isEmpty()) {
+      return wanted;
+    }
+    Port.OpenShape filed = filedShape(channel);
+    return filed == null
+        ? channel.port(wanted.id())
+        : new Port(wanted.id(), wanted.anchor(), filed);
   }
 
-  /** Only the shape of that port. */
+  /** Only that shape. */
   public @Nullable Shape openShape(Port.Id id) {
     Channel channel = channel(id);
-    return channel.isEmpty() ? null : channel.shape(id);
+    if (channel.isEmpty()) {
+      return null;
+    }
+    Port.OpenShape filed = filedShape(channel);
+    return filed == null ? channel.shape(id) : filed.shape();
   }
 
   /** Whether something waits on an open name under another shape. */
@@ -106,10 +116,15 @@ public final class Space {
     }
   }
 
+  private Port.@Nullable OpenShape filedShape(Channel channel) {
+    Hash key = edition.has(FILES_SHAPES) ? channel.shapeKey() : null;
+    return key == null ? null : pager.shared().shapeAt(key);
+  }
+
   private void fileShape(Port port, boolean isAdded) {
     Port.OpenShape open = port.open();
     if (open != null && edition.has(FILES_SHAPES)) {
-      channel(port).fileShape(() -> pager.shared().keyOf(open), isAdded);
+      channel(port).fileShape(() -> pager.shared().keep(open), isAdded);
     }
   }
 
