@@ -23,8 +23,8 @@ Two stale validators would bear each other out, and a page of 0.4.0 does not say
 
 ## Where others have pruned
 
-An archive may be the only witness. A validator that says `pruned` also says, in its status, where it has receipts again. Once k have, the page may go as far as the k-th nearest of those places on fewer witnesses.
-From there on k validators can be asked, so a liar who plays the archive hides nothing there.
+An archive may be the only witness. A validator that says `pruned` also says, in its status, where it has receipts again. The page may go on with fewer witnesses only while k of those lack each height, and fewer than k have it again.
+So a liar who plays the archive hides nothing that two honest validators of four keep. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.
 
 An honest page that ends with no receipt has reached the present, a gap or its oldest height. So on this stretch only pages with receipts hold the others back, and a liar can slow a reader only by showing it true receipts.
 

@@ -266,11 +266,15 @@ export class Client {
     return receipt;
   }
 
-  /** Validators may be at different heights, so they must agree on all else. */
+  /**
+   * Validators may be at different heights, so they must agree on all else. The lowest is given, so
+   * that whoever follows the events from there misses none.
+   */
   async #borneOut<T extends { readonly height: number }>(ask: Read<T>): Promise<T> {
     await this.#present.recent();
     const gistOf = (answer: T) => JSON.stringify({ ...answer, height: 0, timeMs: 0 }, tagged);
-    return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf));
+    const lower = (a: T, b: T) => (a.height < b.height ? a : b);
+    return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf, lower));
   }
 
   #read<T>(ask: Read<T>, tally?: Tally<T>): Promise<T> {

@@ -87,7 +87,9 @@ export class PageTally implements Tally<History> {
   /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
   get #ofTheFew(): Place {
     const reaches = this.#pages.filter(({ page }) => page.items.length > 0).map((it) => it.reach);
-    const lacked = this.endsOfLack[this.witnesses() - 1] ?? this.leg.from;
+    // Up to here, enough validators lack each height, and too few have said that they keep it.
+    const [ends, witnesses] = [this.endsOfLack, this.witnesses()];
+    const lacked = ends[Math.min(witnesses - 1, ends.length - witnesses)] ?? this.leg.from;
     return [lacked, ...reaches].reduce((a, b) => (this.leg.isPast(a, b) ? b : a), this.#furthest);
   }
 

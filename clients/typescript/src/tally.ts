@@ -16,12 +16,15 @@ export interface Tally<T> {
 /** Takes the first answer that enough validators give with the same gist. */
 export class Agreement<T> implements Tally<T> {
   readonly #sayers = new Map<string, Set<string>>();
+  readonly #chosen = new Map<string, T>();
   #leading: { result: T; count: number } | undefined;
 
   /** By default one is enough: the answer proves itself, or is known to be one validator's word. */
   constructor(
     private readonly witnesses: () => number = () => 1,
     private readonly gistOf: (answer: T) => string = () => "",
+    /** Which of two answers that are alike is given. */
+    private readonly choose: (earlier: T, later: T) => T = (_, later) => later,
   ) {}
 
   get asksAgain(): boolean {
@@ -34,8 +37,10 @@ export class Agreement<T> implements Tally<T> {
     return missing > 0 && this.asksAgain ? missing + this.witnesses() + 1 : missing;
   }
 
-  hear(result: T, validator: string): void {
-    const gist = this.gistOf(result);
+  hear(answer: T, validator: string): void {
+    const gist = this.gistOf(answer);
+    const result = this.choose(this.#chosen.get(gist) ?? answer, answer);
+    this.#chosen.set(gist, result);
     const alike = (this.#sayers.get(gist) ?? new Set<string>()).add(validator);
     this.#sayers.set(gist, alike);
     const count = alike.size;

@@ -406,6 +406,19 @@ test("nor is a contract's state, or what a dry run foretells", async (t) => {
   });
   const { client } = await clientOf(net.network, t, [altering], { hedgeMs: 60_000 });
   assert.deepEqual((await client.state(name, { minHeight })).messages[0]?.fields, [5n]);
+  const passed = new EventEmitter();
+  const hasPassed = once(passed, "on");
+  const ahead = onlyAt(/state/, async (response, { url }) => {
+    const page = (await (await fetch(url)).json()) as object;
+    await hasPassed;
+    response.end(JSON.stringify({ ...page, height: 1e12 }));
+  });
+  const first = onlyAt(/state/, async (response, asked) => {
+    await passingOn(response, asked);
+    await sleep(100).then(() => passed.emit("on"));
+  });
+  const misled = await clientOf(net.network, t, [ahead, first], { hedgeMs: 60_000 });
+  assert.ok((await misled.client.state(name, { minHeight })).height < 1e12);
   const tried = payment();
   assert.equal((await client.dryRun(tried)).id, tried.id);
 });

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +15,22 @@ import tollgate.crypto.PublicKey;
 final class Agreement<T> implements Tally<T> {
   private final IntSupplier witnesses;
   private final Function<T, ?> gist;
+  private final BinaryOperator<T> choose;
   private final Map<Object, Set<PublicKey>> sayers = new HashMap<>();
+  private final Map<Object, T> chosen = new HashMap<>();
   private @Nullable T leading;
   private int leadingCount;
 
   /** Two answers are alike if they have the same {@code gist}. */
   Agreement(IntSupplier witnesses, Function<T, ?> gist) {
+    this(witnesses, gist, (_, later) -> later);
+  }
+
+  /** {@code choose} says which of two answers that are alike is given. */
+  Agreement(IntSupplier witnesses, Function<T, ?> gist, BinaryOperator<T> choose) {
     this.witnesses = witnesses;
     this.gist = gist;
+    this.choose = choose;
   }
 
   /** For an answer that proves itself, or that is known to be one validator's word. */
@@ -36,11 +45,13 @@ final class Agreement<T> implements Tally<T> {
 
   @Override
   public void hear(PublicKey validator, T answer) {
-    Set<PublicKey> alike = sayers.computeIfAbsent(gist.apply(answer), _ -> new HashSet<>());
+    Object said = gist.apply(answer);
+    T best = chosen.merge(said, answer, choose);
+    Set<PublicKey> alike = sayers.computeIfAbsent(said, _ -> new HashSet<>());
     alike.add(validator);
     int count = alike.size();
     if (count > leadingCount) {
-      leading = answer;
+      leading = best;
       leadingCount = count;
     }
   }

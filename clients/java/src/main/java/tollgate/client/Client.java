@@ -1,12 +1,14 @@
 package tollgate.client;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
@@ -134,11 +136,17 @@ public final class Client implements AutoCloseable {
         validator -> validator.holdings(address, minHeight), it -> List.of(it.held(), it.places()));
   }
 
-  /** A page that two or three validators give alike. Pass a receipt's height to see its effects. */
+  /**
+   * A page that two or three validators give alike. Pass a receipt's height to see its effects. It
+   * has the lowest of their heights, so that whoever follows the news from there misses none.
+   */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
-    return borneOut(
+    return readUntil(
         validator -> validator.state(query, minHeight),
-        it -> List.of(it.deployment(), it.messages(), it.cursor()));
+        new Agreement<>(
+            dispatch::fewWitnesses,
+            it -> List.of(it.deployment(), it.messages(), it.cursor()),
+            BinaryOperator.minBy(Comparator.comparingLong(ContractState::height))));
   }
 
   /** See {@link ValidatorApi#dryRun}. Two or three validators must foretell the same. */

@@ -105,11 +105,14 @@ final class PageTally implements Tally<History> {
 
   /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
   private Place reachOfTheFew() {
-    if (pages.isEmpty() || endsOfLack().size() < witnesses()) {
+    List<Place> ends = endsOfLack();
+    if (pages.isEmpty() || ends.size() < witnesses()) {
       return leg.from();
     }
+    // Up to here, enough validators lack each height, and too few have said that they keep it.
+    Place lacked = ends.get(Math.min(witnesses() - 1, ends.size() - witnesses()));
     return Stream.concat(
-            Stream.of(endsOfLack().get(witnesses() - 1), reachOf(pages.getFirst())),
+            Stream.of(lacked, reachOf(pages.getFirst())),
             pages.stream().filter(page -> !page.items().isEmpty()).map(this::reachOf))
         .min(leg.order())
         .orElseThrow();

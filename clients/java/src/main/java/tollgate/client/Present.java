@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -132,15 +131,9 @@ final class Present {
 
   /** The highest that so many validators show. */
   private CompletableFuture<Checkpoint> latestOf(IntSupplier witnesses) {
-    AtomicReference<Checkpoint> highest = new AtomicReference<>();
     BinaryOperator<Checkpoint> higher =
-        BinaryOperator.maxBy(Comparator.nullsFirst(Comparator.comparingLong(Checkpoint::height)));
-    return dispatch
-        .read(
-            List.of(),
-            0,
-            validator -> validator.latest().thenApply(it -> highest.accumulateAndGet(it, higher)),
-            new Agreement<>(witnesses, _ -> true))
-        .thenApply(it -> highest.accumulateAndGet(it, higher));
+        BinaryOperator.maxBy(Comparator.comparingLong(Checkpoint::height));
+    return dispatch.read(
+        List.of(), 0, ValidatorApi::latest, new Agreement<>(witnesses, _ -> true, higher));
   }
 }
