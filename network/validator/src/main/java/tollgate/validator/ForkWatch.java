@@ -43,6 +43,7 @@ final class ForkWatch {
   private final List<TokenBucket> allowances;
   private long askedHeight = -1;
   private int roundsLeft;
+  private boolean isStopped;
   private long roundDueMicros = Long.MIN_VALUE;
 
   ForkWatch(Host host, Peers peers, History history, Consumer<Fork> onFork) {
@@ -62,6 +63,44 @@ final class ForkWatch {
   void start() {
     served.open();
     crossCheck();
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /**
+   * Holds the certificate of an epoch's last checkpoint against our history, which may have nothing
+   * above it in that epoch. Moving on along another branch would delete our state.
+   */
+  void unlessForked(Votes last, Runnable follow) {
+    long height = last.ballot().number();
+    history.ask(
+        lookups ->
+            lookups
+                .checkpoint(Math.max(height + 1, lookups.span().low()))
+                .or(() -> lookups.checkpoint(height)),
+        answer -> {
+          if (!(answer instanceof Answer.Given<Optional<CertifiedCheckpoint>>(var found))) {
+            host.loop().after(ROUND_MICROS, () -> unlessForked(last, follow));
+            return;
+          }
+          found
+              .map(CertifiedCheckpoint::votes)
+              .filter(ours -> !ours.ballot().equals(last.ballot()))
+              .filter(ours -> peers.committee().certify(ours).isPresent())
+              .ifPresent(ours -> onFork.accept(endedElsewhere(last, ours)));
+          if (!isStopped) {
+            follow.run();
+          }
+        });
+  }
+
+  private static Fork endedElsewhere(Votes last, Votes ours) {
+    return new Fork(
+        "a quorum ended the epoch at height %d, and a quorum also certified %s in it at height %d"
+            .formatted(last.ballot().number(), ours.ballot().digest(), ours.ballot().number()),
+        List.of(last, ours));
   }
 
   /** The newest certificate that we agree with. */

@@ -7,6 +7,7 @@ import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Handover;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
@@ -19,7 +20,8 @@ record Incumbent(
     Certifier certifier,
     Recovery recovery,
     Keeper keeper,
-    Freshness freshness)
+    Freshness freshness,
+    ForkWatch forkWatch)
     implements Succession.Incumbent {
   @Override
   public int rules() {
@@ -69,6 +71,11 @@ record Incumbent(
   @Override
   public void syncCuts(Runnable done) {
     consensus.syncCuts(done);
+  }
+
+  @Override
+  public void unlessForked(Handover heard, Runnable follow) {
+    forkWatch.unlessForked(heard.votes(), follow);
   }
 
   @Override

@@ -118,7 +118,7 @@ public final class Validator implements Network.Receiver {
     recovery =
         new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
     freshness = new Freshness(loop);
-    var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper, freshness);
+    var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper, freshness, forkWatch);
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
@@ -304,7 +304,7 @@ public final class Validator implements Network.Receiver {
       return;
     }
     host.loop().after(TICK_MICROS, this::tick);
-    forkWatch.tick(/* isStalled= */ freshness.phase() == Phase.STALE);
+    forkWatch.tick(/* isStalled= */ freshness.phase() != Phase.READY);
     if (freshness.phase() == Phase.READY) {
       recovery.onPresentReached();
     }
@@ -416,6 +416,7 @@ public final class Validator implements Network.Receiver {
       return;
     }
     readiness.halt();
+    forkWatch.stop();
     consensus.stop();
     certifier.stop();
   }

@@ -65,6 +65,9 @@ public final class Succession {
 
     void sign(Checkpoint checkpoint);
 
+    /** Runs a task once it is clear that nothing certified here contradicts a handover. */
+    void unlessForked(Handover heard, Runnable follow);
+
     /** Says that the epoch has ended with a cut, so that only its own disk can bring it there. */
     void onEnded(Hash lastCut);
 
@@ -168,7 +171,7 @@ public final class Succession {
     incumbent.syncCuts(() -> signLast(cut.checkpoint()));
     if (handover != null) {
       // A ledger that was dropped may have used the certificate up, and no peer sends it again.
-      onHandover(handover);
+      follow(handover);
     }
   }
 
@@ -188,6 +191,10 @@ public final class Succession {
 
   /** Takes this epoch's verified handover, which peers may have left with before we saw it. */
   public void onHandover(Handover heard) {
+    incumbent.unlessForked(heard, () -> follow(heard));
+  }
+
+  private void follow(Handover heard) {
     learn(heard);
     incumbent.onCertificate(committee.certify(heard.votes()).orElseThrow());
   }

@@ -23,6 +23,10 @@ import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.host.Disk;
 import tollgate.host.fake.MemoryDisk;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
+import tollgate.protocol.Supply;
 import tollgate.validator.Phase;
 import tollgate.validator.door.Admission;
 
@@ -56,7 +60,7 @@ class ForkTest {
 
   /** Each restart of a leader takes the first branch a term further. */
   @ParameterizedTest
-  @CsvSource({"0, 8, 1", "0, 1, 4", "3, 2, 1"})
+  @CsvSource({"0, 8, 1", "0, 1, 4", "3, 2, 1", "0, 20, 1"})
   void theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther(
       int restarts, int firstSeconds, int secondSeconds) {
     rollBackAfter(
@@ -83,6 +87,28 @@ class ForkTest {
       ALL.forEach(rig::start);
       ALL.forEach(rig::awaitReady);
       rig.deploy(0, rig.payment());
+    }
+  }
+
+  @Test
+  void aHandoverOnAnotherBranchStopsWhoeverHasGonePastItAndIsNeverFollowed() {
+    rig.payFor(10);
+    Hash any = Hash.ZERO;
+    Checkpoint last = new Checkpoint(9, any, any, 1, any, any, 0, any, new Supply(0, 0, 0, 0));
+    var seats = rig.committee.members().stream().map(it -> new Lineup.Seat(it, "", "")).toList();
+    Hash statement = last.ballot().statement(rig.committee.domain());
+    var signatures = ALL.stream().map(it -> FakeSignatures.signer(it).vote(statement)).toList();
+    Bytes sum = rig.committee.scheme().add(signatures).orElseThrow();
+    Votes votes = new Votes(last.ballot(), BitSet.valueOf(new long[] {127}), sum);
+    Handover elsewhere = new Handover(new Lineup(1, seats, List.of()), any, last, votes);
+
+    for (int start = 0; start < 2; start++) {
+      rig.at(0).succession().onHandover(elsewhere);
+      rig.world.runFor(5 * SECOND);
+      assertThat(rig.at(0).phase()).isEqualTo(Phase.FORKED);
+      assertThat(rig.at(0).succession().mayMoveOn()).isFalse();
+      rig.start(0);
+      rig.world.runFor(SECOND);
     }
   }
 
