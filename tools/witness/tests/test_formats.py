@@ -31,12 +31,12 @@ class FormatsTest(unittest.TestCase):
         self.assertTrue(vectors)
         for vector in vectors:
             data = bytes.fromhex(vector["bytes"])
-            receipt, _ = wire.read_certified_receipt(wire.Reader(data), VALIDATORS)
+            receipt, _ = wire.read_certified_receipt(wire.Reader(data), wire.Sizes(VALIDATORS))
             self.assertEqual(receipt.status.name, vector["status"])
             self.assertEqual(wire.digest(b"R" + receipt.raw).hex(), vector["leaf"])
             for spoiled in (data.replace(receipt.id, wire.ZERO, 1), data[:-1]):
                 with self.assertRaises(wire.BadProofError):
-                    wire.read_certified_receipt(wire.Reader(spoiled), VALIDATORS)
+                    wire.read_certified_receipt(wire.Reader(spoiled), wire.Sizes(VALIDATORS))
 
     def test_receipts_of_the_second_version_are_read_to_their_end(self) -> None:
         vectors = [bytes.fromhex(each["bytes"]) for each in VECTORS["secondVersionReceipts"]]
@@ -96,7 +96,7 @@ class FormatsTest(unittest.TestCase):
         self.assertTrue(vectors)
         for vector in vectors:
             as_list = b"\1\1" + bytes.fromhex(vector["bytes"])[1:]
-            balances, _ = wire.read_balances(wire.Reader(as_list), VALIDATORS)
+            balances, _ = wire.read_balances(wire.Reader(as_list), wire.Sizes(VALIDATORS))
             self.assertEqual(balances, {bytes.fromhex(vector["address"]): vector["balance"]})
 
     def test_the_record_of_the_load(self) -> None:

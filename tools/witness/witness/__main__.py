@@ -16,7 +16,7 @@ from pathlib import Path
 from subprocess import CalledProcessError
 
 from witness import diary, record
-from witness.closing import Closer, StalledError, await_ready, await_receipt
+from witness.closing import Closer, StalledError, await_ready, await_receipt, follow
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
 from witness.load import Load
@@ -29,6 +29,7 @@ from witness.wire import BadProofError
 
 _AFTERMATH_S = 5
 _LOAD_S_MAX = 3_600
+_LOAD_START_S = 10
 _TRANSFER, _ECHO = ROOT / "examples" / "transfer.rho", Path(__file__).parents[1] / "echo.rho"
 # The usual rates of `tollgate load --beside mix`.
 _MIX = {
@@ -52,11 +53,11 @@ def run_faults(options: argparse.Namespace) -> bool:
         programs = Programs(_program(_TRANSFER), _program(_ECHO))
         recording = _recording(devnet.folder, programs, folder / "record.jsonl", options.seed)
         with recording as (api, probes):
-            devnet.start(range(api.size))
+            devnet.start(api.members)
             closer = Closer(api, await_ready(api))
             nemesis = Nemesis(devnet, api, probes, options.seed)
             with probes.running(), _load(devnet, options):
-                time.sleep(options.warm_up)
+                time.sleep(_LOAD_START_S + options.warm_up)
                 for name in options.rounds or ROUNDS:
                     nemesis.do(name)
                 time.sleep(_AFTERMATH_S)
@@ -72,7 +73,7 @@ def run_faults(options: argparse.Namespace) -> bool:
         print(f"FAILED: {stalled}", file=sys.stderr)
     finally:
         devnet.stop()
-    return _judge([folder / "record.jsonl"], [folder / "load.jsonl"]) and has_finished
+    return _judge([folder / "record.jsonl"], sorted(folder.glob("load-*.jsonl"))) and has_finished
 
 
 def run_record(options: argparse.Namespace) -> bool:
@@ -81,6 +82,7 @@ def run_record(options: argparse.Namespace) -> bool:
     _say("opening")
     programs = Programs(_program(options.program), _program(options.echo))
     with _recording(options.network, programs, options.out, options.seed) as (api, probes):
+        follow(api)
         closer = Closer(api, await_ready(api))
         with probes.running():
             await_receipt(probes.confirmed, since_ms=0)
@@ -151,15 +153,23 @@ def _load(devnet: Devnet, options: argparse.Namespace) -> Iterator[None]:
     if options.mix:
         shapes = (f"{shape}:{max(1, rate * options.mix // 100)}" for shape, rate in _MIX.items())
         plan += "--beside", ",".join(shapes)
-    files = "--dir", devnet.folder, "--history", folder / "load.jsonl"
-    process = launch(folder / "load.log", options.release, "load", *plan, *files)
+    plan += "--dir", devnet.folder, "--start-at", int(time.time()) + _LOAD_START_S
+    # Each half has a form of receipt. An older release takes only its own default.
+    processes = {}
+    for part, form in enumerate(("full", "short"), 1):
+        own = ["--part", f"{part}/2", "--history", folder / f"load-{form}.jsonl"]
+        own += ["--receipts", form] if options.release == ROOT else []
+        log = folder / f"load-{form}.log"
+        processes[log] = launch(log, options.release, "load", *plan, *own)
     try:
         yield
-        if process.poll() is not None:
-            raise StalledError(f"the load ended early: see {folder / 'load.log'}")
+        for log, process in processes.items():
+            if process.poll() is not None:
+                raise StalledError(f"the load ended early: see {log}")
     finally:
-        process.terminate()
-        process.wait()
+        for process in processes.values():
+            process.terminate()
+            process.wait()
 
 
 def _parser() -> argparse.ArgumentParser:

@@ -33,8 +33,14 @@ class StalledError(Exception):
 
 def await_ready(api: Api) -> int:
     """Returns the highest height that the validators reported."""
-    statuses = _insist(api.status, range(api.size), Exchange.says_ready)
+    statuses = _insist(api.status, api.members, Exchange.says_ready)
     return max(int(json.loads(status.body)["height"]) for status in statuses)
+
+
+def follow(api: Api) -> None:
+    """Learns of the newest committee that any member in reach knows."""
+    for answer in _together(api.handovers, api.members):
+        api.follow(answer)
 
 
 def await_receipt(confirmed: list[Signed], since_ms: int) -> None:
@@ -56,16 +62,17 @@ class Closer:
     def close(self, own_purses: list[bytes], confirmed: list[Signed]) -> None:
         api = self._api
         api.recorder.write(Closing(now_ms()))
+        follow(api)
         uses = self._read_history(await_ready(api))
         purses = own_purses + [purse for purse, _ in uses.most_common(_PURSES_MAX)]
         starts = range(0, len(purses), _PURSES_A_READ)
         _insist(lambda at: api.balances(self._turn(), purses[at : at + _PURSES_A_READ], 0), starts)
         self._look_up(confirmed)
         self._page(own_purses[0])
-        _insist(api.metrics, range(api.size))
+        _insist(api.metrics, api.members)
         # Release 0.3.0 has no such path.
-        _insist(api.handovers, range(api.size), lambda answer: answer.code in (200, 404))
-        _insist(api.latest, range(api.size))
+        _insist(api.handovers, api.members, lambda answer: answer.code in (200, 404))
+        _insist(api.latest, api.members)
         self._read_history(await_ready(api))
 
     def _look_up(self, confirmed: list[Signed]) -> None:
@@ -74,16 +81,16 @@ class Closer:
 
         def ask(turn: int) -> Exchange:
             signed = confirmed[turn * len(confirmed) // turns]
-            return self._api.lookup(turn % self._api.size, signed.id)
+            return self._api.lookup(self._api.members[turn % self._api.size], signed.id)
 
         _insist(ask, range(turns), lambda answer: answer.code in (200, 404, 410))
 
     def _page(self, purse: bytes) -> None:
         """Each validator gives the newest page, and then the one after its neighbour's."""
-        api, everyone = self._api, range(self._api.size)
+        api, everyone = self._api, self._api.members
         pages = _insist(lambda validator: api.history(validator, purse), everyone)
         cursors = [json.loads(page.body).get("cursor") or "" for page in pages]
-        _insist(lambda validator: api.history(validator, purse, cursors[validator - 1]), everyone)
+        _insist(lambda at: api.history(everyone[at], purse, cursors[at - 1]), range(api.size))
 
     def _read_history(self, last_height: int) -> Counter[bytes]:
         """Returns how often each purse was used."""
@@ -96,7 +103,7 @@ class Closer:
         used: list[bytes] = []
         while heights:
             (page,) = _insist(lambda span: self._api.cuts(self._turn(), span), [heights])
-            cuts, _ = wire.read_cuts(wire.Reader(page.body), self._api.size)
+            cuts, _ = wire.read_cuts(wire.Reader(page.body), self._api.sizes)
             wire.require(bool(cuts), f"validator {page.validator} gave a page with no cut")
             heights = heights[len(cuts) :]
             for receipt in (receipt for cut in cuts for receipt in cut):
@@ -104,7 +111,7 @@ class Closer:
         return used
 
     def _turn(self) -> int:
-        return next(self._turns) % self._api.size
+        return self._api.members[next(self._turns) % self._api.size]
 
 
 def _insist(

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
@@ -83,22 +84,45 @@ class Devnet:
         if f"lying: {lie}" not in said:
             raise ValueError(f"validator {validator} did not tell the lie {lie}")
 
-    def propose_move(self, validator: int) -> None:
-        """A change of committee that keeps every seat, but moves one to another region."""
+    def propose_move(self, members: list[int]) -> None:
+        """A change of committee that keeps every seat, but moves the first to another region."""
         network = json.loads((self.folder / "network.json").read_bytes())
         epoch = len(network.get("handovers", []))
-        seat = network["validators"][validator]
-        regions = [each for each in ("us-east", "us-west", "europe") if each != seat["region"]]
+        own_card = self._own(members[0]) / "card.json"
         card = {"format": "tollgate-validator-card", "version": 1}
-        card |= seat | {"region": regions[epoch % 2]}
-        (self.folder / "card.json").write_text(json.dumps(card))
-        (self.folder / "change.json").unlink(missing_ok=True)
-        self._committee("propose", "--add", self.folder / "card.json", "--out")
-        keys = (self._own(each) / "validator.key" for each in range(len(self.releases)))
-        self._committee("approve", *(f"--key={key}" for key in keys))
+        if own_card.exists():
+            card = json.loads(own_card.read_bytes())
+        else:
+            card |= network["validators"][members[0]]
+        regions = [each for each in ("us-east", "us-west", "europe") if each != card["region"]]
+        (self.folder / "card.json").write_text(json.dumps(card | {"region": regions[epoch % 2]}))
+        self._propose(members, "--add", self.folder / "card.json")
 
-    def submit_move(self) -> None:
+    def propose_joiner(self, members: list[int]) -> int:
+        """Makes a new validator's folder, and returns its number."""
+        joiner = len(self.releases)
+        self.releases.append(ROOT)
+        own, (peer, api) = self._own(joiner), _free_addresses(2)
+        addresses = "--peer", peer, "--api", f"http://{api}"
+        tollgate("validator-key", "--dir", own, "--region", "europe", *addresses)
+        shutil.copy(self._own(0) / "config.json", own)
+        self._propose(members, "--add", own / "card.json")
+        return joiner
+
+    def propose_leaver(self, members: list[int], leaver: int) -> None:
+        self._propose(members, "--remove", members.index(leaver))
+
+    def submit_change(self) -> None:
         self._committee("submit")
+
+    def format(self, validator: int) -> None:
+        tollgate("format", "--config", self._own(validator) / "config.json")
+
+    def _propose(self, members: list[int], *change: object) -> None:
+        (self.folder / "change.json").unlink(missing_ok=True)
+        self._committee("propose", *change, "--out")
+        keys = (self._own(each) / "validator.key" for each in members)
+        self._committee("approve", *(f"--key={key}" for key in keys))
 
     def _committee(self, *arguments: object) -> None:
         change, network = self.folder / "change.json", self.folder / "network.json"
@@ -155,6 +179,16 @@ class Devnet:
 
     def _own(self, validator: int) -> Path:
         return self.folder / f"validator-{validator}"
+
+
+def _free_addresses(count: int) -> list[str]:
+    """Below the ports that the kernel gives to outgoing connections, as a devnet's are."""
+    found: set[str] = set()
+    while len(found) < count:
+        port = random.randrange(10_000, 32_768)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            found.add(f"127.0.0.1:{port}")
+    return list(found)
 
 
 def _written_bytes(file: Path) -> int:

@@ -13,7 +13,7 @@ def begin(
 ) -> None:
     """A fault has no length until it is ended."""
     numbers = sorted({each for victim in victims for each in network.named(victim)})
-    isolated = isolated_by(numbers, len(network.apis))
+    isolated = isolated_by(numbers, list(range(len(network.apis))))
     fault = Fault(name, at_ms, at_ms, isolated, numbers if are_dead else [])
     with file.open("a", encoding="utf-8") as opened:
         opened.write(record.to_text(fault))

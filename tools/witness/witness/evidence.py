@@ -77,7 +77,7 @@ class Evidence:
 
     @staticmethod
     def of(lines: Iterable[Line], load: Load) -> "Evidence":
-        evidence = Evidence(load)
+        evidence, proofs = Evidence(load), []
         for line in lines:
             match line:
                 case Header():
@@ -101,11 +101,18 @@ class Evidence:
                 case Exchange(code=200, kind="metrics"):
                     evidence.metrics.append(line)
                 case Exchange(code=200):
-                    evidence._take(line)
+                    proofs.append(line)
                 case Exchange() if line.code >= 400:
                     evidence.denied.append(line)
+        # Handovers first, since they say how many votes each of the rest needs.
+        for exchange in sorted(proofs, key=lambda each: each.kind != "handovers"):
+            evidence._take(exchange)
         evidence.history.sort(key=lambda cut: cut.checkpoint.height)
         return evidence
+
+    @cached_property
+    def sizes(self) -> wire.Sizes:
+        return wire.Sizes(self.validators, tuple(each for _, each in sorted(self.handovers.items())))
 
     @cached_property
     def receipts(self) -> dict[bytes, list[Receipt]]:
@@ -139,7 +146,8 @@ class Evidence:
         return self.domain, self.vote_keys
 
     def is_within_limit(self, fault: Fault) -> bool:
-        return len(fault.isolated) <= fault_limit(self.validators) and not fault.may_halt
+        limit = fault_limit(fault.validators or self.validators)
+        return len(fault.isolated) <= limit and not fault.may_halt
 
     def watched(self, fault: Fault) -> bool:
         """Whether the probes ran from before the fault until after it."""
@@ -169,8 +177,7 @@ class Evidence:
             self.unproved.append(f"{who}: {bad}")
 
     def _take_handovers(self, exchange: Exchange) -> None:
-        reader = wire.Reader(exchange.body)
-        for each in reader.many(lambda: wire.read_handover(reader, self.validators)):
+        for each in wire.read_handovers(wire.Reader(exchange.body), self.validators).handovers:
             wire.require(self.handovers.setdefault(each.epoch, each) == each, "a second handover")
             last = each.checkpoint
             self.shown.append(Shown(exchange, last.height, last.state_root, [last]))
@@ -184,15 +191,15 @@ class Evidence:
                 status = json.loads(exchange.body)
                 return Shown(exchange, status["height"], bytes.fromhex(status["stateHash"]))
             case "checkpoint":
-                chain = wire.read_certified(reader, self.validators)
+                chain = wire.read_certified(reader, self.sizes)
             case "balances":
-                balances, chain = wire.read_balances(reader, self.validators)
+                balances, chain = wire.read_balances(reader, self.sizes)
             case "cuts":
-                cuts, chain = wire.read_cuts(reader, self.validators)
+                cuts, chain = wire.read_cuts(reader, self.sizes)
                 self.history += map(Cut, chain, chain[1:], cuts)
             case _:
                 receipt, chain = wire.read_certified_receipt(
-                    reader, self.validators, exchange.takes_short
+                    reader, self.sizes, exchange.takes_short
                 )
                 wire.require(receipt.id.hex() == exchange.subject, "another deployment's receipt")
         return Shown(exchange, chain[0].height, chain[0].state_root, chain, receipt, balances)

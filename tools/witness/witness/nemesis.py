@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import cycle
 
-from witness.closing import PATIENCE_S, StalledError, await_ready, await_receipt
+from witness.closing import PATIENCE_S, StalledError, await_ready, await_receipt, follow
 from witness.devnet import ROOT, Devnet
 from witness.leaders import TERM_VIEWS
 from witness.network import Api
@@ -53,6 +53,8 @@ ROUNDS = [
     # Last, since the order of leaders is not followed past a handover.
     "handover",
     "handover-missed",
+    "join",
+    "leave",
 ]
 NAMED_ROUNDS = ["upgrade", "switch"]
 
@@ -92,12 +94,18 @@ class Nemesis:
         self._api = api
         self._probes = probes
         self._random = random.Random(seed)
-        self._everyone = list(range(api.size))
-        self._limit = fault_limit(api.size)
         dealer = random.Random(seed)
         self._leaders_lies, self._other_lies = (
             cycle(dealer.sample(lies, len(lies))) for lies in (_LEADERS_LIES, _OTHER_LIES)
         )
+
+    @property
+    def _everyone(self) -> list[int]:
+        return self._api.members
+
+    @property
+    def _limit(self) -> int:
+        return fault_limit(self._api.size)
 
     def do(self, name: str) -> None:
         """Does one round, and waits until every validator is ready and receipts come again."""
@@ -126,6 +134,8 @@ class Nemesis:
             "blackout-late": self._black_out_late,
             "handover": partial(self._hand_over, []),
             "handover-missed": partial(self._hand_over, few),
+            "join": self._join,
+            "leave": self._leave,
             "lie": self._lie,
             "upgrade": self._upgrade,
             "switch": self._switch,
@@ -136,7 +146,8 @@ class Nemesis:
             ),
         }
         time.sleep(_CALM_S)
-        fault = rounds[name](name)
+        members = self._everyone
+        fault = replace(rounds[name](name), validators=self._api.size)
         try:
             await_ready(self._api)
             await_receipt(self._probes.confirmed, fault.until_ms)
@@ -144,6 +155,7 @@ class Nemesis:
             raise StalledError(f"after {name}, {stalled}; exited: {net.exited()}") from stalled
         finally:
             self._api.recorder.write(replace(fault, load_average=round(os.getloadavg()[0])))
+        net.kill([each for each in members if each not in self._everyone])
         print(f"{name}: recovered after {now_ms() - fault.until_ms} ms", file=sys.stderr)
 
     def do_the_worst(self) -> None:
@@ -169,7 +181,7 @@ class Nemesis:
         for victim in victims:
             harm(victim)
         time.sleep(down_s)
-        fault = Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size), victims)
+        fault = Fault(name, from_ms, now_ms(), isolated_by(victims, self._everyone), victims)
         self._devnet.start(victims)
         return fault
 
@@ -227,14 +239,35 @@ class Nemesis:
 
     def _hand_over(self, victims: list[int], name: str) -> Fault:
         """The victims are dead while the committee changes."""
-        self._devnet.propose_move(0)
+        self._devnet.propose_move(self._everyone)
         self._devnet.kill(victims)
         from_ms = now_ms()
-        self._devnet.submit_move()
+        self._devnet.submit_change()
         time.sleep(_DOWN_S)
         fault = Fault(name, from_ms, now_ms(), victims, victims)
         self._devnet.start(victims)
         return fault
+
+    def _join(self, name: str) -> Fault:
+        """The joiner is out from the handover until it serves."""
+        joiner = self._devnet.propose_joiner(self._everyone)
+        from_ms = now_ms()
+        self._devnet.submit_change()
+        follow(self._api)
+        self._devnet.format(joiner)
+        fault = Fault(name, from_ms, now_ms(), [joiner], [joiner])
+        self._devnet.start([joiner])
+        return fault
+
+    def _leave(self, name: str) -> Fault:
+        """Never the last, so that some move up. It is stopped once the others are ready."""
+        leaver = self._random.choice(self._everyone[:-1])
+        self._devnet.propose_leaver(self._everyone, leaver)
+        from_ms = now_ms()
+        self._devnet.submit_change()
+        follow(self._api)
+        time.sleep(_DOWN_S)
+        return Fault(name, from_ms, now_ms())
 
     def _has_switched(self, validator: int) -> bool:
         answer = self._api.status(validator)
@@ -269,7 +302,7 @@ class Nemesis:
     def _hold(self, name: str, victims: list[int], meanwhile: Callable[[], None]) -> Fault:
         from_ms = now_ms()
         meanwhile()
-        return Fault(name, from_ms, now_ms(), isolated_by(victims, self._api.size))
+        return Fault(name, from_ms, now_ms(), isolated_by(victims, self._everyone))
 
     def _leaders(self) -> list[int]:
         """As many as may be out: the leader, the next two, and others."""

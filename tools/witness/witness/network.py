@@ -4,6 +4,7 @@ import http.client
 import json
 import re
 import secrets
+import threading
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -13,7 +14,7 @@ from urllib.parse import urlsplit
 from witness.ed25519 import Key
 from witness.leaders import Rota
 from witness.record import Echo, Exchange, Payment, Recorder, now_ms
-from witness.wire import digest, many, nat, sized, statement
+from witness.wire import Reader, Sizes, digest, many, nat, read_handovers, sized, statement
 
 TIMEOUT_S = 6
 _BINARY = "application/octet-stream"
@@ -123,11 +124,35 @@ class Api:
     """Sends requests from any thread, and records each with whatever came back."""
 
     def __init__(self, network: Network, recorder: Recorder) -> None:
-        self.size = len(network.apis)
+        self.members = list(range(len(network.apis)))
+        """Those of the newest committee that is known, in its order."""
+        self.sizes = Sizes(len(network.apis))
         self.rota = network.rota
         self.recorder = recorder
         self._urls = [urlsplit(api) for api in network.apis]
         self._idle = [deque[http.client.HTTPConnection]() for _ in network.apis]
+        self._vote_keys = [bytes.fromhex(key) for key in network.vote_keys]
+        self._following = threading.Lock()
+
+    @property
+    def size(self) -> int:
+        return len(self.members)
+
+    def follow(self, answer: Exchange) -> None:
+        """Takes an answer of `handovers`. Its signatures are judged with the rest of the record."""
+        if answer.code != 200:
+            return
+        sizes = read_handovers(Reader(answer.body), self.sizes.first)
+        with self._following:
+            if len(sizes.handovers) <= len(self.sizes.handovers):
+                return
+            for seat in sizes.handovers[-1].seats:
+                if seat.vote_key not in self._vote_keys:
+                    self._vote_keys.append(seat.vote_key)
+                    self._urls.append(urlsplit(seat.api))
+                    self._idle.append(deque())
+            self.members = list(map(self._vote_keys.index, sizes.handovers[-1].vote_keys))
+            self.sizes = sizes
 
     def status(self, validator: int) -> Exchange:
         return self._ask("status", validator, "/v1/status")

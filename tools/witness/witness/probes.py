@@ -19,6 +19,7 @@ _GRACE_MS = 10_000
 _POLLS_A_SECOND = 80
 _METRICS_A_SECOND = 8
 _SENDERS = 96
+_LOOPS_MAX = 10_000
 _RACERS_MAX = 8
 _OTHER_EPOCH = 1_000
 # More steps than one cut gives a run.
@@ -77,18 +78,27 @@ class Probes:
                 step()
                 wait_s = period_s
 
-        # Each validator has its own pollers, so that one that hangs hides no other.
-        poll_s = self._api.size / _POLLS_A_SECOND
+        def poll_newcomers() -> None:
+            """Each has pollers of its own, so that one that hangs hides no other. Leavers keep them."""
+            poll_s = self._api.size / _POLLS_A_SECOND
+            for each in set(self._api.members) - polled:
+                polled.add(each)
+                for poll in (self._poll, self._poll_balances):
+                    loops.append(pool.submit(repeat, poll_s, partial(poll, each)))
+
         steps: list[tuple[float, Callable[[], None]]]
         steps = [(0.1, self._pay), (1.0, self._race), (0.2, self._send_late), (3.0, self._echo)]
         steps += [
             (2.0, partial(self._cheat, [self._thief])),
             (1.0, partial(self._cheat, self._cheats)),
+            (2.0, lambda: self._api.follow(self._api.handovers(self._some(1)[0]))),
+            (0.2, poll_newcomers),
         ]
-        for poll in (self._poll, self._poll_balances):
-            steps += [(poll_s, partial(poll, each)) for each in range(self._api.size)]
-        with ThreadPoolExecutor(len(steps)) as pool:
-            loops = [pool.submit(repeat, *step) for step in steps]
+        polled: set[int] = set()
+        loops: list[Future[None]] = []
+        with ThreadPoolExecutor(_LOOPS_MAX) as pool:
+            poll_newcomers()
+            loops += (pool.submit(repeat, *step) for step in steps)
             try:
                 yield
             finally:
@@ -154,7 +164,8 @@ class Probes:
         self._api.balances(validator, self.purses, self._random.choice((0, self.height)))
 
     def _some(self, count: int) -> list[int]:
-        return self._random.sample(range(self._api.size), min(count, self._api.size))
+        members = self._api.members
+        return self._random.sample(members, min(count, len(members)))
 
     def _sign(self, cashier: Cashier, label: str, to: bytes, tokens: int) -> Signed:
         payment, deployment = cashier.sign(label, to, tokens, _LIFETIME_MS)

@@ -59,6 +59,7 @@ class Exchange:
 
     kind: str
     validator: int
+    """Founders keep their first numbers, and those who join are numbered on from there."""
     subject: str
     """A deployment's id, the `minHeight` of a read, or a purse and perhaps `@` and a cursor."""
     sent_ms: int
@@ -105,6 +106,8 @@ class Fault:
     """Of a machine that runs all the validators, once they had recovered."""
     liars: list[int] = field(default_factory=list)
     """Those who lied to their peers."""
+    validators: int | None = None
+    """The size of the committee, if it may differ from the header's."""
 
     def is_silent(self, validator: int) -> bool:
         """Whether it is a victim whose links do not break, as a dead one's do."""
@@ -115,9 +118,9 @@ def fault_limit(validators: int) -> int:
     return (validators - 1) // 3
 
 
-def isolated_by(victims: list[int], validators: int) -> list[int]:
+def isolated_by(victims: list[int], members: list[int]) -> list[int]:
     """Who cannot reach a quorum while these are dead, paused or cut off from the rest."""
-    return victims if len(victims) <= fault_limit(validators) else list(range(validators))
+    return victims if len(victims) <= fault_limit(len(members)) else members
 
 
 @dataclass(frozen=True)

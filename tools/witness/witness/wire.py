@@ -166,12 +166,34 @@ class Checkpoint:
 
 
 @dataclass(frozen=True, slots=True)
+class Seat:
+    vote_key: bytes
+    api: str
+
+
+@dataclass(frozen=True, slots=True)
 class Handover:
     """An epoch's last checkpoint, and the committee that it names."""
 
     checkpoint: Checkpoint
     epoch: int
-    vote_keys: list[bytes]
+    seats: list[Seat]
+
+    @property
+    def vote_keys(self) -> list[bytes]:
+        return [seat.vote_key for seat in self.seats]
+
+
+@dataclass(frozen=True)
+class Sizes:
+    """Of the committees that certify each height."""
+
+    first: int
+    handovers: tuple[Handover, ...] = ()
+
+    def at(self, height: int) -> int:
+        ended = [each for each in self.handovers if each.checkpoint.height < height]
+        return len(ended[-1].seats) if ended else self.first
 
 
 def read_receipt(r: Reader) -> Receipt:
@@ -241,15 +263,16 @@ def read_checkpoint(r: Reader) -> Checkpoint:
     return Checkpoint(own, height, parent, time_ms, state, receipts, count, *supply, rules, cut)
 
 
-def read_certified(r: Reader, validators: int, is_short: bool = False) -> list[Checkpoint]:
+def read_certified(r: Reader, sizes: Sizes, is_short: bool = False) -> list[Checkpoint]:
     """A chain of checkpoints whose last has the votes of more than two-thirds.
 
     In the short form those finalized its cut, and as many as two quorums share signed it.
     """
-    quorum = 2 * validators // 3 + 1
     chain = r.many(lambda: read_checkpoint(r))
     require(bool(chain), "no checkpoint")
     last = chain[-1]
+    validators = sizes.at(last.height)
+    quorum = 2 * validators // 3 + 1
     signers = 2 * quorum - validators if is_short else quorum
     needs = [(_ballot(_CHECKPOINT, last.height, last.hash), _read_votes(r), signers)]
     if is_short:
@@ -283,7 +306,15 @@ def _read_view(cut: bytes, checkpoint: Checkpoint) -> int:
     return view
 
 
-def read_handover(r: Reader, validators: int) -> Handover:
+def read_handovers(r: Reader, founders: int) -> Sizes:
+    """All since the founding. Each is certified by the committee that the one before names."""
+    sizes = Sizes(founders)
+    for _ in range(r.nat()):
+        sizes = Sizes(founders, (*sizes.handovers, _read_handover(r, sizes)))
+    return sizes
+
+
+def _read_handover(r: Reader, sizes: Sizes) -> Handover:
     r.version()
     start = r.at
     epoch = r.nat()
@@ -292,13 +323,10 @@ def read_handover(r: Reader, validators: int) -> Handover:
     lineup, cut = r.data[start : r.at], r.hash()
     # It has no count, where a chain of one would.
     chain = Reader(b"\1" + r.data[r.at :])
-    (last,) = read_certified(chain, validators)
+    (last,) = read_certified(chain, sizes)
     r.take(chain.at - 1)
     require(last.cut == digest(b"E" + cut + digest(lineup)), "a committee that is not certified")
-    require(
-        len(seats) == validators, "a committee of another size, which the witness cannot follow"
-    )
-    return Handover(last, epoch, [seat[1] for seat in seats])
+    return Handover(last, epoch, [Seat(seat[1], seat[5].decode()) for seat in seats])
 
 
 def _join(left: bytes, right: bytes) -> bytes:
@@ -306,7 +334,7 @@ def _join(left: bytes, right: bytes) -> bytes:
 
 
 def read_certified_receipt(
-    r: Reader, validators: int, may_be_short: bool = False
+    r: Reader, sizes: Sizes, may_be_short: bool = False
 ) -> tuple[Receipt, list[Checkpoint]]:
     form = r.tag()
     require(form == 1 or (form == 2 and may_be_short), "a receipt in a form not asked for")
@@ -314,7 +342,7 @@ def read_certified_receipt(
     node = digest(b"R" + receipt.raw)
     for is_left, sibling in r.many(lambda: (r.tag(), r.hash())):
         node = _join(sibling, node) if is_left else _join(node, sibling)
-    chain = read_certified(r, validators, is_short=form == 2)
+    chain = read_certified(r, sizes, is_short=form == 2)
     is_alone = receipt.status != Status.RUNNING and not receipt.links()
     require(form == 1 or (is_alone and receipt.refusal != Refusal.EXPIRED), "not to be short")
     require(node == chain[0].receipts_root, "a receipt outside the receipts root")
@@ -329,11 +357,11 @@ def receipts_root(previous: bytes, receipts: list[Receipt]) -> bytes:
     return _join(previous, level[0]) if level else previous
 
 
-def read_cuts(r: Reader, validators: int) -> tuple[list[list[Receipt]], list[Checkpoint]]:
+def read_cuts(r: Reader, sizes: Sizes) -> tuple[list[list[Receipt]], list[Checkpoint]]:
     """Each height's receipts, and a chain that starts one below the first of those heights."""
     r.version()
     cuts = r.many(lambda: r.many(lambda: read_receipt(r)))
-    chain = read_certified(r, validators)
+    chain = read_certified(r, sizes)
     require(len(cuts) < len(chain), "fewer checkpoints than cuts")
     for receipts, below, above in zip(cuts, chain, chain[1:], strict=False):
         root = receipts_root(below.receipts_root, receipts)
@@ -355,9 +383,9 @@ def read_balance_proof(r: Reader) -> tuple[bytes, int, bytes]:
     return address, dict(leaf).get(key, 0), node
 
 
-def read_balances(r: Reader, validators: int) -> tuple[dict[bytes, int], list[Checkpoint]]:
+def read_balances(r: Reader, sizes: Sizes) -> tuple[dict[bytes, int], list[Checkpoint]]:
     r.version()
     proofs = r.many(lambda: read_balance_proof(r))
-    chain = read_certified(r, validators)
+    chain = read_certified(r, sizes)
     require(all(root == chain[0].state_root for *_, root in proofs), "a balance outside the state")
     return {address: tokens for address, tokens, _ in proofs}, chain
