@@ -194,6 +194,7 @@ final class Node {
   /** Stops, and starts again in that epoch. */
   Node moveOn(Consumer<Throwable> halt) throws IOException, InterruptedException {
     EpochWatch.Move move = nextEpoch.join();
+    LOG.log(Level.INFO, "moving on to epoch " + move.later().network().currentEpoch());
     silence();
     Set<PublicKey> staying =
         move.later().network().members().stream().map(Member::identity).collect(Collectors.toSet());
