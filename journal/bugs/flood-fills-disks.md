@@ -10,9 +10,9 @@
 **A wrong fix.** The first pruned inside the hour on a nearly full disk. That lost confirmed receipts, and weakened a promise of 0.4.0.
 
 **Fix.** Nothing is pruned early. History may grow by the disk's spare space in an hour, and growth past that pace is a debt ([the steps](../../docs/validator.md#a-small-disk)).
-As the debt grows the door turns dear deployments away, and then all. Other doors, liars, long runs and timers get past a closed door, so at last the validator stops hearing consensus.
+As the debt grows the door turns dear deployments away. Other doors, liars, long runs and timers get past a closed door, so at last the validator stops hearing consensus.
 That is a partition, which the protocol already survives: a few fall behind, and over a third slow the cuts to what their disks can bear. The debt drains with time, so it needs no operator.
 
 **Not done.** Holding back only execution would let final cuts pile up, and roomy validators run ahead of the certificates without bound. History also ages only by the time of cuts that have run.
 
-**Cost.** Under such a flood, small disks make doors say `busy`, and receipts pause for seconds at a time. A network of one validator has only its door. A disk that something else fills still halts its validator.
+**Cost.** Under such a flood, small disks make doors say `busy`. Runs that were accepted, and print more than the disks hold, [slow everyone](one-run-halts-small-disks.md). A network of one validator has only its door. A disk that something else fills still halts its validator.

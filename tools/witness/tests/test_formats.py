@@ -5,6 +5,7 @@ import tempfile
 import unittest
 from base64 import b64decode
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from witness import record, wire
@@ -90,6 +91,19 @@ class FormatsTest(unittest.TestCase):
         self.assertEqual(report(body.replace(b"europe", b"europa")).broken(), {"certified"})
         without_first = b"\2" + body[body.index(b"\1\2\7") :]
         self.assertEqual(report(without_first).broken(), {"signed-by-a-quorum"})
+
+    def test_a_height_needs_a_quorum_of_its_own_committee(self) -> None:
+        body = bytes.fromhex(next(v for v in VECTORS["certifiedReceipts"] if v["valid"])["bytes"])
+        _, (*_, last) = wire.read_certified_receipt(wire.Reader(body), wire.Sizes(VALIDATORS))
+        larger = [wire.Seat(b"", "")] * 3 * VALIDATORS
+
+        def read(grown_after_height: int) -> None:
+            grown = wire.Handover(replace(last, height=grown_after_height), 1, larger)
+            wire.read_certified_receipt(wire.Reader(body), wire.Sizes(VALIDATORS, (grown,)))
+
+        read(last.height)
+        with self.assertRaisesRegex(wire.BadProofError, "too few voters"):
+            read(last.height - 1)
 
     def test_balance_proofs_lead_to_the_state_root(self) -> None:
         vectors = [each for each in VECTORS["certifiedBalances"] if each["valid"]]

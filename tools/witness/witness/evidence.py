@@ -112,7 +112,9 @@ class Evidence:
 
     @cached_property
     def sizes(self) -> wire.Sizes:
-        return wire.Sizes(self.validators, tuple(each for _, each in sorted(self.handovers.items())))
+        return wire.Sizes(
+            self.validators, tuple(each for _, each in sorted(self.handovers.items()))
+        )
 
     @cached_property
     def receipts(self) -> dict[bytes, list[Receipt]]:

@@ -79,7 +79,7 @@ class Probes:
                 wait_s = period_s
 
         def poll_newcomers() -> None:
-            """Each has pollers of its own, so that one that hangs hides no other. Leavers keep them."""
+            """Each has its own, so that one that hangs hides no other. Leavers keep them."""
             poll_s = self._api.size / _POLLS_A_SECOND
             for each in set(self._api.members) - polled:
                 polled.add(each)

@@ -1,9 +1,12 @@
 package tollgate.crypto;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import supranational.blst.BLST_ERROR;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
@@ -12,7 +15,6 @@ import supranational.blst.P2_Affine;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
-import tollgate.codec.Recent;
 
 /**
  * The real signatures. Votes travel uncompressed, since decompressing one costs more than all else
@@ -23,9 +25,6 @@ final class BlsScheme implements Scheme {
   static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   private static final int VOTE_BYTES = 96;
 
-  /** A handover builds its committees several times, while clients wait. */
-  private static final Recent<Bytes, P2_Affine> DECOMPRESSED = new Recent<>(2 * Committee.SIZE_MAX);
-
   private record KeySum(BitSet voters, P2_Affine key) {}
 
   private final List<Member> members;
@@ -33,8 +32,22 @@ final class BlsScheme implements Scheme {
   private volatile KeySum lastQuorum = new KeySum(new BitSet(), new P2_Affine());
 
   BlsScheme(List<Member> members) {
+    this(members, BlsScheme::voteKey);
+  }
+
+  private BlsScheme(List<Member> members, Function<Member, P2_Affine> keyOf) {
     this.members = members;
-    this.voteKeys = members.stream().map(BlsScheme::voteKey).toList();
+    this.voteKeys = members.stream().map(keyOf).toList();
+  }
+
+  /** Those who stay share their keys, since a client keeps a committee for every epoch. */
+  @Override
+  public Scheme forMembers(List<Member> next) {
+    Map<Bytes, P2_Affine> known = new HashMap<>();
+    for (int i = 0; i < members.size(); i++) {
+      known.put(members.get(i).voteKey(), voteKeys.get(i));
+    }
+    return new BlsScheme(next, it -> known.computeIfAbsent(it.voteKey(), _ -> voteKey(it)));
   }
 
   /** Whether the member holds the secret of its vote key, which is in the group and not zero. */
@@ -121,7 +134,7 @@ final class BlsScheme implements Scheme {
 
   private static P2_Affine voteKey(Member member) {
     try {
-      return DECOMPRESSED.getOrAdd(member.voteKey(), () -> new P2_Affine(member.voteKey().array()));
+      return new P2_Affine(member.voteKey().array());
     } catch (RuntimeException notOnTheCurve) {
       throw new MalformedException("the vote key of " + member.identity() + " is not a BLS key");
     }

@@ -7,14 +7,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.crypto.Member;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
@@ -67,34 +70,49 @@ class NetworkFileTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/handovers-have-a-ceiling.md",
+      withExceptions = MalformedException.class)
+  void aCommitteeOf300CanChangeDailyForThreeYears() throws IOException {
+    Lineup change = new Lineup(1, seats(300, "10.0.0.1:7400", "http://10.0.0.1:7401"), List.of());
+    List<Handover> earlier = Collections.nCopies(3 * 365, handoverTo(change));
+
+    NetworkFile.read(fileOf("0.3.0")).withHandovers(earlier).checkRoomFor(change);
+  }
+
+  @Test
   void aFileWithAllTheHandoversThatThereIsRoomForCanBeRead() throws IOException {
     NetworkFile network = NetworkFile.read(fileOf("0.3.0"));
     Member member = network.members().getFirst();
-    List<Lineup.Seat> seats =
-        IntStream.range(0, 120)
-            .mapToObj(i -> new ValidatorKey(new SigningKey(Hash.ofText("key " + i).toBytes())))
-            .map(
-                key ->
-                    new Lineup.Seat(
-                        key.toMember("local"), "p".repeat(900), "http://a/" + "a".repeat(891)))
-            .toList();
+    List<Lineup.Seat> seats = seats(120, "p".repeat(900), "http://a/" + "a".repeat(891));
     Lineup change = new Lineup(1, seats, List.of());
     Lineup recovery = new Lineup(1, seats, List.of(member.identity()));
-    Checkpoint last =
-        new Checkpoint(
-            1, Hash.ZERO, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, 0, Hash.ZERO, new Supply(0, 0, 0, 0));
-    Votes votes = Votes.single(last.ballot(), 0, Bytes.wrap(new byte[48]));
 
     List<Handover> all = new ArrayList<>();
     for (Lineup next : List.of(change, recovery)) {
       int before = all.size();
       while (catchThrowable(() -> network.withHandovers(all).checkRoomFor(next)) == null) {
-        all.add(new Handover(next, Hash.ZERO, last, votes));
+        all.add(handoverTo(next));
       }
       assertThat(all.size()).isGreaterThan(before);
     }
     Path file = Files.writeString(folder.resolve("full.json"), network.withHandovers(all).toText());
     assertThat(Files.size(file)).isGreaterThan(3L * TextFile.BYTES_MAX);
     assertThat(NetworkFile.read(file).handovers()).hasSameSizeAs(all);
+  }
+
+  private static List<Lineup.Seat> seats(int count, String peer, String api) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new ValidatorKey(new SigningKey(Hash.ofText("key " + i).toBytes())))
+        .map(key -> new Lineup.Seat(key.toMember("local"), peer, api))
+        .toList();
+  }
+
+  private static Handover handoverTo(Lineup next) {
+    Checkpoint last =
+        new Checkpoint(
+            1, Hash.ZERO, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, 0, Hash.ZERO, new Supply(0, 0, 0, 0));
+    Votes votes = Votes.single(last.ballot(), 0, Bytes.wrap(new byte[48]));
+    return new Handover(next, Hash.ZERO, last, votes);
   }
 }

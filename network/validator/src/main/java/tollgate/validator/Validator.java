@@ -118,7 +118,8 @@ public final class Validator implements Network.Receiver {
     recovery =
         new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
     freshness = new Freshness(loop);
-    var incumbent = new Incumbent(consensus, executor, certifier, recovery, keeper, freshness, forkWatch);
+    var incumbent =
+        new Incumbent(consensus, executor, certifier, recovery, keeper, freshness, forkWatch);
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
@@ -311,6 +312,9 @@ public final class Validator implements Network.Receiver {
     recovery.tick();
     reads.tick();
     succession.tick();
+    if (succession.handover().isPresent()) {
+      lane.onEpochEnded();
+    }
     if (succession.isRecovering()) {
       switcher.hurryTo(Succession.RULES_MIN);
     }

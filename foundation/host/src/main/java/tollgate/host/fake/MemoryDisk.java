@@ -94,6 +94,11 @@ public final class MemoryDisk implements Disk {
     Objects.requireNonNull(files.get(name), name).unreadable = offset;
   }
 
+  /** While this holds, all reads of the files whose names contain a text fail. */
+  public void setUnreadable(String part, boolean isUnreadable) {
+    files.forEach((name, file) -> file.isUnreadable = isUnreadable && name.contains(part));
+  }
+
   /** A backup, from which to bring a validator back with an old disk. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk();
@@ -114,6 +119,7 @@ public final class MemoryDisk implements Disk {
     private int unwrittenFrom;
     private int unwrittenTo;
     private int unreadable = -1;
+    private boolean isUnreadable;
 
     @Override
     public long size() {
@@ -135,7 +141,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public byte[] read(long offset, int length) {
       Objects.checkFromIndexSize(offset, length, size);
-      if (offset <= unreadable && unreadable < offset + length) {
+      if (isUnreadable || (offset <= unreadable && unreadable < offset + length)) {
         throw new UncheckedIOException(new IOException("Input/output error"));
       }
       return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);

@@ -36,6 +36,8 @@ public final class Door {
 
   private static final Unavailable TOO_EARLY =
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
+  static final Unavailable HANDED_OVER =
+      new Unavailable(Unavailable.Reason.BEHIND, "the committee has changed; send it again");
   static final Unavailable REBUILDING =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is rebuilding its state");
 
@@ -159,8 +161,7 @@ public final class Door {
   private boolean hasDiskFor(Submission submission, long bound) {
     Ration ration = history.ration();
     return ration.admitsDear()
-        || (ration.admitsOrdinary()
-            && !submission.claim(bound, !submission.isProgramKnown()).isDear());
+        || (ration.takesCuts() && !submission.claim(bound, !submission.isProgramKnown()).isDear());
   }
 
   private void queue(Submission submission) {

@@ -142,9 +142,18 @@ public final class Lane {
 
   /** Forgets what is pending, whose fate may lie in cuts that we will never run. */
   public void clear() {
-    mempool.select(_ -> true).forEach(pending -> mempool.withdraw(pending, Door.REBUILDING));
+    withdrawAll(Door.REBUILDING);
     awaitingCertificate.clear();
     gate.clear();
+  }
+
+  /** No cut of this epoch will take what is pending, and the next has another lane. */
+  public void onEpochEnded() {
+    withdrawAll(Door.HANDED_OVER);
+  }
+
+  private void withdrawAll(Unavailable why) {
+    mempool.select(_ -> true).forEach(pending -> mempool.withdraw(pending, why));
   }
 
   Mempool mempool() {

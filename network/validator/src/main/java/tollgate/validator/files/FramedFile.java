@@ -27,6 +27,7 @@ public final class FramedFile implements AutoCloseable {
   private long unsyncedBytes;
   private boolean isReplaceable;
   private boolean hasFailedRead;
+  private boolean hasShownDamage;
 
   /** Opens a file by its whole name, creating it if there is none. */
   public FramedFile(Disk disk, String name) {
@@ -45,6 +46,10 @@ public final class FramedFile implements AutoCloseable {
 
   public boolean hasFailedRead() {
     return hasFailedRead;
+  }
+
+  public boolean hasShownDamage() {
+    return hasShownDamage;
   }
 
   public long size() {
@@ -148,6 +153,7 @@ public final class FramedFile implements AutoCloseable {
 
   private void requireWhole(boolean isWhole) {
     if (!isWhole) {
+      hasShownDamage = true;
       throw new MalformedException(name + " is damaged");
     }
   }

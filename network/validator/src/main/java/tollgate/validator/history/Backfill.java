@@ -223,6 +223,7 @@ public final class Backfill {
     } else if (leaver >= 0) {
       askLeaver(leaver, batch);
     } else if (denials.areComplete(peers.linked())
+        && !history.awaitsDisk()
         && leaversWhere(it -> isAwaited(it, batch.top())).allMatch(denials::hasLeaverDenied)) {
       giveUp(span);
     } else if (loop.nowMicros() >= nextRoundMicros) {

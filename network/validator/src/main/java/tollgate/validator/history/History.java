@@ -36,7 +36,8 @@ public final class History {
   private final Lookups lookups;
   private final Errands questions;
   private final RandomGenerator scrubOrder;
-  private Kept kept = new Kept(Coverage.NONE, 0);
+  private final Rereading rereading;
+  private Kept kept = new Kept(Coverage.NONE, 0, 0);
   private long highestKept = Span.NONE.high();
   private long nextMeasureMicros = Long.MIN_VALUE;
   private @Nullable Scrub scrub;
@@ -44,7 +45,7 @@ public final class History {
   private long nextScrubMicros = Long.MIN_VALUE;
 
   /** What the shelf had after a job, and how many volumes it had lost to damage by then. */
-  private record Kept(Coverage coverage, int losses) {}
+  private record Kept(Coverage coverage, int losses, int unreadCount) {}
 
   public History(Host host, Retention retention) {
     this.loop = host.loop();
@@ -54,6 +55,7 @@ public final class History {
     long salt = host.random().nextLong();
     this.shelf = new Shelf(host.disk(), retention, salt);
     this.scrubOrder = new SplittableRandom(salt);
+    this.rereading = new Rereading(loop, done -> change(shelf::readAgain, done));
     this.lookups = new Lookups(shelf);
     this.questions = new Errands(loop, Loop.Worker.BULK, QUESTION_MICROS_PER_SECOND);
   }
@@ -90,6 +92,11 @@ public final class History {
       nextMeasureMicros = loop.nowMicros() + MEASURE_MICROS;
       extend(List.of());
     }
+  }
+
+  /** Whether what is lacking may yet come from our own disk. */
+  boolean awaitsDisk() {
+    return rereading.isHopeful();
   }
 
   Retention retention() {
@@ -225,11 +232,12 @@ public final class History {
   }
 
   private Kept look() {
-    return new Kept(shelf.coverage(), shelf.losses());
+    return new Kept(shelf.coverage(), shelf.losses(), shelf.unreadCount());
   }
 
   private void note(Kept now) {
     kept = now;
+    rereading.onUnread(now.unreadCount());
     highestKept = Math.max(highestKept, now.coverage().high());
   }
 }

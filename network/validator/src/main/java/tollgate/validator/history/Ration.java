@@ -13,7 +13,7 @@ public final class Ration {
   private static final System.Logger LOG = System.getLogger(Ration.class.getName());
   private static final double HOUR_SECONDS = 3600;
 
-  /** For votes, cuts and the state. On a small disk it is a quarter of what history could have. */
+  /** For votes, cuts and the state. On a small disk it is an eighth of what history could have. */
   private static final long RESERVE_BYTES_MAX = 1L << 30;
 
   /** Empty cuts must go on, since history ages only by their time. */
@@ -37,13 +37,12 @@ public final class Ration {
     return debt() <= freeBytes / 8.0;
   }
 
-  public boolean admitsOrdinary() {
-    return debt() <= freeBytes / 4.0;
-  }
-
-  /** A closed door stops neither other lanes, nor runs and timers that were accepted before. */
+  /**
+   * Refusing dear deployments stops neither other lanes, nor runs and timers that were accepted
+   * before. Payments are admitted for as long as cuts are taken, or those would shut them out.
+   */
   public boolean takesCuts() {
-    return debt() <= freeBytes / 2.0;
+    return debt() <= Math.max(freeBytes / 2.0, 2.0 * spareBytes);
   }
 
   /** Whether old heights may be fetched. They are no debt, or a new disk would close its door. */
@@ -55,7 +54,7 @@ public final class Ration {
   void onGrown(long grownBytes, long keptBytes, long nowFreeBytes) {
     debtBytes = Math.max(0, debt() + grownBytes);
     freeBytes = nowFreeBytes;
-    spareBytes = freeBytes - Math.min(RESERVE_BYTES_MAX, freeBytes / 4 + keptBytes / 4);
+    spareBytes = freeBytes - Math.min(RESERVE_BYTES_MAX, freeBytes / 8 + keptBytes / 8);
     if (!(admitsDear() && hasSpareSpace()) && loop.nowMicros() >= nextWarningMicros) {
       nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(

@@ -2,12 +2,14 @@ package tollgate.validator.history;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ final class Shelf {
 
   private final NavigableMap<Long, Volume> byLowHeight = new TreeMap<>();
   private final List<Volume> unsealed = new ArrayList<>();
+  private final Queue<Wreck> unread = new ArrayDeque<>();
   private final Catalogs catalogs;
   final SettledMark settled;
   private long salt;
@@ -47,7 +50,7 @@ final class Shelf {
 
   void open() {
     settled.open();
-    List<Wreck> damaged = new ArrayList<>();
+    List<Wreck> damaged = new ArrayList<>(Wreck.unreadOn(disk));
     List<Wreck> spare = new ArrayList<>();
     for (long serial : Volume.NAMES.sealed(disk)) {
       nextSerial = serial + 1;
@@ -87,6 +90,18 @@ final class Shelf {
   /** How many volumes this run has found damaged, since it opened them. */
   int losses() {
     return losses;
+  }
+
+  /** How many files wait to be read again, since the disk failed a read of them. */
+  int unreadCount() {
+    return unread.size();
+  }
+
+  /** Takes from the one that has waited longest whatever can be read now, and is lacking. */
+  void readAgain() {
+    if (!unread.isEmpty()) {
+      salvage(unread.remove(), retention.isArchive());
+    }
   }
 
   /** The volumes that may have a receipt with this id or topic, rising. */
@@ -219,7 +234,7 @@ final class Shelf {
   /** Each run of heights that we lack gets a volume, which is durable before the wreck goes. */
   private void salvage(Wreck wreck, boolean isKept) {
     List<Volume> runs = new ArrayList<>();
-    boolean isAllRead =
+    Wreck.Condition condition =
         wreck.forEachRecord(
             record -> {
               if (!holds(record.height())) {
@@ -230,7 +245,9 @@ final class Shelf {
               }
             });
     runs.forEach(this::seal);
-    if (isKept || !isAllRead) {
+    if (condition == Wreck.Condition.UNREAD) {
+      unread.add(wreck.putOff());
+    } else if (isKept && condition == Wreck.Condition.DAMAGED) {
       wreck.setAside();
     } else {
       wreck.delete();

@@ -7,6 +7,7 @@ import static tollgate.sim.stories.EpochRig.SECOND;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,10 +28,14 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.Handover;
+import tollgate.protocol.Window;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.Phase;
+import tollgate.validator.Validator;
+import tollgate.validator.door.Admission;
 
 final class ChangingCommitteeTest {
   static LongStream seeds() {
@@ -75,6 +80,37 @@ final class ChangingCommitteeTest {
     assertThat(rig.at(0).validator().status().consensus())
         .as("views start again in each epoch, though heights go on")
         .matches(status -> status.view() < Rig.SETTINGS.tuning().termViews());
+  }
+
+  /** One that stays drops its connections as it moves on. A leaver keeps them. */
+  @Test
+  void aLeaverTellsAllWhoWaitForWhatNoCutHasTaken() {
+    EpochRig rig = new EpochRig(1, 4);
+    Validator leaver = rig.at(3).validator();
+    Deployments deployments = new Deployments();
+    Set<Hash> waiting = new HashSet<>();
+    rig.propose(0, rig.change(List.of(0, 1, 2, 4)));
+    while (!rig.at(3).hasSeenTheEnd()) {
+      Window window = Window.starting(rig.world.nowMicros() / 1000, 60_000);
+      Deployment payment = deployments.pay(7, Deployments.address(9), 1, window);
+      waiting.add(payment.id());
+      Runnable told = () -> waiting.remove(payment.id());
+      leaver.receipts().await(payment.id(), _ -> told.run());
+      leaver.submit(
+          0,
+          payment.toBytes(),
+          admission -> {
+            if (!(admission instanceof Admission.Admitted)) {
+              told.run();
+            }
+          },
+          _ -> told.run());
+      rig.world.runFor(SECOND / 100);
+    }
+    rig.world.runFor(SECOND);
+
+    assertThat(waiting).isEmpty();
+    assertThat(leaver.status().mempool()).isZero();
   }
 
   /**

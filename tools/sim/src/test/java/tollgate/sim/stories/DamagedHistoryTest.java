@@ -63,7 +63,30 @@ class DamagedHistoryTest {
           .matches(it -> !(it instanceof Answer.Given<Trail>(var trail)) || trail.hasFinal());
     }
     rig.assertHasAllSaved(0);
-    assertThat(rig.files(0, "damaged-")).hasSize(2);
+    assertThat(rig.files(0, "unread-")).hasSize(2);
+  }
+
+  /** On all at once, as on a disk that they share, so that no peer can help. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readErrorsThatPassLoseNothing(boolean isRestarted) {
+    rig.payFor(15);
+    Hash first = rig.saved.getFirst().receipt().id();
+    rig.members().forEach(member -> rig.member(member).disk().setUnreadable("history", true));
+    for (int second = 0; second < 6; second++) {
+      if (isRestarted && second == 2) {
+        rig.members().forEach(rig::start);
+      }
+      rig.members()
+          .forEach(it -> rig.member(it).call(up -> up.receipts().find(first, answers::add)));
+      rig.world.runFor(SECOND);
+    }
+    assertThat(answers).isNotEmpty().allMatch(Answer.Withheld.class::isInstance);
+
+    rig.members().forEach(member -> rig.member(member).disk().setUnreadable("history", false));
+    rig.world.runFor(20 * SECOND);
+    rig.members().forEach(rig::assertHasAllSaved);
+    assertThat(rig.files(0, "unread-")).isEmpty();
   }
 
   @Test

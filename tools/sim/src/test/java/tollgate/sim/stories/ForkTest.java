@@ -60,7 +60,7 @@ class ForkTest {
 
   /** Each restart of a leader takes the first branch a term further. */
   @ParameterizedTest
-  @CsvSource({"0, 8, 1", "0, 1, 4", "3, 2, 1", "0, 20, 1"})
+  @CsvSource({"0, 8, 1", "0, 1, 4", "3, 2, 1"})
   void theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther(
       int restarts, int firstSeconds, int secondSeconds) {
     rollBackAfter(

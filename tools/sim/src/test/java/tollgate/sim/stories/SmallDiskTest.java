@@ -20,13 +20,16 @@ class SmallDiskTest {
   private static final int FLOOD_SECONDS = 40;
 
   /** About 250 KB for each run. */
-  private static final Bytes PRINTER =
-      prove(
-          """
+  private static final Bytes PRINTER = printer(250);
+
+  private static Bytes printer(int lines) {
+    return prove(
+        """
           new loop, stdout(`rho:io:stdout`) in {
-            contract loop(@n) = { if (n > 0) { stdout!("%s") | loop!(n - 1) } } | loop!(250)
+            contract loop(@n) = { if (n > 0) { stdout!("%s") | loop!(n - 1) } } | loop!(%d)
           }"""
-              .formatted("x".repeat(1000)));
+            .formatted("x".repeat(1000), lines));
+  }
 
   private final Rig rig =
       new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(3_600_000, 400_000)));
@@ -68,6 +71,17 @@ class SmallDiskTest {
     rig.member(3).disk().setCapacityBytes(Long.MAX_VALUE);
     rig.world.runFor(10 * SECOND);
     rig.assertHasAllSaved(3);
+  }
+
+  @Test
+  void oneRunThatTakesHalfOfTheRoomHoldsUpNoPayment() {
+    rig.payFor(1);
+    rig.members().forEach(this::shrinkDisk);
+    rig.deploy(0, rig.deployments.run(printer(5_500), 0, rig.window(30_000)));
+
+    long beganMicros = rig.world.nowMicros();
+    rig.deploy(1, rig.payment());
+    assertThat(rig.world.nowMicros() - beganMicros).isLessThan(2 * SECOND);
   }
 
   @Test
