@@ -159,9 +159,9 @@ class Inquiry<T> {
 
   #onAnswer(peer: Peer, answer: T): void {
     const identity = toHex(peer.validator.voteKey);
-    // One that has left may still be the only archive, but it bears out no one else.
-    const counts = peer.standing !== "left" || this.#prunings.size > 0 || this.#needsOneOnly;
-    if (counts && (!this.#witnesses.has(identity) || this.#tally.asksAgain)) {
+    if (peer.standing === "left" && !this.#needsOneOnly) {
+      this.#tally.hearFromFormer?.(answer);
+    } else if (!this.#witnesses.has(identity) || this.#tally.asksAgain) {
       this.#witnesses.add(identity);
       this.#answered.push(peer);
       this.#tally.hear(answer, identity);

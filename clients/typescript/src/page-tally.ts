@@ -23,7 +23,7 @@ export class Lack extends ApiError {
  */
 export class PageTally implements Tally<History> {
   /** Those that reach furthest come first. */
-  readonly #pages: { page: History; reach: Place; validator: string }[] = [];
+  readonly #pages: { page: History; reach: Place; validator?: string }[] = [];
   readonly #items = new Map<string, News>();
   readonly #lacking = new Map<string, Place>();
 
@@ -34,7 +34,7 @@ export class PageTally implements Tally<History> {
   ) {}
 
   get wanted(): number {
-    if (this.#pages.length < this.witnesses()) return this.witnesses() - this.#pages.length;
+    if (this.#vouched.length < this.witnesses()) return this.witnesses() - this.#vouched.length;
     // Validators that have all the news differ only by the few quiet heights that they have seen.
     const isQuiet =
       this.leg.isForward &&
@@ -42,7 +42,7 @@ export class PageTally implements Tally<History> {
       this.#itemsUpTo(this.#agreed).length === this.#items.size &&
       this.#pages.every(({ page }) => !page.more);
     const isHeldBack = this.leg.isPast(this.#furthest, this.#agreed);
-    return isHeldBack && !isQuiet && this.#pages.length < 2 * this.witnesses() - 1 ? 1 : 0;
+    return isHeldBack && !isQuiet && this.#vouched.length < 2 * this.witnesses() - 1 ? 1 : 0;
   }
 
   /** Where the validators that have pruned this page have receipts again, nearest first. */
@@ -58,11 +58,15 @@ export class PageTally implements Tally<History> {
     return this.#pages.every(({ page }) => page.items[0]?.cursor === cursor);
   }
 
-  hear(page: History, validator: string): void {
+  hear(page: History, validator?: string): void {
     const reach = this.#further(parseCursor(page.cursor), this.leg.from);
     this.#pages.push({ page, reach, validator });
     this.#pages.sort((a, b) => this.leg.compare(b.reach, a.reach));
     for (const item of page.items) this.#items.set(item.cursor, item);
+  }
+
+  hearFromFormer(page: History): void {
+    this.hear(page);
   }
 
   hearOfLack(problem: ApiError, validator: string): void {
@@ -76,8 +80,13 @@ export class PageTally implements Tally<History> {
     return this.leg.isPast(reach, this.leg.from) ? { result: this.#merged(reach) } : undefined;
   }
 
+  /** The pages of the committee's members. */
+  get #vouched() {
+    return this.#pages.filter(({ validator }) => validator !== undefined);
+  }
+
   get #agreed(): Place {
-    return this.#pages[this.witnesses() - 1]?.reach ?? this.leg.from;
+    return this.#vouched[this.witnesses() - 1]?.reach ?? this.leg.from;
   }
 
   get #furthest(): Place {

@@ -18,10 +18,12 @@ import {
   Purse,
   SigningKey,
 } from "../src/index.js";
+import { inquire } from "../src/inquiry.js";
 import { PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
 import { Leg, parseCursor } from "../src/place.js";
 import type { Present } from "../src/present.js";
+import { ApiError } from "../src/problem.js";
 import { Roster } from "../src/roster.js";
 import { Devnet } from "./devnet.js";
 import {
@@ -194,6 +196,17 @@ test("a liar with two addresses is one witness", async (t) => {
     const page = news.after(payee.address, new Leg("0", true), 0, new AbortController().signal);
     await assert.rejects(page, { needsArchive: false });
   }
+});
+
+test("those who have left bear out nothing, though a liar calls it pruned", async () => {
+  const roster = new Roster(new Committee(net.network), [0, 1, 2, 3]);
+  for (const peer of roster.peers.slice(2)) peer.standing = "left";
+  const ask = (peer: Peer) =>
+    peer.standing === "left"
+      ? Promise.resolve({ items: [], cursor: "999", more: false, retainedFromHeight: 0 })
+      : Promise.reject(new ApiError(peer === roster.peers[0] ? "pruned" : "busy", "so I say"));
+  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  await assert.rejects(inquire({ ask, tally }, roster, { hedgeMs: 200, patienceMs: 1_000 }));
 });
 
 test("a liar who is ahead puts no hole in the newest page", async (t) => {

@@ -174,9 +174,9 @@ final class Inquiry<T> implements Dispatch.Job {
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
     }
-    // One that has left may still be the only archive, but it bears out no one else.
-    boolean counts = dispatch.isWitness(peer) || !prunings.isEmpty() || needsOneOnly;
-    if (counts && (witnesses.add(peer.identity()) || tally.asksAgain())) {
+    if (!dispatch.isWitness(peer) && !needsOneOnly) {
+      tally.hearFromFormer(answer);
+    } else if (witnesses.add(peer.identity()) || tally.asksAgain()) {
       tally.hear(peer.identity(), answer);
       answered.add(peer);
     }

@@ -3,12 +3,10 @@ package tollgate.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -30,7 +28,10 @@ final class PageTally implements Tally<History> {
   private final List<History> pages = new ArrayList<>();
 
   private final NavigableMap<Place, History.Item> items;
-  private final Set<PublicKey> givers = new HashSet<>();
+
+  /** How far each member of the committee has searched. */
+  private final Map<PublicKey, Place> vouched = new HashMap<>();
+
   private final Map<PublicKey, Place> lacking = new HashMap<>();
 
   PageTally(Leg leg, IntSupplier witnesses, int limit) {
@@ -46,8 +47,13 @@ final class PageTally implements Tally<History> {
 
   @Override
   public void hear(PublicKey validator, History page) {
+    vouched.put(validator, reachOf(page));
+    hearFromFormer(page);
+  }
+
+  @Override
+  public void hearFromFormer(History page) {
     pages.add(page);
-    givers.add(validator);
     pages.sort(Comparator.comparing(this::reachOf, leg.order().reversed()));
     page.items().forEach(item -> items.putIfAbsent(placeOf(item), item));
   }
@@ -60,7 +66,7 @@ final class PageTally implements Tally<History> {
   /** Where the validators that have pruned this page have receipts again, nearest first. */
   List<Place> endsOfLack() {
     return lacking.entrySet().stream()
-        .filter(each -> !givers.contains(each.getKey()))
+        .filter(each -> !vouched.containsKey(each.getKey()))
         .map(Map.Entry::getValue)
         .sorted(leg.order())
         .toList();
@@ -79,10 +85,10 @@ final class PageTally implements Tally<History> {
 
   @Override
   public int wanted() {
-    if (pages.size() < witnesses()) {
-      return witnesses() - pages.size();
+    if (vouched.size() < witnesses()) {
+      return witnesses() - vouched.size();
     }
-    return pages.size() >= 2 * witnesses() - 1 || !isHeldBack() ? 0 : 1;
+    return vouched.size() >= 2 * witnesses() - 1 || !isHeldBack() ? 0 : 1;
   }
 
   @Override
@@ -100,7 +106,11 @@ final class PageTally implements Tally<History> {
   }
 
   private Place agreed() {
-    return pages.size() < witnesses() ? leg.from() : reachOf(pages.get(witnesses() - 1));
+    return vouched.values().stream()
+        .sorted(leg.order().reversed())
+        .skip(witnesses() - 1L)
+        .findFirst()
+        .orElse(leg.from());
   }
 
   /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */

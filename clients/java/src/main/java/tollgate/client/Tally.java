@@ -12,6 +12,9 @@ interface Tally<T> {
     return false;
   }
 
+  /** One that has left may still be the only archive, but it bears out no one else. */
+  default void hearFromFormer(T answer) {}
+
   /** A validator has pruned the answer, and may have said where its history goes on. */
   default void hearOfLack(PublicKey validator, Optional<Place> end) {}
 

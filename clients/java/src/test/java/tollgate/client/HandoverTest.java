@@ -19,8 +19,10 @@ import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Name;
 import tollgate.protocol.Window;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
 import tollgate.schema.Problem;
 
 /** A client that was opened before a change of committee. */
@@ -43,6 +45,25 @@ class HandoverTest {
     network.get(0).onSubmit = network.get(1).onSubmit = says(ErrorCode.EXPIRED);
     network.get(2).onSubmit = network.get(3).onSubmit = says(ErrorCode.NOT_ADMITTED);
     assertThat(client.submit(closed(), IN_ORDER).join().fate()).isInstanceOf(Fate.Final.class);
+  }
+
+  @Test
+  void norCanTheyBearOutAnAnswerOnceALiarCallsItPruned() {
+    network.handOverTo(2, 3, 4, 5);
+    for (int i = 0; i < 6; i++) {
+      network.get(i).refuseReads(new Problem(ErrorCode.BUSY, "later"));
+    }
+    network.get(2).refuseReads(new Problem(ErrorCode.PRUNED, "so I say"));
+    byte[] state =
+        Json.toBytes(Json.object("height", 1, "deployment", Hash.ZERO, "messages", List.of()));
+    network.get(0).routes =
+        network.get(1).routes =
+            uri -> Optional.of(state).filter(_ -> uri.getPath().endsWith("state"));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
+      hasty.followCommittee().join();
+      assertThat(hasty.state(StateQuery.of(new Name(Hash.ZERO, "bid")), 0))
+          .failsWithin(Duration.ofSeconds(100));
+    }
   }
 
   @Test

@@ -13,7 +13,10 @@ import tollgate.crypto.PublicKey;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.schema.History;
 
-/** Three honest validators that keep different heights, and one that says anything. */
+/**
+ * Three honest validators that keep different heights, and one that says anything, as do those who
+ * have left.
+ */
 class PageTallyTest {
   private static final int TOP = 9;
   private static final int LIMIT = 3;
@@ -40,6 +43,10 @@ class PageTallyTest {
       int heard = 0;
       for (int count = 1 + random.nextInt(6); heard < Math.min(count, 4); heard++) {
         int who = order.get(heard);
+        // With a member silent too, two of four would be out.
+        if (tally.wanted() > 0 && count >= 4 && random.nextInt(4) == 0) {
+          tally.hearFromFormer(anyPage(leg));
+        }
         if (tally.wanted() > 0 && who < 3) {
           answer(tally, KEYS.get(who), lows.get(who));
         } else if (tally.wanted() > 0) {
@@ -90,12 +97,17 @@ class PageTallyTest {
       tally.hearOfLack(KEYS.get(3), Optional.of(place).filter(it -> leg.isPast(it, leg.from())));
     }
     if (random.nextInt(3) > 0) {
-      List<History.Item> some =
-          past(leg).stream()
-              .filter(it -> random.nextInt(4) == 0 && !leg.isPast(placeOf(it), place))
-              .toList();
-      tally.hear(KEYS.get(3), new History(some, place.toString(), random.nextBoolean(), 0));
+      tally.hear(KEYS.get(3), anyPage(leg));
     }
+  }
+
+  private History anyPage(Leg leg) {
+    Place place = anyPlace(2 * TOP);
+    List<History.Item> some =
+        past(leg).stream()
+            .filter(it -> random.nextInt(4) == 0 && !leg.isPast(placeOf(it), place))
+            .toList();
+    return new History(some, place.toString(), random.nextBoolean(), 0);
   }
 
   private static boolean keepsWhatFollows(Leg leg, int low) {
