@@ -8,7 +8,7 @@
 - Meanwhile: read the audit's list of what it could not check
 
 **Mended (T1).** `lie`, `handover` and `handover-missed` ran only if named. They now end the default run. With them it was clean on 8 and on 13 validators, one run each, at 200 deployments a second and with 200,000 purses, where the defaults are 833 and 2 million.
-The witness still does not follow members that join or leave.
+The witness also follows members who join and leave, in two more rounds, and half of its load takes short receipts again.
 
 **Mended (T7, T8).** The audit called a deposit that was missing in its last 5 s unchecked, which counted as clean. It now reads on for those 5 s, and then judges.
 It also passed over a run that faulted for room, and excused the payment and the refusals that followed. That is now the violation `never-aborts`. The tests failed before both changes.

@@ -1,15 +1,24 @@
-# A change of committee stops receipts for over 2 s in a large network
+# A change of committee stops receipts for over 2 s in a large or busy network
 
 - Ids: N22
 - Status: open
 - Found by: a model developer, on real validators
-- Test: none yet
+- Test: [`ChangingCommitteeTest.aHandoverOnBusyMachinesMakesNoSilenceOfTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java)
 - Exposed: large or busy networks, at a change of committee
 - Meanwhile: change the committee at a quiet time; clients retry by themselves
 
-**How it shows.** Silences of 3.6 and 4.2 s on 300 validators with about a core each, and of 1.8 to 3.1 s on 13. A model tester later saw at most 1.2 s on 4 to 13, and this release gave 0.9 to 1.8 s on 8 and 13 under a light load.
+**How it shows.** Silences of 3.6 and 4.2 s on 300 validators with about a core each. The witness measured nine handovers on 13, with 2 million purses and 833 deployments a second, on 32 shared cores:
 
-**Cause.** Not confirmed. A handover is a restart inside the process: it saves the state, closes the API, and opens the ledger with empty caches. Links come up before consensus takes frames. An epoch's first cut [went through relays](first-cut-relayed.md), and no longer does. Checking all keys again was a wrong guess: the cache of 0fc48bb9 gained nothing.
+| Seconds, from the logs | Load average about 30 | Over 100 |
+|---|---|---|
+| Saving the last state | 0.15 to 0.35 | 0.2 to 0.75 |
+| Closing, and making the next validator | up to 0.15 | 0.07 to 0.55 |
+| Opening the ledger | about 0.1 | 0.07 to 0.4 |
+| Hearing a quorum | about 0.1 | 0.1 to 0.2 |
+| The whole silence, which ends with the first cut's receipts | 0.95, 1.0, 1.3 and 1.9 | 1.7, 1.9, 1.9, 2.3 and 2.7 |
 
-**Next.** Compare the times of "epoch … ended", "ready in view" and "voting to skip term 0" in a large network's logs. Then start the links after consensus.
-The simulator charges nothing for opening a ledger, so it does not show the pause.
+**Cause.** A handover is a restart inside the process. Its steps come one after another, and each grows as cores get scarce. None is most of it.
+
+**Wrong guesses.** That the first term is lost, because links come up before consensus takes frames: no first leader was skipped in those nine, though twice one validator voted for it. That keys are checked again: a cache gained nothing.
+
+**Not tried.** Carrying the open ledger into the next epoch, and saving behind its first cuts. That would remove the first three steps. But [nothing may be signed before its grounds are on disk](handover-crash-loses-state.md), and a second's gain is not worth that risk.

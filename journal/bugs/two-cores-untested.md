@@ -1,4 +1,4 @@
-# No whole run of the tests was made on 2 cores, and a cache hides repeated work at a handover
+# No whole run of the tests was made on 2 cores
 
 - Ids: N69
 - Status: open
@@ -7,6 +7,6 @@
 - Exposed: developers on small machines
 - Meanwhile: run the tests on more cores if one times out
 
-Neither changes an answer. The tests are meant to pass on 2 cores, and no one has run them all so.
+It changes no answer. The tests are meant to pass on 2 cores, and no one has run them all so.
 
-A handover builds its committees several times, and the static `BlsScheme.DECOMPRESSED` hides the cost. It was added for [the handover's pause](handover-pause.md), and gained nothing there that could be measured.
+The same review found a static cache of decompressed keys, which gained nothing at [a handover](handover-pause.md). It is gone: a committee takes the keys of those who stay from the one before.

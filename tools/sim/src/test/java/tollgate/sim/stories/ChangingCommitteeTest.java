@@ -18,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
 import tollgate.consensus.Message;
 import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
@@ -80,6 +82,18 @@ final class ChangingCommitteeTest {
     assertThat(rig.at(0).validator().status().consensus())
         .as("views start again in each epoch, though heights go on")
         .matches(status -> status.view() < Rig.SETTINGS.tuning().termViews());
+  }
+
+  /** Saving, syncing and opening take a quarter of a second each, as on busy real machines. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/handover-pause.md", withExceptions = AssertionError.class)
+  void aHandoverOnBusyMachinesMakesNoSilenceOfTwoSeconds() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.slowMoves(250_000);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
+    rig.world.runFor(20 * SECOND);
+    Invariant.check(rig.at(0).epoch() == 1, "the committee has changed");
+    assertThat(rig.longestSilenceMicros).isLessThan(2 * SECOND);
   }
 
   /** One that stays drops its connections as it moves on. A leaver keeps them. */

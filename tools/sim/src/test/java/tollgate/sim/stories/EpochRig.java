@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
 import tollgate.validator.GenesisSource;
+import tollgate.validator.Phase;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 
@@ -72,6 +74,7 @@ final class EpochRig {
   private long savedMicros;
   private int sent;
   private boolean isPaying = true;
+  private OptionalLong moveJobMicros = OptionalLong.empty();
 
   EpochRig(long seed, int size) {
     world = new World(seed);
@@ -88,6 +91,12 @@ final class EpochRig {
     pay();
     world.runFor(2 * SECOND);
     longestSilenceMicros = 0;
+  }
+
+  /** Each job takes so long from an epoch's end until the next ledger is open. */
+  void slowMoves(long micros) {
+    moveJobMicros = OptionalLong.of(micros);
+    machines.forEach(machine -> machine.slowMoves(micros));
   }
 
   Committee committee() {
@@ -237,6 +246,11 @@ final class EpochRig {
       return disk;
     }
 
+    private void slowMoves(long micros) {
+      loop.setJobMicros(
+          _ -> hasSeenTheEnd() || validator().phase() == Phase.STARTING ? micros : 100);
+    }
+
     boolean hasSeenTheEnd() {
       return isUp() && validator().succession().handover().isPresent();
     }
@@ -307,6 +321,7 @@ final class EpochRig {
       loop.kill();
       loop = new FakeLoop(world);
       loop.setClockSkewMicros(skewMicros);
+      moveJobMicros.ifPresent(this::slowMoves);
       isRecovering = recovery != null;
       Committee ours = committees.get(epoch);
       Host host = new Host(loop, networkOf(ours), disk, world.random().split());

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Decoder;
 import tollgate.host.Loop.Worker;
 import tollgate.host.Network;
@@ -86,6 +87,21 @@ class SlowFetchTest {
     rig.world.runUntil(rig.at(0)::isReady, 60 * SECOND * journeySeconds);
 
     assertThat(rig.at(0).isReady()).isTrue();
+  }
+
+  /** Its 65 chunks, at a second each, stand for the thousands of a large ledger on a busy core. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/slow-return.md", withExceptions = AssertionError.class)
+  void oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute() {
+    Rig rig = new Rig(1, 4, Rig.SETTINGS, LARGE);
+    rig.payFor(10);
+    rig.kill(0);
+    rig.payFor(20);
+    rig.start(0);
+    slowDown(rig, SECOND);
+    rig.world.runUntil(() -> rig.at(0).phase().whyClosed().isEmpty(), 60 * SECOND);
+
+    assertThat(rig.at(0).phase().whyClosed()).isEmpty();
   }
 
   @Test
@@ -212,6 +228,10 @@ class SlowFetchTest {
 
   private static void wipeOnASlowCore(Rig rig, long chunkMicros) {
     rig.wipe(0);
+    slowDown(rig, chunkMicros);
+  }
+
+  private static void slowDown(Rig rig, long chunkMicros) {
     rig.member(0)
         .loop()
         .setJobMicros(
