@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.kernel.Body;
 import tollgate.kernel.ChannelType;
@@ -91,6 +92,27 @@ class CollectorTest {
 
     assertThat(world.noticesOf(waits)).extracting(Notice::kind).containsExactly(Notice.Kind.DROP);
     assertThat(world.machine.held(World.address("ann"))).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-state-goes-unnoticed.md",
+      withExceptions = AssertionError.class)
+  void soTheyAreIfItWasPassedOnFromAnInnerBody() {
+    world = new World();
+    world.deploy(
+        "owner",
+        """
+        new add, state, keep in {
+          publish add | state!(0) | contract keep(@n: Int, @by: Int) = { state!(n + 1 / by) } |
+          contract add(@by: Int) = { for (@n: Int <- state) { new a in { a!() | for (<- a) { keep!(n, by) } } } }
+        }""");
+    world.settle();
+    call("eve", "add", "0");
+    Hash waits = call("ann", "add", "1");
+    finish();
+
+    assertThat(world.noticesOf(waits)).extracting(Notice::kind).containsExactly(Notice.Kind.DROP);
   }
 
   @Test

@@ -26,6 +26,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
+import tollgate.prover.Prover;
 import tollgate.state.CheckedCut;
 import tollgate.state.GatedRules;
 import tollgate.state.Ledger;
@@ -80,6 +81,36 @@ class OtherRulesTest {
         .extracting(Receipt::status)
         .containsExactly(Receipt.Status.EXECUTED, Receipt.Status.EXECUTED);
     assertThat(ledger.rules().admit(NEWER)).isInstanceOf(Verdict.Valid.class);
+  }
+
+  @Test
+  void aReceiveThatOutlivedItsProgramUnderRules3IsServedAfterTheSwitchesAsBefore() {
+    String source =
+        "let @tip <- draw(payer, 70) in for (<- @\"done\") { deposit(tip, deployer()) | emit(1) } | retire()";
+    Rulebook book =
+        Rulebook.of(
+            Rules3.STANDARD,
+            GatedRules.standard(Edition.RULES_4),
+            GatedRules.standard(Edition.RULES_5));
+    for (int switches = 0; switches <= 2; switches++) {
+      Ledger ledger = Ledger.create(GENESIS, book);
+      ledger.apply(cut(1, entryOf(source)));
+      for (int i = 0; i < switches; i++) {
+        ledger.switchRulesAndApply(cut(2 + i), Workers.NONE);
+      }
+      Hash payer = DevelopmentPurses.purse(0, 0).address();
+      assertThat(ledger.held(payer)).isGreaterThan(70);
+
+      Receipt served =
+          ledger.apply(cut(2 + switches, entryOf("@\"done\"!()"))).receipts().getFirst();
+      assertThat(served.effects().events()).hasSize(1);
+      ledger.apply(cut(3 + switches));
+      assertThat(ledger.held(payer)).isZero();
+    }
+  }
+
+  private static CheckedCut.Entry entryOf(String source) {
+    return entry(Prover.prove(source).orThrow().program(), Window.starting(0, 60_000), 0, true);
   }
 
   @Test
