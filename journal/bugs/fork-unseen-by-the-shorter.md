@@ -3,14 +3,12 @@
 - Ids: `operator/fork-unseen-runbook-halts`
 - Status: fixed
 - Found by: a model tester
-- Test: [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java)
+- Test: [`ForkTest.oneThatHearsOfAFarLongerBranchKeepsComparingCertificates`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java)
 
 **How it showed.** Past the fault limit, only the validator on the longer branch stopped. The others took their disks for old, and after the runbook no receipt came.
 
 **Cause.** Its evidence raised their idea of the network's height. So they were `catching-up`, and only a `stale` validator kept comparing certificates.
 
 **Fix.** Every validator that is not current compares them.
-
-The simulator did not show the bug: the test passes without the fix, and covers only the runbook. The tester's script on real processes did, and passes with it.
 
 **Cost.** Four small requests a second while catching up.

@@ -196,7 +196,7 @@ public final class Backfill {
     // A peer that was away has denied nothing, so its return takes the gap up again.
     givenUp.removeIf(
         top -> !denialsByTop.containsKey(top) || !denialsOf(top).areComplete(peers.linked()));
-    if (mayAsk && history.ration().hasSpareSpace()) {
+    if (mayAsk && history.ration().mayFetchOld()) {
       sought().ifPresentOrElse(this::askUnder, this::probe);
     }
   }

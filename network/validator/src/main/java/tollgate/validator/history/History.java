@@ -126,7 +126,7 @@ public final class History {
 
   /** Adds checked records from a peer. */
   void fill(List<CutRecord> records, Runnable done) {
-    add(records, /* isRationed= */ false, done);
+    add(records, /* isRationed= */ !ration.hasSpareSpace(), done);
   }
 
   /** Makes durable all that was added before the call. */

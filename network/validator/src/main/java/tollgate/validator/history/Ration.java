@@ -45,7 +45,11 @@ public final class Ration {
     return debt() <= Math.max(freeBytes / 2.0, 2.0 * spareBytes);
   }
 
-  /** Whether old heights may be fetched. They are no debt, or a new disk would close its door. */
+  boolean mayFetchOld() {
+    return hasSpareSpace() || admitsDear();
+  }
+
+  /** While it has, old heights are no debt, or a new disk would close its door. */
   boolean hasSpareSpace() {
     return spareBytes > 0;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import tollgate.protocol.Lineup;
 import tollgate.protocol.Supply;
 import tollgate.validator.Phase;
 import tollgate.validator.door.Admission;
+import tollgate.validator.peers.Message.CertificateRequest;
 
 /** Three old disks of seven, which is past the limit. */
 class ForkTest {
@@ -96,10 +98,7 @@ class ForkTest {
     Hash any = Hash.ZERO;
     Checkpoint last = new Checkpoint(9, any, any, 1, any, any, 0, any, new Supply(0, 0, 0, 0));
     var seats = rig.committee.members().stream().map(it -> new Lineup.Seat(it, "", "")).toList();
-    Hash statement = last.ballot().statement(rig.committee.domain());
-    var signatures = ALL.stream().map(it -> FakeSignatures.signer(it).vote(statement)).toList();
-    Bytes sum = rig.committee.scheme().add(signatures).orElseThrow();
-    Votes votes = new Votes(last.ballot(), BitSet.valueOf(new long[] {127}), sum);
+    Votes votes = signedByAll(last.ballot());
     Handover elsewhere = new Handover(new Lineup(1, seats, List.of()), any, last, votes);
 
     for (int start = 0; start < 2; start++) {
@@ -110,6 +109,27 @@ class ForkTest {
       rig.start(0);
       rig.world.runFor(SECOND);
     }
+  }
+
+  /** Its own comparisons are all that can show the fork to the shorter branch. */
+  @Test
+  void oneThatHearsOfAFarLongerBranchKeepsComparingCertificates() {
+    rig.payFor(10);
+    RESTORED.forEach(rig::kill);
+    Ballot far = new Ballot(Ballot.Kind.CHECKPOINT, rig.at(0).status().height() + 200, Hash.ZERO);
+    rig.cluster.links().networkOf(1).send(0, new Message.Vote(signedByAll(far)).toFrame());
+    rig.world.runFor(20 * SECOND);
+    List<Object> said = new ArrayList<>();
+    rig.lie(
+        0,
+        message -> {
+          said.add(message);
+          return message;
+        });
+    rig.world.runFor(2 * SECOND);
+
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.CATCHING_UP);
+    assertThat(said).hasAtLeastOneElementOfType(CertificateRequest.class);
   }
 
   @Test
@@ -190,6 +210,13 @@ class ForkTest {
     RESTORED.forEach(member -> rig.member(member).rollBack(backups.get(member)));
     rig.cluster.expectFork();
     return marks;
+  }
+
+  private Votes signedByAll(Ballot ballot) {
+    Hash statement = ballot.statement(rig.committee.domain());
+    var signatures = ALL.stream().map(it -> FakeSignatures.signer(it).vote(statement)).toList();
+    Bytes sum = rig.committee.scheme().add(signatures).orElseThrow();
+    return new Votes(ballot, BitSet.valueOf(new long[] {127}), sum);
   }
 
   private void assertAllHaveStopped() {

@@ -85,6 +85,21 @@ class SmallDiskTest {
   }
 
   @Test
+  void aSmallGapIsMendedWithNoSpaceToSpare() {
+    rig.payFor(5);
+    rig.deploy(0, rig.deployments.run(printer(5_500), 0, rig.window(30_000)));
+    rig.world.runFor(5 * SECOND);
+    MemoryDisk disk = rig.member(3).disk();
+    disk.setCapacityBytes(disk.sizeBytes() + 600_000);
+    disk.corrupt(rig.files(3, "history-").getFirst(), 1_500);
+    rig.start(3);
+    rig.world.runFor(30 * SECOND);
+
+    assertThat(rig.count(3, Count.HEIGHTS_BACKFILLED)).isPositive();
+    rig.assertHasAllSaved(3);
+  }
+
+  @Test
   void theDoorOpensAgainByItself() {
     rig.members().forEach(this::shrinkDisk);
     floodThrough(0);
