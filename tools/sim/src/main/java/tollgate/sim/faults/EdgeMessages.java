@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -84,6 +85,13 @@ final class EdgeMessages {
       case 15 -> objection(values.around(terms.termOf(lastVote.number())));
       default -> new Message.Twin();
     };
+  }
+
+  static Message wantOfFirstAndLast() {
+    return new Message.WantBlocks(
+        LongStream.of(0, 1, Long.MAX_VALUE)
+            .mapToObj(it -> new Message.Wanted(it, List.of()))
+            .toList());
   }
 
   private Message objection(long term) {

@@ -210,7 +210,12 @@ public final class Liar implements Member.Mouth {
   private List<byte[]> withAnEdge(byte[] honest) {
     edgeRequests.observe(honest);
     if (honest[0] < Message.TAG_END) {
-      edgeMessages.observe(Message.fromFrame(honest));
+      Message message = Message.fromFrame(honest);
+      edgeMessages.observe(message);
+      // Whoever starts asks, and may hold nothing only for that moment: too short for chance.
+      if (message instanceof Message.Answer answer && answer.certificates().isEmpty()) {
+        return List.of(EdgeMessages.wantOfFirstAndLast().toFrame(), honest);
+      }
     }
     return switch (random.nextInt(16)) {
       case 0 -> List.of(edgeRequests.next(), honest);
