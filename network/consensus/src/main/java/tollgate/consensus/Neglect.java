@@ -64,9 +64,10 @@ final class Neglect {
 
   /** Takes how long our oldest block has waited. */
   boolean leavesOut(long waitedMicros) {
-    wasNeglected &= waitedMicros > NEGLECT_MICROS;
+    long heldMicros = untilLastFinalization(waitedMicros);
+    wasNeglected &= heldMicros > NEGLECT_MICROS;
     boolean isNeglected =
-        Math.min(waitedMicros, steadySince(termStartMicros)) > backoff.stretch(NEGLECT_MICROS)
+        Math.min(heldMicros, steadySince(termStartMicros)) > backoff.stretch(NEGLECT_MICROS)
             || (wasNeglected
                 && context.pace().isLight()
                 && steadySince(firstFinalMicros) > backoff.stretchForLinks(AGAIN_MICROS));
@@ -77,7 +78,13 @@ final class Neglect {
   /** Takes how long our oldest payload has waited, in however many blocks. */
   boolean deservesObjection(long waitedMicros) {
     long unbrokenForMicros = finalizedMicros - Math.max(unbrokenMicros, termStartMicros);
-    return Math.min(waitedMicros, unbrokenForMicros) > backoff.stretch(OBJECTION_MICROS);
+    return Math.min(untilLastFinalization(waitedMicros), unbrokenForMicros)
+        > backoff.stretch(OBJECTION_MICROS);
+  }
+
+  /** What has been waited since may be a stall's doing, or that of our own links. */
+  private long untilLastFinalization(long waitedMicros) {
+    return waitedMicros - context.microsSince(finalizedMicros);
   }
 
   private long steadySince(long momentMicros) {

@@ -190,7 +190,8 @@ final class Pacemaker {
 
   /**
    * Whether to vote to skip now. A validator that is alone in this repeats it only so often. One
-   * that is not {@link Fitness fit} begins no term, and blames no leader for cuts that it misses.
+   * that is not {@link Fitness fit} begins no term, and blames no leader for cuts that it misses,
+   * unless that leader is away and nothing is being finalized.
    */
   boolean takeTurnToSkip(boolean isFit) {
     if (isOwnTermLost() || (!isFit && !hasCut())) {
@@ -200,7 +201,7 @@ final class Pacemaker {
       abandonTerm();
     }
     settleDebt();
-    if (!isFit) {
+    if (!isFit && !(isLeaderAway() && isStalled(STALL_MICROS / 2))) {
       lateness.forgiveDownTo(0);
       uselessness.forgiveDownTo(0);
     }

@@ -2,8 +2,10 @@ package tollgate.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +38,43 @@ final class HealingTest {
 
     assertThat(victim.consensus.status().counters().get("blocks_passed_over")).isGreaterThan(50);
     assertThat(cluster.waitMs(0.99)).isLessThan(700);
+  }
+
+  /** Its blocks have waited long, but not while cuts were being finalized. */
+  @Test
+  void oneThatIsCutOffObjectsToNoLeader() {
+    Cluster cluster = new Cluster(1, SIZE, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(100, 4);
+    Cluster.Member leader = cluster.leader();
+    int victim = (leader.index + 1) % SIZE;
+    List<Message> sent = new ArrayList<>();
+    cluster.isDropped = (_, message) -> !sent.add(message);
+    cluster.seemsUnlinked = (from, to) -> to == victim && from != victim;
+    cluster.isCut = (from, to) -> from == victim && to == leader.index;
+    cluster.get(victim).submit();
+    cluster.load(100, 5);
+
+    assertThat(sent).noneMatch(Message.Objection.class::isInstance);
+  }
+
+  /** They have only just caught up, and could take the links that they lose for their own fault. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void thoseWhoHaveJustRestartedHelpToReplaceADeadLeader(long seed) {
+    Cluster cluster = new Cluster(seed, SIZE, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(100, 2);
+    Outage outage = new Outage(cluster, 100);
+    List<Cluster.Member> first = outage.minority();
+    first.forEach(Cluster.Member::losePower);
+    cluster.load(100, 3);
+    first.forEach(Cluster.Member::start);
+    cluster.awaitReady();
+    cluster.load(100, 1);
+    outage.takeLeaders(1);
+
+    assertThat(outage.watch(4).firstMicros()).isLessThan(2 * Cluster.SECOND);
   }
 
   @ParameterizedTest
