@@ -38,6 +38,8 @@ final class Clocks {
   /** What each peer's clock is known not to have passed, however late its reports are. */
   private final long[] ceilingOffsetsMs;
 
+  private final long[] probedMicros;
+
   /** The same for the times that peers carry. */
   private final long[] carriedOffsetsMs;
 
@@ -50,6 +52,7 @@ final class Clocks {
   private final long[] passedOffsetsMs;
 
   private @Nullable Cut lastTip;
+  private long undeniedMicros = Peers.LONG_AGO;
   private boolean isDenied;
 
   Clocks(Context context) {
@@ -61,6 +64,7 @@ final class Clocks {
     Arrays.fill(ceilingOffsetsMs, CLOCK_MS_MAX);
     carriedOffsetsMs = offsetsMs.clone();
     carriedMicros = reportedMicros.clone();
+    probedMicros = reportedMicros.clone();
     passedOffsetsMs = reportedMicros.clone();
   }
 
@@ -75,6 +79,7 @@ final class Clocks {
   /** Says that a peer's last report answered a question that we had asked so long before. */
   void onTimed(int peer, long roundTripMicros) {
     ceilingOffsetsMs[peer] = offsetsMs[peer] + roundTripMicros / 1000;
+    probedMicros[peer] = context.nowMicros() - roundTripMicros;
   }
 
   void onCarried(int peer, long timeMs) {
@@ -118,16 +123,24 @@ final class Clocks {
 
   /**
    * What more clocks deny than may be faulty is carried no further, until time next jumps. Or it
-   * would come back when one of them fell silent.
+   * would come back when one of them fell silent. Each must say so twice, or clocks that were slow
+   * in turn would add up.
    */
   private void dropIfDenied() {
     int faultsMax = context.committee().faultsMax();
     long[] ceilingsMs = sortedMs(this::ceilingMs);
-    if (ceilingsMs.length > faultsMax && passedMs() > ceilingsMs[faultsMax]) {
+    if (ceilingsMs.length <= faultsMax || passedMs() <= ceilingsMs[faultsMax]) {
+      undeniedMicros = context.nowMicros();
+    } else if (known().filter(this::hasDeniedAgain).count() > faultsMax) {
       ledgerOffsetMs = offsetOf(ceilingsMs[faultsMax] - EARLY_MS);
       Arrays.fill(passedOffsetsMs, Peers.LONG_AGO);
       isDenied = true;
     }
+  }
+
+  private boolean hasDeniedAgain(int member) {
+    return ceilingMs(member) < passedMs()
+        && (member == context.self() || probedMicros[member] > undeniedMicros);
   }
 
   boolean isBehindLedger() {

@@ -25,10 +25,14 @@ final class Objections {
 
   private static final long REPEAT_MICROS = 1_000_000;
 
+  /** Well over what a payload waits under a sound leader. */
+  private static final long SHARED_MICROS = 1_000_000;
+
   private final Context context;
   private final long[] spentTerms;
   private long term = -1;
   private long termStartMicros;
+  private long aggrievedTerm = Peers.LONG_AGO;
   private long raisedMicros = Peers.LONG_AGO;
   private @Nullable Objection standing;
   private boolean isUpheld;
@@ -46,14 +50,33 @@ final class Objections {
     isUpheld = false;
   }
 
-  /** It is repeated, since peers may count it as spent for a while yet. */
+  /**
+   * It is repeated, since peers may count it as spent for a while yet. If we had cause under
+   * another leader too, the fault may be our own, and we wait whosever objection ended that term.
+   */
   void raise() {
-    if (context.peers().knowObjections() && context.microsSince(raisedMicros) > REPEAT_MICROS) {
+    onGrievance();
+    if (context.peers().knowObjections()
+        && (aggrievedTerm == term || isLate())
+        && context.microsSince(raisedMicros) > REPEAT_MICROS) {
       raisedMicros = context.nowMicros();
       var signature = context.signer().sign(Objection.statement(term, domain()));
       Objection own = new Objection(context.self(), term, signature);
       context.peers().sendToAll(own);
       onObjection(context.self(), own);
+    }
+  }
+
+  /** Takes how long our oldest payload has waited. We may share the cause of another's objection. */
+  void onWaited(long micros) {
+    if (isUpheld && micros > SHARED_MICROS) {
+      onGrievance();
+    }
+  }
+
+  private void onGrievance() {
+    if (term - aggrievedTerm >= context.terms().roundTerms()) {
+      aggrievedTerm = term;
     }
   }
 
@@ -93,7 +116,11 @@ final class Objections {
     return context.peers().knowObjections()
         && standing == null
         && member < spentTerms.length
-        && (!isSpent(member) || context.microsSince(termStartMicros) > LATE_MICROS);
+        && (!isSpent(member) || isLate());
+  }
+
+  private boolean isLate() {
+    return context.microsSince(termStartMicros) > LATE_MICROS;
   }
 
   private boolean isSpent(int member) {

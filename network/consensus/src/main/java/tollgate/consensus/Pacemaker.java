@@ -194,7 +194,7 @@ final class Pacemaker {
    * unless that leader is away and nothing is being finalized.
    */
   boolean takeTurnToSkip(boolean isFit) {
-    if (isOwnTermLost() || (!isFit && !hasCut())) {
+    if (isOwnTermLost() || ((!isFit || lacksFinalCuts()) && !hasCut())) {
       resign();
     }
     if (objections.uphold()) {
@@ -272,6 +272,7 @@ final class Pacemaker {
    */
   boolean isNeglected(long ownBlockWaitedMicros, long ownPayloadWaitedMicros) {
     isLeftOut = neglect.leavesOut(ownBlockWaitedMicros);
+    objections.onWaited(ownPayloadWaitedMicros);
     if (neglect.deservesObjection(ownPayloadWaitedMicros)) {
       objections.raise();
     }
@@ -332,6 +333,11 @@ final class Pacemaker {
                     || uselessness.micros() > USELESS_DEBT_MICROS_MAX)
                 && context.microsSince(termStartMicros) < SETTLE_MICROS);
     return hasFailed && (hasCut() ? context.peers().isLinked(leader()) : !isLeaderAway());
+  }
+
+  /** More than can be on their way. Fetching them takes longer than to pass the term on. */
+  private boolean lacksFinalCuts() {
+    return order.certificates().finalView() > context.terms().reachOf(order.chain().tip().cut().view());
   }
 
   private boolean hasCut() {

@@ -31,6 +31,19 @@ final class ObjectionsTest {
     assertThat(cluster.waitMs(1)).isLessThan(1_200);
   }
 
+  /** No leader can help them, so they must not end one term after another. */
+  @Test
+  void thoseWhoseOwnLinksAreAtFaultEndOneTermBetweenThem() {
+    Cluster large = new Cluster(1, 16, Tuning.STANDARD);
+    large.awaitReady();
+    large.load(100, 2);
+    long first = large.terms().termOf(large.get(0).consensus.status().view());
+    large.isDropped = (from, message) -> from >= 12 && message instanceof Message.Blocks;
+    large.load(100, 12);
+
+    assertThat(large.terms().termOf(large.get(0).consensus.status().view())).isEqualTo(first + 1);
+  }
+
   @Test
   void noOneObjectsForAnother() {
     cluster.awaitReady();

@@ -103,6 +103,20 @@ class SlowClockTest {
   }
 
   @Test
+  void norDoTwoThatAreSlowInTurn() {
+    Rig rig = Rig.worldwide(1, 4);
+    rig.payFor(2);
+    rig.kill(3);
+    for (int turn = 0; turn < 4; turn++) {
+      rig.member(2 - turn % 2).setClockSkewMicros(0);
+      rig.member(1 + turn % 2).setClockSkewMicros(-HOUR);
+      rig.payFor(9);
+    }
+
+    assertTimeGoesOn(rig);
+  }
+
+  @Test
   void norDoHandovers() {
     EpochRig rig = new EpochRig(1, 4);
     rig.at(3).wipe(0);
