@@ -92,7 +92,7 @@ public final class Switcher {
     try {
       Announcement heard = Announcement.fromFrame(frame);
       if (heard.validator().equals(committee.members().get(peer).identity())) {
-        tally.add(heard);
+        tally.add(heard, Math.max(loop.wallMicros() / 1000, nowMs) + ANNOUNCEMENT_LIFE_MS);
       }
     } catch (MalformedException _) {
       // It counts as silence.
@@ -154,7 +154,7 @@ public final class Switcher {
     boolean hasWaited = inForce < neededRules || nowMs - firstAnnouncedMs >= policy.waitMs();
     var terms = new Announcement.Terms(inForce + 1, nowMs + ANNOUNCEMENT_LIFE_MS, hasWaited);
     Announcement ours = Announcement.sign(terms, committee.domain(), signer);
-    tally.add(ours);
+    tally.add(ours, terms.untilMs());
     byte[] frame = ours.toFrame();
     for (int peer = 0; peer < committee.size(); peer++) {
       if (peer != self && host.network().isLinked(peer)) {

@@ -14,21 +14,28 @@ final class Tally {
   /** An announcement must outlast this, or a liar's could spoil every certificate on its way. */
   static final long MARGIN_MS = 10_000;
 
+  private record Heard(Announcement announcement, long untilMs) {}
+
   private final Committee committee;
-  private final Map<PublicKey, Announcement> latest = new LinkedHashMap<>();
+  private final Map<PublicKey, Heard> latest = new LinkedHashMap<>();
 
   Tally(Committee committee) {
     this.committee = committee;
   }
 
-  void add(Announcement announcement) {
-    latest.put(announcement.validator(), announcement);
+  /** It counts until {@code untilMs} at most, since a fast clock signs for far longer. */
+  void add(Announcement announcement, long untilMs) {
+    latest.put(
+        announcement.validator(),
+        new Heard(announcement, Math.min(untilMs, announcement.terms().untilMs())));
   }
 
   /** Those for a version of the rules that can still go into a certificate. */
   List<Announcement> current(int rules, long nowMs) {
     return latest.values().stream()
-        .filter(it -> it.terms().rules() == rules && it.terms().untilMs() >= nowMs + MARGIN_MS)
+        .filter(it -> it.untilMs() >= nowMs + MARGIN_MS)
+        .map(Heard::announcement)
+        .filter(it -> it.terms().rules() == rules)
         .toList();
   }
 

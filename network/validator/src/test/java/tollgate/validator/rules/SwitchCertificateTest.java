@@ -47,6 +47,16 @@ class SwitchCertificateTest {
   }
 
   @Test
+  void aFastClocksAnnouncementCountsNoLongerThanAnyOther() {
+    Tally tally = new Tally(COMMITTEE);
+    tally.add(by(6, new Announcement.Terms(4, 3_630_000, false)), 30_000);
+    IntStream.range(0, 6).forEach(member -> tally.add(by(member, READY), 50_000));
+
+    assertThat(tally.certificate(4, 20_000)).isPresent();
+    assertThat(tally.certificate(4, 20_001)).isEmpty();
+  }
+
+  @Test
   void eachMustBeAnotherMembersOwnWordInThisEpoch() {
     Announcement real = by(4, READY);
     List<Announcement> worthless =
