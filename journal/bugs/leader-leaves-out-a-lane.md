@@ -19,6 +19,7 @@ on one voter after another, and with its accomplices' votes withheld unseat ever
 It could also have 299 voters send the leader 704 KiB each. And a leader that takes one block in eight would pass that test.
 
 **Cost.** A new frame, sent only under rules 5. A liar can end one honest term in each round after 1.5 s, and the others after 20 s, for a skip each. With a third lying, liars' own terms then come round up to five times as often.
-A validator whose blocks are slow to leave it does the same in good faith.
+A validator whose blocks are slow to leave it does the same in good faith. At first each member of a troubled region ended a term in turn, six in 12 s. Now those who were waiting when one objection was upheld count it as their own.
+The next term can fall to one of the victims, so a leader that lacks over five final cuts passes its term on at once.
 
 **Limits.** A second liar who picks on the same validator in one round holds it for 20 s. No one objects while over 1 MiB is ordered and not certified, since an honest leader then leaves blocks waiting too. A leader that fills its own cuts can hide behind that.

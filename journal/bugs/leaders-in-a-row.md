@@ -3,12 +3,30 @@
 - Ids: N24, N33
 - Status: open
 - Found by: a model developer, on real validators and in the simulator
-- Test: [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java)
-- Exposed: networks in which many faulty validators are next in the order of leaders
+- Test: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)
+- Exposed: networks in which over four liars, or over about 25 silent validators, are next in the order of leaders
 - Meanwhile: wait; remove liars from the committee
 
-**How it shows.** Two liars in a row made a silence of 4.7 s on real validators. In the simulator, four censors of 13 cost 11 s, and seven of 22 cost 20 s, or 2.8 s each. Thirty-three silent leaders of 100 cost 6.0 s.
+**How it shows.** Two liars in a row made a silence of 4.7 s on real validators of 0.4.0. Thirty-three silent leaders of 100 cost 6.0 s in the simulator.
 
-**Cause.** The order of leaders is fixed, and a skip certificate passes one term. So each costs a round of votes at least, and a liar also the time that it takes to see that it lies.
+**Cause.** The order of leaders is fixed, and a skip passes one term. So each costs a round of votes at least, and a liar also the time that it takes to see that it lies.
 
-**What was done.** A censor [no longer stretches](censor-stretches-timeouts.md) the next term's timeouts. A constant bound needs a skip that covers several terms, or an order that no one can foresee. Either changes the protocol, and neither has been tried.
+**What was mended.** Each failed term stretched the next one's timeouts, so the total grew with the square of their number. While skips are quick, timeouts now stop at 1.75 times until more terms have failed than there can be liars.
+A censor's successor has 300 ms to take the blocks that wait, and voters skip at once where they used to withhold their votes. Each liar now adds about a second. The longest simulated silence, with the four regions' delays and one seed:
+
+| A third lead in a row, and | 13 validators | 22 | 40 |
+|---|---|---|---|
+| take no blocks | 11.6 s, now 4.9 | 20.2, now 8.2 | 36.6, now 12.6 |
+| send invalid cuts | 3.6, now 3.4 | 9.7, now 6.7 | 29.4, now 14.4 |
+| answer, but send no cuts | 4.1, now 3.8 | 10.0, now 7.4 | 29.4, now 14.3 |
+| are silent | 1.9, as before | 2.6 | 3.6 |
+
+**Cost.** A network that needs longer timeouts though its votes are quick gets them only after a third of its leaders have failed.
+
+**Why 5 s cannot hold for all.** A deterministic protocol can be made to take one more round than there may be faults (Fischer and Lynch's bound). For 99 of 300 that is 100 rounds, and the widest journey takes 118 ms.
+Leaders drawn by a common coin would only make long runs unlikely, and need a shared key that the committee does not have. A draw from the last cut's hash could be chosen by the last leader.
+
+**Tried, for silent leaders.** A roll call of ten leaders gained nothing. With every validator an aggregator, the 6.0 s became 5.4.
+
+**Not built.** One skip could cover all the terms whose leaders have not answered, which would make the silent ones cost a constant. It changes the voting rules, the vote log's meaning and the fence's argument, and needs every peer to know it.
+That risks safety, for faults that must be picked to match the order. Skip votes cast ahead for later terms are unsafe: a validator that loses its disk becomes ready before it reaches them.

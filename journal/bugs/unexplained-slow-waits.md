@@ -3,12 +3,21 @@
 - Ids: N60, N61
 - Status: open
 - Found by: a model developer, on real validators
-- Test: none yet
+- Test: [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java)
 - Exposed: networks under load, while many validators return
 - Meanwhile: nothing is lost; clients wait or send again
 
-On 300 validators at e92d225 a rejoining third gave a silence of 2.8 s and a p99 of 3.7 s. ce431b7b probably mended that: later runs had no silence, and `HealingTest.thoseWhoRejoinLinkByLinkCostTheOthersNothing` passes. A p99 of 1.5 s on 13 was not explained.
+On 300 validators at e92d225 a rejoining third gave a silence of 2.8 s and a p99 of 3.7 s. A rolling upgrade of four at f2934ca had a p99 of 2.4 s, at a load average of 65 to 76. Later runs of both were clean, and no logs were kept.
 
-A rolling upgrade at f2934ca had a p99 of 2.4 s. The next was clean.
+**What was searched,** in consensus's simulator with modelled CPU costs, at 100 deployments a second:
 
-Neither cause was shown, so both stay open. Nothing reproduces them, in the simulator or outside it.
+| Fault | Validators and seeds | Longest wait |
+|---|---|---|
+| A third, at random or with a whole region, rejoins link by link after 18 s | 13 with 100 seeds, 40 with 24 | 0.8 s |
+| Each is restarted in turn, in either order of leaders | 4 with 200 seeds | 1.2 s |
+| A third at a time, a second after the last are ready | 13 with 40 seeds | 2.8 s; the two that were traced were sent as the leader was killed |
+
+The search found [two bugs](unfit-keeps-a-dead-leader.md), which are fixed. Neither explains the runs above.
+
+**What is left.** If a term ends while a third is rejoining, the next can fall to those who have only some of their links. Voters who are linked to such a leader wait for it, so each costs about 400 ms.
+With the term ended on purpose, 1 seed of 150 had a wait over 2 s among 13. The test puts all who rejoin next in the order. That may be what happened on 300. The rolling upgrade's wait was not reproduced.

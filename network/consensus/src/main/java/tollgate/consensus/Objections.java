@@ -67,7 +67,9 @@ final class Objections {
     }
   }
 
-  /** Takes how long our oldest payload has waited. We may share the cause of another's objection. */
+  /**
+   * Takes how long our oldest payload has waited. We may share the cause of another's objection.
+   */
   void onWaited(long micros) {
     if (isUpheld && micros > SHARED_MICROS) {
       onGrievance();

@@ -337,7 +337,8 @@ final class Pacemaker {
 
   /** More than can be on their way. Fetching them takes longer than to pass the term on. */
   private boolean lacksFinalCuts() {
-    return order.certificates().finalView() > context.terms().reachOf(order.chain().tip().cut().view());
+    return order.certificates().finalView()
+        > context.terms().reachOf(order.chain().tip().cut().view());
   }
 
   private boolean hasCut() {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Validators that were cut off come back, with lanes full of blocks. Times here are simulated. */
 final class HealingTest {
@@ -38,6 +40,41 @@ final class HealingTest {
 
     assertThat(victim.consensus.status().counters().get("blocks_passed_over")).isGreaterThan(50);
     assertThat(cluster.waitMs(0.99)).isLessThan(700);
+  }
+
+  /** Its links come back one by one, over 3.5 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anEvenSplitHasHealedHalfASecondAfterItsLastLink(long seed) {
+    Cluster cluster = new Cluster(seed, 16, Tuning.STANDARD);
+    cluster.awaitReady();
+    Outage outage = new Outage(cluster, 100);
+    outage.begin("split");
+
+    assertThat(outage.watch(5).firstMicros()).isLessThan(4 * Cluster.SECOND);
+  }
+
+  /** The term ends just as the next third of the leaders begin to rejoin, link by link. */
+  @Test
+  @ExpectedToFail("journal/bugs/unexplained-slow-waits.md")
+  void leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds() {
+    Cluster cluster = new Cluster(1, 22, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(100, 2);
+    Terms terms = cluster.terms();
+    long term = terms.termOf(cluster.leader().consensus.status().view());
+    List<Cluster.Member> next =
+        LongStream.rangeClosed(1, 7)
+            .mapToObj(i -> cluster.get(terms.leaderOfTerm(term + i)))
+            .toList();
+    new Outage(cluster, 100).rejoin(next, 8);
+    byte[] end = new Message.Decline(term).toFrame();
+    cluster.members.forEach(it -> it.consensus.onFrame(terms.leaderOfTerm(term), end));
+    cluster.measureFromNow();
+    cluster.load(100, 5);
+    cluster.assertAllServed();
+
+    assertThat(cluster.waitMs(1)).isLessThan(2_000);
   }
 
   /** Its blocks have waited long, but not while cuts were being finalized. */

@@ -168,6 +168,23 @@ class BoundsUnderFaultsTest {
     assertThat(payers.waitsMs()).hasSize(80).allMatch(ms -> ms < 2_000);
   }
 
+  /** Seven of a region's ten say that only they are there, and then relay nothing. */
+  @Test
+  @ExpectedToFail("journal/bugs/false-reports-of-presence.md")
+  void norDoTheyIfTheyAreMostOfOneRegion() {
+    Rig rig = Rig.worldwide(1, 40);
+    int leader = rig.leader();
+    int region = (leader + 1) % 4;
+    BitSet liars = new BitSet();
+    rig.members().filter(it -> it % 4 == region).skip(3).forEach(liars::set);
+    liars.stream().forEach(it -> Liar.turn(rig.cluster, rig.member(it), Lie.SILENCE));
+    reportPresent(rig, liars, leader);
+    Payers payers = new Payers(rig, IntStream.of(region, region + 4, region + 8)).payFor(4);
+    rig.world.runFor(2 * SECOND);
+
+    assertThat(payers.waitsMs()).hasSize(40).allMatch(ms -> ms < 2_000);
+  }
+
   /** The one that lacks the new rules is honest, so only one of the four is faulty. */
   @Test
   @ExpectedToFail("journal/bugs/switch-leaves-no-spare.md")
