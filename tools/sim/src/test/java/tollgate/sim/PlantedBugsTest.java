@@ -85,7 +85,7 @@ class PlantedBugsTest {
   @Test
   void aFetchThatStartsAgainAtEachFinalization() throws Exception {
     plant(CONSENSUS + "Chain.java", "if (goal == null ||", "if (true ||");
-    assertFails("LyingLeaderTest", "aRegionThatIsShownNoCutsAtAllFetchesThem");
+    assertFails("LyingLeaderTest", "soDoesOneThatHasNoUsers");
   }
 
   @Test

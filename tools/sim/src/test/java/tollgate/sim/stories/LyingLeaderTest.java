@@ -94,6 +94,17 @@ class LyingLeaderTest {
   /** It learns of newer finalizations faster than it can fetch any one cut. */
   @Test
   void aRegionThatIsShownNoCutsAtAllFetchesThem() {
+    assertFetchesCuts(() -> rig.payFor(6));
+  }
+
+  /** With no users it has no objection, so no change of leader gives it a pause to catch up in. */
+  @Test
+  void soDoesOneThatHasNoUsers() {
+    IntStream others = rig.members().filter(member -> member % 4 != (leader + 1) % 4);
+    assertFetchesCuts(() -> new Payers(rig, others).payFor(12));
+  }
+
+  private void assertFetchesCuts(Runnable load) {
     int region = (leader + 1) % 4;
     rig.cluster
         .conditions()
@@ -103,7 +114,7 @@ class LyingLeaderTest {
                     ? FakeLinks.LinkConditions.LOST
                     : 0);
     long height = rig.at(leader).executedHeight();
-    rig.payFor(6);
+    load.run();
     long reached = rig.at(leader).executedHeight();
     assertThat(reached).isGreaterThan(height + 80);
     assertThat(membersOf(region)).allMatch(it -> rig.at(it).executedHeight() > reached - 50);
