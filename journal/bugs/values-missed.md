@@ -20,7 +20,7 @@
 A second tester hid growth, a product and a literal 0 in tuples and maps. `Origins` stopped at a pattern or a `get`, and some checks read that dead end as safe. It now follows a path into a collection, back to the term that was put there.
 The wider checks had also made 30 contracts on one state take minutes, since each question walked the program anew for every origin. It is one walk now.
 
-A first try also doubted the names that an import hands back, and so refused a shop's customer. Those are priced by the import's program, and are left alone.
+A first try also doubted the names that an import hands back, and so refused a shop's customer. Those are priced by the import's program, and are left alone, also inside a map.
 
 **Cost.** An upgradable program must state the sorts of its kept fields, and build on their texts only under `try`. A deployment with such a product asks a validator for the supply.
 

@@ -62,6 +62,44 @@ class SaversTest {
   private static final List<String> DELIVERIES =
       List.of("deposit(part, to)", "pay!(to, part)", "deposit(rehome(part, to), to)");
 
+  private static final List<String> ENDS =
+      List.of(
+          "deposit(p, deployer())",
+          "deposit(p, deployer())",
+          "deposit(p, deployer())",
+          "deposit(p, deployer()) | retire()",
+          "pool!(p)",
+          "back!(p)",
+          "later!(p)",
+          "Nil");
+
+  /** Ways to hand the stack {@code p} on to other code. */
+  private static final List<String> DETOURS =
+      """
+      if (TEST) { ? } else { ? }
+      match TEST { true => { ? } }
+      match TEST { true => { ? }  false => { ? } }
+      try { ? } else { ? }
+      split p at 9000 into a, p { deposit(a, deployer()) | ? } else { ? }
+      split p at count(p) / 2 into a, p { deposit(a, deployer()) | ? } else { Nil }
+      let @all <- {0: p} in if (TEST) { let @p <- join(all.get(0), ()) in { ? } }
+      new c in { c!(p) | for (@p <- c) { ? } }
+      new c in { c!(p) | if (TEST) { for (@p <- c) { ? } } }
+      new c in { c!(p) at now() + 5 | contract c(@p) = { ? } }
+      new c in { c!(TEST, p) | contract c(@true, @p) = { ? } }
+      new c in { c!(()) | c!(p) | for (@p <- c) { ? } }
+      new c, d in { c!(p) | for (@p <- c & <- d) { ? } }
+      new c in { c!() | for (<- c) { ? } }
+      new c in { c!() | for (<- c) { Nil } | for (<- c) { ? } }
+      new c in { c!() at now() + 5 | for (<- c) { ? } }
+      new c in { c!(TEST) | for (@true <- c) { ? } }
+      new c in { if (TEST) { c!() } | for (<- c) { ? } }
+      new c, d in { if (TEST) { d!() } | contract d() = { c!() } | for (<- c) { ? } }
+      new c in { if (TEST) { c!() } | for (<- c) { ? } until now() + 5 else { ? } }
+      new c, d in { c!(p) | if (TEST) { d!() } | for (<- d) { for (@p <- c) { ? } } }"""
+          .lines()
+          .toList();
+
   @Test
   void eachSaverIsRefundedWhatItHasNotTakenOut() {
     int proved = 0;
@@ -69,6 +107,55 @@ class SaversTest {
       proved += runBank(seed) ? 1 : 0;
     }
     assertThat(proved).isGreaterThan(SEEDS / 12);
+  }
+
+  @Test
+  void aPoolWithNoBooksIsPaidOutWholeOrStaysHeld() {
+    int proved = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      proved += runFund(seed) ? 1 : 0;
+    }
+    assertThat(proved).isGreaterThan(SEEDS / 12);
+  }
+
+  /** Nothing says who has been paid out, so any refund of what is left may go to the wrong one. */
+  static boolean runFund(int seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    String source =
+        """
+        new save, take, close, pool, later, back in { publish save | publish take | publish close | pool!(()) |
+          contract save(@money: Stack) = { for (@pot <- pool) { pool!(join(pot, money)) } } |
+          contract take(@n: Nat, @to: Address) = { for (@pot <- pool) {
+            split pot at n into due, rest { deposit(due, to) | pool!(rest) } else { pool!(pot) } } } |
+          contract back(@p) = { pool!(p) } |
+          contract close() = { for (@p <- pool) { %s%s } }
+        }"""
+            .formatted(fate(random, 2), random.nextBoolean() ? " | retire()" : "");
+    if (!(Prover.prove(source) instanceof Proof proof)) {
+      return false;
+    }
+    World world = new World();
+    world.deploy("bank", proof.program());
+    world.settle();
+    SAVERS.forEach(saver -> pay(world, saver, "save", 1000));
+    take(world, SAVERS.getLast(), 1000);
+    world.deploy("bank", "import close\nclose!()");
+    for (int cut = 0; cut < 5; cut++) {
+      world.settle();
+    }
+    assertThat(SAVERS.stream().map(it -> world.balance(it + ".wallet")))
+        .as("seed %d%n%s", seed, source)
+        .containsOnly(-1000L);
+    return true;
+  }
+
+  private static String fate(Random random, int depth) {
+    String code = depth == 0 || random.nextInt(4) == 0 ? pick(ENDS, random) : pick(DETOURS, random);
+    code = code.replace("TEST", random.nextBoolean() ? "now() > 0" : "now() < 0");
+    while (code.contains("?")) {
+      code = code.replaceFirst("\\?", fate(random, depth - 1));
+    }
+    return code;
   }
 
   /** Returns whether it proved. */

@@ -103,6 +103,10 @@ public final class Balances {
     return found.isEmpty() || !hasOneSender ? null : found.getFirst();
   }
 
+  boolean mayRunShort(Proc.Split split) {
+    return !entries.isWithinItsStack(split);
+  }
+
   boolean tellWhose(Proc.Split split) {
     return isKeptInStep(split) && findsTheBooks(split);
   }

@@ -78,15 +78,26 @@ final class Books {
 
   /** The balances that a split's amount is known not to exceed. */
   Set<Balance> covering(Proc.Split split) {
+    return ceilings(split).stream()
+        .flatMap(it -> balancesIn(it).stream())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Whether a split's amount is known not to exceed its stack's count. */
+  boolean isWithinItsStack(Proc.Split split) {
+    return ceilings(split).stream()
+        .map(this::scaled)
+        .anyMatch(it -> it.factor() <= 1 && counts(it.base(), nesting.resolve(split.stack())));
+  }
+
+  private List<Expr> ceilings(Proc.Split split) {
     List<Expr> ceilings = new ArrayList<>(List.of(split.amount()));
     for (Nesting.Fact fact : nesting.facts(split)) {
       if (Numbers.ORDERS.contains(fact.op()) && nesting.isSame(fact.left(), split.amount())) {
         ceilings.add(fact.right());
       }
     }
-    return ceilings.stream()
-        .flatMap(it -> balancesIn(it).stream())
-        .collect(Collectors.toUnmodifiableSet());
+    return ceilings;
   }
 
   /** Whether an amount is a balance, or a literal multiple of one, with something added. */

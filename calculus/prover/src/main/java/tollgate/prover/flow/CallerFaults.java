@@ -1,8 +1,10 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -11,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
@@ -99,15 +102,34 @@ public final class CallerFaults {
     stakeAt(proc)
         .ifPresent(
             what -> {
-              object(others.of(proc).stream(), what);
+              object(others.of(proc).stream().filter(it -> !picksAnAnsweredName(it, proc)), what);
               object(sizes.of(proc, withTokens(lostAt(proc)).isPresent()).stream(), what);
               object(doubts.of(proc), what);
             });
     checkForLocks(proc, () -> Stream.concat(sizes.of(proc, false).stream(), doubts.of(proc)));
   }
 
+  /** A program that hands back the name to send on is trusted with that, also inside a value. */
+  private boolean picksAnAnsweredName(Hazards.Hazard hazard, Proc proc) {
+    List<Expr> name = new ArrayList<>();
+    if (proc instanceof Proc.Send send) {
+      Terms.forEachPart(send.channel(), name::add);
+    }
+    return name.stream()
+            .anyMatch(
+                it ->
+                    Part.isRead(it)
+                        && ((Expr.Apply) it).operands().getFirst().equals(hazard.cause()))
+        && !callers.isCallers(hazard.cause());
+  }
+
+  /** An upgrade's body locks nothing for ever, since its publisher can replace it. */
   private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards) {
     withTokens(custody.at(proc).held())
+        .filter(
+            _ ->
+                flow.nesting().takers(proc).stream()
+                    .allMatch(it -> flow.successions().callerOf(it) == null))
         .ifPresent(
             state ->
                 object(

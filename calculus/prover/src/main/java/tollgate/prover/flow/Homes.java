@@ -114,9 +114,19 @@ final class Homes {
     hold(split.slot(), piece, split.enough());
     hold(split.slot() + 1, piece, split.enough());
     walk(split.enough());
-    // Its books keep a pool from running short, so that branch is often left empty.
-    variables.put(split.slot(), whole);
+    if (balances.mayRunShort(split) && !isTheOnlySplitEver(split)) {
+      hold(split.slot(), whole, split.tooFew());
+    } else {
+      variables.put(split.slot(), whole instanceof Piece ? EMPTY : whole);
+    }
     walk(split.tooFew());
+  }
+
+  /** Then nothing has been split before it. */
+  private boolean isTheOnlySplitEver(Proc.Split split) {
+    return flow.procs.stream().filter(Proc.Split.class::isInstance).count() == 1
+        && flow.nesting().around(split).stream().allMatch(it -> it.quote() == null)
+        && flow.nesting().takers(split).stream().noneMatch(Proc.Receive::persistent);
   }
 
   private void send(Proc.Send send) {

@@ -118,13 +118,15 @@ final class Triggers {
 
   /** Whether only the root, and code that has first taken a message there, sends on its name. */
   private boolean isState(Proc.Bind bind) {
-    Route route = routes.of(bind);
-    return bind.peek()
-        || state.computeIfAbsent(
-            route,
-            _ ->
-                route.channels.stream().anyMatch(flow::isBox)
-                    || followsTaking(route, route, new HashSet<>()));
+    return bind.peek() || isState(routes.of(bind));
+  }
+
+  boolean isState(Route route) {
+    return state.computeIfAbsent(
+        route,
+        _ ->
+            route.channels.stream().anyMatch(flow::isBox)
+                || followsTaking(route, route, new HashSet<>()));
   }
 
   private boolean followsTaking(Route sent, Route taken, Set<Route> seen) {
