@@ -98,14 +98,18 @@ final class Meetings {
     return takesAny(receive, route) && (receive.persistent() || holdsOne(route));
   }
 
-  /** Whether it is state, or a name that is sent on once each time that it is made. */
+  /** Whether it is state, or gets one first message each time that its name is made. */
   private boolean holdsOne(Route route) {
+    List<Proc.Send> first =
+        route.sends.stream()
+            .filter(
+                send -> flow.nesting().takers(send).stream().noneMatch(it -> takesAny(it, route)))
+            .toList();
     return triggers.isState(route)
-        || (route.sends.size() == 1
+        || (first.size() == 1
             && route.channels.stream()
                 .map(makers::get)
-                .allMatch(
-                    it -> it != null && contractOf(it) == contractOf(route.sends.getFirst())));
+                .allMatch(it -> it != null && contractOf(it) == contractOf(first.getFirst())));
   }
 
   private boolean refills(Proc.Receive receive, Route route) {
